@@ -68,7 +68,8 @@ public final class Coordinator implements AutoCloseable {
   public static Coordinator start(CoordinatorConfig config, ObjectStore store) {
     var coordinator = new Coordinator();
     var budget = new PlanningBudget(new LoggedAttempts(coordinator::leadership));
-    var planning = new SqlPlanning(store, new Catalog(config.catalog()), config.guard(), budget);
+    var planning =
+        new SqlPlanning(store, Catalog.at(config.catalog(), store), config.guard(), budget);
     return coordinator.launch(
         config, store, planning, () -> WarmUp.inBackground(config.dir().resolve("warm-up")));
   }

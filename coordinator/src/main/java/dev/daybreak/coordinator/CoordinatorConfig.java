@@ -6,7 +6,7 @@ import dev.daybreak.coordinator.submit.PathGuard;
 import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
-import dev.daybreak.storage.iceberg.CatalogSettings;
+import dev.daybreak.storage.iceberg.CatalogPlace;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -37,7 +37,7 @@ public record CoordinatorConfig(
     Map<String, String> disks,
     List<String> denied,
     Rates rates,
-    @Nullable CatalogSettings catalog) {
+    @Nullable CatalogPlace catalog) {
 
   public CoordinatorConfig {
     List<String> names = members.stream().map(Member::name).toList();
@@ -70,7 +70,7 @@ public record CoordinatorConfig(
     Stream<String> own =
         Stream.concat(
             Stream.of(state, dir.toString(), credentials.toString()),
-            Stream.ofNullable(catalog).flatMap(CatalogSettings::secretFiles));
+            Stream.ofNullable(catalog).flatMap(CatalogPlace::secretFiles));
     return new PathGuard(allowed, Stream.concat(denied.stream(), own).toList());
   }
 

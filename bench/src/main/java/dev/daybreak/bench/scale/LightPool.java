@@ -66,6 +66,7 @@ final class LightPool implements AutoCloseable {
             Map.of(outputs.toString(), DiskMarking.mark(outputs)),
             List.of(),
             null,
+            null,
             null));
     config = PoolConfig.read(file);
     var cluster = config.clusterFile(null, List.of());

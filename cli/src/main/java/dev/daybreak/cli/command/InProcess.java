@@ -9,6 +9,7 @@ import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.iceberg.CatalogPlace;
 import dev.daybreak.storage.store.ObjectStores;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -28,20 +29,34 @@ final class InProcess {
   }
 
   static void run(
-      Explanation.Request request, String output, @Nullable TableWrite write, Catalog catalog) {
-    var options =
-        Reference.Options.defaults().withEnvironment(environment(request)).withCatalog(catalog);
+      Explanation.Request request,
+      String output,
+      @Nullable TableWrite write,
+      @Nullable CatalogPlace catalog) {
     try (ObjectStores stores = ObjectStores.fromEnvironment()) {
-      Reference.run(request.sql(), tables(request), output, write, stores, options);
+      Reference.run(
+          request.sql(),
+          tables(request),
+          output,
+          write,
+          stores,
+          options(request, Catalog.at(catalog, stores)));
     }
   }
 
-  static void runScript(Explanation.Request request, Catalog catalog) {
-    var options =
-        Reference.Options.defaults().withEnvironment(environment(request)).withCatalog(catalog);
+  static void runScript(Explanation.Request request, @Nullable CatalogPlace catalog) {
     try (ObjectStores stores = ObjectStores.fromEnvironment()) {
-      ReferenceScript.run(request.sql(), tables(request), null, stores, options);
+      ReferenceScript.run(
+          request.sql(),
+          tables(request),
+          null,
+          stores,
+          options(request, Catalog.at(catalog, stores)));
     }
+  }
+
+  private static Reference.Options options(Explanation.Request request, Catalog catalog) {
+    return Reference.Options.defaults().withEnvironment(environment(request)).withCatalog(catalog);
   }
 
   private static Environment environment(Explanation.Request request) {

@@ -4,7 +4,7 @@ import dev.daybreak.api.Explanation;
 import dev.daybreak.cli.io.UserFiles;
 import dev.daybreak.cli.node.PoolConfig;
 import dev.daybreak.plan.table.TableWrite;
-import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.iceberg.CatalogPlace;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -16,8 +16,12 @@ public final class ReferenceCommand implements Runnable {
   @Mixin JobOptions job;
   @Mixin QueryOptions query;
   @Mixin WriteOptions write;
+  @Mixin WarehouseOption warehouse;
 
-  @Option(names = "--config", paramLabel = "FILE", description = "A pool.json, for its catalog.")
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "A pool.json, for its catalog or warehouse.")
   @Nullable Path config;
 
   @Override
@@ -25,7 +29,7 @@ public final class ReferenceCommand implements Runnable {
     var request =
         new Explanation.Request(
             job.sql(), query.tables(), query.parameters(), null, query.dialect());
-    var catalog = new Catalog(config == null ? null : PoolConfig.read(config).catalog());
+    CatalogPlace catalog = catalog();
     if (!(job.output() instanceof String output)) {
       write.requireNone();
       InProcess.runScript(request, catalog);
@@ -36,5 +40,15 @@ public final class ReferenceCommand implements Runnable {
       throw UserFiles.invalid("reference overwrites only tables. Delete the object first.");
     }
     InProcess.run(request, output, table, catalog);
+  }
+
+  private @Nullable CatalogPlace catalog() {
+    if (warehouse.url() instanceof String url) {
+      if (config != null) {
+        throw UserFiles.invalid("Give --config or --warehouse, not both.");
+      }
+      return new CatalogPlace.Folder(url);
+    }
+    return config == null ? null : PoolConfig.read(config).catalogPlace();
   }
 }

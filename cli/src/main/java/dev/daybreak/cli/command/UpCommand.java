@@ -41,10 +41,14 @@ public final class UpCommand implements Callable<Integer> {
       description = "An Iceberg REST catalog that asks for no secret. Set any other in pool.json.")
   @Nullable String catalog;
 
+  @Mixin WarehouseOption warehouse;
   @Mixin JsonOption json;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (catalog != null && warehouse.url() != null) {
+      throw UserFiles.invalid("Give --catalog or --warehouse, not both.");
+    }
     LocalCluster cluster = new LocalCluster(dir);
     String stateUrl = state == null ? null : UserFiles.absolute(state);
     List<ClusterFile.Node> started =
@@ -55,7 +59,8 @@ public final class UpCommand implements Callable<Integer> {
                 worker.memory(),
                 coordinators,
                 stateUrl,
-                catalog == null ? null : CatalogSettings.of(catalog)));
+                catalog == null ? null : CatalogSettings.of(catalog),
+                warehouse.url()));
     String ui = ClusterFile.read(cluster.clusterFile()).coordinators().getFirst();
     Terminal.note("Nodes started: %d. The web UI is at %s".formatted(started.size(), ui));
     json.print(

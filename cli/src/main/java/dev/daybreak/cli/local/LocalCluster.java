@@ -48,7 +48,8 @@ public final class LocalCluster {
       @Nullable Size memory,
       @Nullable Integer coordinators,
       @Nullable String state,
-      @Nullable CatalogSettings catalog) {}
+      @Nullable CatalogSettings catalog,
+      @Nullable String warehouse) {}
 
   private final Path dir;
 
@@ -220,6 +221,11 @@ public final class LocalCluster {
           "To change this cluster's catalog, edit \"catalog\" in %s, and run down and up."
               .formatted(poolFile()));
     }
+    if (shape.warehouse() != null && !shape.warehouse().equals(pool.warehouse())) {
+      throw invalid(
+          "To change this cluster's warehouse, edit \"warehouse\" in %s, and run down and up."
+              .formatted(poolFile()));
+    }
     if (!running) {
       requireFreePorts(pool);
     }
@@ -251,6 +257,7 @@ public final class LocalCluster {
             .map(name -> dir.resolve(name).toString())
             .toList(),
         null,
-        shape.catalog());
+        shape.catalog(),
+        shape.warehouse());
   }
 }

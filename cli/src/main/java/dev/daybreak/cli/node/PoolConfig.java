@@ -10,6 +10,7 @@ import dev.daybreak.cli.io.UserFiles;
 import dev.daybreak.coordinator.CoordinatorConfig;
 import dev.daybreak.coordinator.submit.PathGuard;
 import dev.daybreak.coordinator.witness.Member;
+import dev.daybreak.storage.iceberg.CatalogPlace;
 import dev.daybreak.storage.iceberg.CatalogSettings;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.wire.NodeCredentials;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param disks the id of the disk that belongs in each, as {@code daybreak disk mark} writes it
  * @param denied folders, local or in the store, that they may not
  * @param rates of the hardware. They only give the floors of stages
+ * @param warehouse the folder whose folders are namespaces and tables, in place of a catalog
  */
 public record PoolConfig(
     int version,
@@ -47,7 +49,8 @@ public record PoolConfig(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> disks,
     List<String> denied,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Rates rates,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CatalogSettings catalog) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CatalogSettings catalog,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String warehouse) {
   public static final int VERSION = 1;
 
   private static final int MAX_PORT = 65_535;
@@ -143,6 +146,14 @@ public record PoolConfig(
           }
         });
     denied.forEach(PathGuard::checkDenied);
+    if (catalog != null && warehouse != null) {
+      throw invalid("A pool has a catalog or a warehouse, not both.");
+    }
+    warehouse = warehouse == null ? null : new CatalogPlace.Folder(warehouse).url();
+  }
+
+  public @Nullable CatalogPlace catalogPlace() {
+    return warehouse == null ? catalog : new CatalogPlace.Folder(warehouse);
   }
 
   public static void checkCoordinatorCount(int count) {
@@ -166,7 +177,8 @@ public record PoolConfig(
         pool.disks,
         pool.denied,
         pool.rates,
-        pool.catalog == null ? null : pool.catalog.in(folder));
+        pool.catalog == null ? null : pool.catalog.in(folder),
+        pool.warehouse);
   }
 
   public PoolConfig with(Workers newWorkers) {
@@ -180,7 +192,8 @@ public record PoolConfig(
         disks,
         denied,
         rates,
-        catalog);
+        catalog,
+        warehouse);
   }
 
   /** The same, with what was in one folder in another. What was denied there stays so. */
@@ -200,7 +213,8 @@ public record PoolConfig(
         disks,
         Stream.concat(denied.stream(), denied.stream().map(move)).distinct().toList(),
         rates,
-        catalog);
+        catalog,
+        warehouse);
   }
 
   public NodeCredentials loadCredentials() {
@@ -223,7 +237,7 @@ public record PoolConfig(
         disks,
         denied,
         Objects.requireNonNullElse(rates, Rates.UNKNOWN),
-        catalog);
+        catalogPlace());
   }
 
   public List<InetSocketAddress> coordinatorsForWorkers() {

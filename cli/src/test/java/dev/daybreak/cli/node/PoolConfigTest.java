@@ -120,7 +120,17 @@ class PoolConfigTest {
     List<Member> members = List.of(new Member("c1", host, 7400, 7401, 7402));
     String credentials = folder.resolve("credentials").toString();
     return new PoolConfig(
-        1, credentials, "state", members, workers, List.of(), Map.of(), List.of(), null, null);
+        1,
+        credentials,
+        "state",
+        members,
+        workers,
+        List.of(),
+        Map.of(),
+        List.of(),
+        null,
+        null,
+        null);
   }
 
   @ParameterizedTest

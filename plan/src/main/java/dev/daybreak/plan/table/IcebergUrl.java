@@ -109,7 +109,12 @@ public final class IcebergUrl {
     return url.substring(0, start) + (place.equals(place(url)) ? location(url) : place);
   }
 
-  private static boolean isName(String text) {
+  /** Whether a name may have this between its dots. */
+  public static boolean isNamePart(String text) {
+    return !text.contains(".") && isName("a." + text);
+  }
+
+  public static boolean isName(String text) {
     return text.length() <= MAX_NAME_LENGTH && NAME.matcher(text).matches();
   }
 

@@ -2,7 +2,9 @@ package dev.daybreak.storage.iceberg;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.Room;
 import dev.daybreak.storage.store.StoreException;
 import java.util.LinkedHashSet;
@@ -14,26 +16,64 @@ import java.util.function.Supplier;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
-/** A pool's Iceberg REST catalog, if it has one. It connects when first used. Thread-safe. */
+/**
+ * A pool's names of tables: an Iceberg REST catalog, a warehouse, or none. It connects when first
+ * used. Thread-safe.
+ */
 public final class Catalog {
   public static final Catalog NONE = new Catalog(null);
+
+  private static final String NONE_IS_SET =
+      "This needs a catalog, and none is set. An operator can add \"warehouse\" or \"catalog\" to pool.json.";
 
   /** A table, and its name as the catalog spells it. */
   record Found(String name, TableMetadata table) {}
 
   private final @Nullable CatalogSettings settings;
+  private final @Nullable Warehouse warehouse;
   private @Nullable CatalogClient client;
 
   public Catalog(@Nullable CatalogSettings settings) {
+    this(settings, null);
+  }
+
+  private Catalog(@Nullable CatalogSettings settings, @Nullable Warehouse warehouse) {
     this.settings = settings;
+    this.warehouse = warehouse;
+  }
+
+  public static Catalog at(@Nullable CatalogPlace place, ObjectStore store) {
+    return switch (place) {
+      case null -> NONE;
+      case CatalogSettings rest -> new Catalog(rest);
+      case CatalogPlace.Folder(String url) -> new Catalog(null, new Warehouse(store, url));
+    };
+  }
+
+  public static Catalog warehouse(ObjectStore store, String url) {
+    return at(new CatalogPlace.Folder(url), store);
   }
 
   public boolean exists() {
-    return settings != null;
+    return settings != null || warehouse != null;
+  }
+
+  /** Takes the name that is to be looked up, and refuses one that no catalog could have. */
+  Directory directory(String name) {
+    var _ = IcebergUrl.bareName(IcebergUrl.inCatalog(name));
+    if (!exists()) {
+      throw new JobException(ErrorCode.INVALID_ARGUMENT, NONE_IS_SET);
+    }
+    return warehouse != null ? warehouse : new RestDirectory(() -> clientFor(name));
   }
 
   /** Adds to an output in the catalog the folder where the table lies, or would be created. */
   public String locate(String output) {
+    return locate(output, null);
+  }
+
+  /** The same, with the folder that a new table is asked to have. */
+  public String locate(String output, @Nullable String location) {
     String url = IcebergUrl.ofOutput(output);
     if (!(IcebergUrl.bareName(url) instanceof String name)) {
       return url;
@@ -45,17 +85,48 @@ public final class Catalog {
               + " Or write an object whose name ends with .parquet or .csv, or iceberg:FOLDER.");
     }
     try {
-      return Room.OF_PROCESS.briefly(name, () -> located(name));
+      return Room.OF_PROCESS.briefly(
+          name,
+          () ->
+              urlOf(name).orElse(null) instanceof String found
+                  ? found
+                  : directory(name).newUrl(spelt(name), location));
     } catch (StoreException e) {
       throw e.asJobException();
     }
   }
 
-  private String located(String name) {
-    Found found = find(name).orElse(null);
-    return found == null
-        ? IcebergUrl.inCatalog(name, StoreIo.withoutFileScheme(entry(name).newLocation()))
-        : IcebergUrl.inCatalog(found.name, StoreIo.withoutFileScheme(found.table.location()));
+  /** A new name stays as it was written, in its schema as the catalog spells that. */
+  public String spelt(String name) {
+    String schema = Directory.schemaOf(name);
+    return NameCase.fold(schema).equals(schema) || directory(name).hasSchema(schema)
+        ? name
+        : NameCase.fold(schema) + "." + Directory.lastOf(name);
+  }
+
+  /** The folder that a new view or function of this name gets. Its schema must exist. */
+  public String folderFor(String name) {
+    return directory(name).newFolder(name);
+  }
+
+  private Optional<String> urlOf(String name) {
+    Directory directory = directory(name);
+    return directory.spellings(name).flatMap(spelt -> directory.urlOf(spelt).stream()).findFirst();
+  }
+
+  /** A warehouse's table is read by its folder. Any other URL stays as it is. */
+  public String forReading(String url) {
+    if (warehouse == null || !(IcebergUrl.bareName(url) instanceof String name)) {
+      return url;
+    }
+    return Room.OF_PROCESS.briefly(name, () -> urlOf(name)).orElseThrow(() -> noTable(name));
+  }
+
+  public static JobException noTable(String name) {
+    return new JobException(
+        ErrorCode.TABLE_NOT_FOUND,
+        "The catalog has no table %s. Correct the name, or create the table first."
+            .formatted(name));
   }
 
   /** SQL ignores case and a catalog may not, but most have names in lower case only. */
@@ -115,7 +186,7 @@ public final class Catalog {
   }
 
   private static String lacking(String name) {
-    return "%s names a table in a catalog, and none is set. An operator can add \"catalog\" to pool.json."
+    return "%s names a table in a catalog, and none is set. An operator can add \"catalog\" or \"warehouse\" to pool.json."
         .formatted(name);
   }
 }

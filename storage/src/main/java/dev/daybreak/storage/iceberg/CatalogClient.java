@@ -24,6 +24,7 @@ import java.util.regex.Pattern;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.Endpoint;
 import org.apache.iceberg.rest.ErrorHandler;
 import org.apache.iceberg.rest.RESTRequest;
 import org.apache.iceberg.rest.RESTResponse;
@@ -59,7 +60,10 @@ final class CatalogClient {
   private static final Duration PAUSE = Duration.ofMillis(250);
 
   private record Session(
-      Map<String, String> headers, ResourcePaths paths, Map<String, String> config) {}
+      Map<String, String> headers,
+      ResourcePaths paths,
+      Map<String, String> config,
+      boolean hasViews) {}
 
   /** A reply that is no success. */
   @SuppressWarnings("serial")
@@ -200,19 +204,38 @@ final class CatalogClient {
                     BY_STATUS));
   }
 
+  /** Like a commit, it is sent once. */
+  <T extends RESTResponse> T post(
+      Function<ResourcePaths, String> path, RESTRequest request, Class<T> reply) {
+    return call(Kind.DOUBTFUL, posting(path, request, reply));
+  }
+
+  /** Like a commit, it is sent once. Only a look can tell whether it has worked. */
+  void delete(Function<ResourcePaths, String> path, Map<String, String> query) {
+    var _ = call(Kind.DOUBTFUL, deleting(path, query));
+  }
+
+  /** A catalog that has views lists their endpoints. */
+  boolean mayHaveViews() {
+    return repeatable(Session::hasViews);
+  }
+
   /** Drops a table, and leaves its files. */
   void drop(TableIdentifier table) {
-    var _ =
-        repeatable(
-            own ->
-                unlessAbsent(
-                    () ->
-                        http.delete(
-                            own.paths.table(table),
-                            Map.of("purgeRequested", "false"),
-                            CatalogHttp.NoContent.class,
-                            own.headers,
-                            BY_STATUS)));
+    var _ = repeatable(deleting(paths -> paths.table(table), Map.of("purgeRequested", "false")));
+  }
+
+  private Function<Session, Optional<CatalogHttp.NoContent>> deleting(
+      Function<ResourcePaths, String> path, Map<String, String> query) {
+    return own ->
+        unlessAbsent(
+            () ->
+                http.delete(
+                    path.apply(own.paths),
+                    query,
+                    CatalogHttp.NoContent.class,
+                    own.headers,
+                    BY_STATUS));
   }
 
   private static <T> Optional<T> unlessAbsent(Supplier<T> request) {
@@ -279,7 +302,11 @@ final class CatalogClient {
     ConfigResponse config =
         http.get(ResourcePaths.config(), own, ConfigResponse.class, headers, BY_STATUS);
     Map<String, String> merged = config.merge(own);
-    return new Session(headers, ResourcePaths.forCatalogProperties(merged), merged);
+    return new Session(
+        headers,
+        ResourcePaths.forCatalogProperties(merged),
+        merged,
+        config.endpoints().contains(Endpoint.V1_LOAD_VIEW));
   }
 
   private @Nullable String token() {

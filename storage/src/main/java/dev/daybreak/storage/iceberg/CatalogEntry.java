@@ -28,7 +28,6 @@ import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.responses.GetNamespaceResponse;
 import org.apache.iceberg.rest.responses.ListNamespacesResponse;
 import org.apache.iceberg.rest.responses.ListTablesResponse;
-import org.apache.iceberg.rest.responses.LoadViewResponse;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
@@ -81,21 +80,12 @@ final class CatalogEntry implements TableHome {
         .get()
         .get(paths -> paths.namespace(name.namespace()), Map.of(), GetNamespaceResponse.class)
         .isEmpty()) {
-      throw new JobException(
-          ErrorCode.TABLE_NOT_FOUND,
-          "Cannot create the table %s: the catalog has no namespace %s. Create it, or correct the name."
-              .formatted(name, name.namespace()));
+      throw Directory.noSchema(name.toString());
     }
   }
 
   /** The folder that the catalog would give the table. Nothing is created. */
   String newLocation() {
-    requireNamespace();
-    if (isView()) {
-      throw new JobException(
-          ErrorCode.OUTPUT_EXISTS,
-          "Cannot create the table %s: the catalog has a view of that name.".formatted(name));
-    }
     var anyColumns = new Schema(Types.NestedField.optional(1, "id", Types.LongType.get()));
     try {
       return client
@@ -107,18 +97,6 @@ final class CatalogEntry implements TableHome {
         throw e;
       }
       return current().orElseThrow(() -> e).metadata().location();
-    }
-  }
-
-  /** A catalog need not have views. If it hides one, the commit meets it. */
-  private boolean isView() {
-    try {
-      return client
-          .get()
-          .get(paths -> paths.view(name), Map.of(), LoadViewResponse.class)
-          .isPresent();
-    } catch (StoreException _) {
-      return false;
     }
   }
 

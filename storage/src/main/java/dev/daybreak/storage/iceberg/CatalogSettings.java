@@ -26,7 +26,8 @@ public record CatalogSettings(
     @Nullable String tokenFile,
     @Nullable String credentialFile,
     @Nullable String oauthUri,
-    @Nullable String scope) {
+    @Nullable String scope)
+    implements CatalogPlace {
   public CatalogSettings {
     if (uri == null || !isPlain(uri) || (oauthUri != null && !isPlain(oauthUri))) {
       throw invalid(
@@ -53,7 +54,7 @@ public record CatalogSettings(
         scope);
   }
 
-  /** What no job may read. */
+  @Override
   public Stream<String> secretFiles() {
     return Stream.concat(Stream.ofNullable(tokenFile), Stream.ofNullable(credentialFile));
   }

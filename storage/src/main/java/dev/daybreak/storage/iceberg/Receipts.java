@@ -1,7 +1,6 @@
 package dev.daybreak.storage.iceberg;
 
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
@@ -16,10 +15,20 @@ record Receipts(List<String> jobs) {
   private static final int KEPT = 100;
 
   static Receipts of(TableMetadata table) {
-    return new Receipts(
-        table.properties().get(KEY) instanceof String all
-            ? List.of(all.split(",", -1))
-            : List.of());
+    return parse(table.properties().get(KEY));
+  }
+
+  static Receipts parse(@Nullable String text) {
+    return new Receipts(text == null ? List.of() : List.of(text.split(",", -1)));
+  }
+
+  String text() {
+    return String.join(",", jobs);
+  }
+
+  /** Whether none has been pushed out that came after this one, or after there was none. */
+  boolean goBackTo(@Nullable String receipt) {
+    return receipt == null ? jobs.size() < KEPT : has(receipt);
   }
 
   @Nullable String newest() {
@@ -32,8 +41,10 @@ record Receipts(List<String> jobs) {
 
   /** The property's value once this job has committed too. */
   String with(String job) {
-    return Stream.concat(Stream.of(job), jobs.stream())
-        .limit(KEPT)
-        .collect(Collectors.joining(","));
+    return and(job).text();
+  }
+
+  Receipts and(String job) {
+    return new Receipts(Stream.concat(Stream.of(job), jobs.stream()).limit(KEPT).toList());
   }
 }

@@ -9,6 +9,7 @@ import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.JudgedFiles;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.Room;
 import dev.daybreak.storage.store.StoreException;
 import java.io.ByteArrayInputStream;
@@ -249,6 +250,32 @@ final class StoreIo implements FileIO {
   @Override
   public void deleteFile(String location) {
     files.delete(urlOf(location));
+  }
+
+  /** Also deletes the checksum that Hadoop keeps beside a local file. */
+  void deleteWithChecksum(String url) {
+    deleteFile(url);
+    deleteChecksum(url);
+  }
+
+  /** The same for a name that another writer may use again, as far as the store heeds the ETag. */
+  void deleteIfStill(String url, String etag) {
+    try {
+      files.delete(urlOf(url), etag);
+    } catch (StoreException e) {
+      if (!e.refusesTheCall()) {
+        throw e;
+      }
+      deleteFile(url);
+    }
+    deleteChecksum(url);
+  }
+
+  private void deleteChecksum(String url) {
+    if (ObjectStores.isLocal(url)) {
+      int name = url.lastIndexOf('/') + 1;
+      deleteFile(url.substring(0, name) + "." + url.substring(name) + ".crc");
+    }
   }
 
   private final class Content extends PositionOutputStream {

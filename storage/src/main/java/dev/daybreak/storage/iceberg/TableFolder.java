@@ -21,6 +21,7 @@ import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -63,6 +64,8 @@ final class TableFolder implements TableHome {
   // What the last look found.
   private List<ObjectInfo> files = List.of();
   private final List<Stray> strays = new ArrayList<>();
+  private DropMarks marks = DropMarks.among(List.of());
+  private @Nullable Version tombstone;
 
   // The last version that was sent.
   private String sentUrl = "";
@@ -87,6 +90,7 @@ final class TableFolder implements TableHome {
     }
     files = io.metadataFiles(root);
     hint.read(files);
+    marks = DropMarks.among(files);
     Optional<Version> numbered = highestNumbered();
     String ofCatalog =
         named(OF_CATALOG).stream().findFirst().map(name -> name.file.url()).orElse(null);
@@ -112,6 +116,7 @@ final class TableFolder implements TableHome {
 
   private Optional<Version> highestNumbered() {
     strays.clear();
+    tombstone = null;
     List<Name> names = named(NUMBERED);
     for (int i = 0; i < names.size(); i++) {
       Name name = names.get(i);
@@ -125,7 +130,13 @@ final class TableFolder implements TableHome {
                 .formatted(root, name.file.url(), lower.getFirst().file.url()));
       }
       var version = new Version(read(name.file.url()), name.number, true);
-      if (!isUnconfirmed(version) || !isStray(version, lower)) {
+      if (tombstone == null && DropMarks.isTombstone(version.metadata())) {
+        tombstone = version;
+        if (!marks.rulesOut(version)) {
+          return Optional.empty();
+        }
+      }
+      if (!marks.rulesOut(version) && !(isUnconfirmed(version) && isStray(version, lower))) {
         return Optional.of(version);
       }
       strays.add(new Stray(name, version.metadata()));
@@ -133,16 +144,68 @@ final class TableFolder implements TableHome {
     return Optional.empty();
   }
 
+  /** Whether there is a table. It reads no version unless one has been dropped here. */
+  boolean hasTable() {
+    files = io.metadataFiles(root);
+    if (DropMarks.among(files).uuids().isEmpty()) {
+      return !named(NUMBERED).isEmpty();
+    }
+    for (int races = 0; ; races++) {
+      try {
+        return current().isPresent();
+      } catch (JobException e) {
+        if (e.code() != ErrorCode.INPUT_CHANGED || races == Slot.MAX_RACES) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Whether the last look has shown that such a table was here. */
+  boolean hasDropped(String uuid) {
+    return marks.uuids().contains(uuid)
+        || (tombstone != null && uuid.equals(tombstone.metadata().uuid()));
+  }
+
+  /** The last version of a table whose drop the last look has found unfinished. */
+  @Nullable Version tombstone() {
+    return tombstone;
+  }
+
+  void mark(Version last) {
+    io.files().put(io.urlOf(folder + DropMarks.nameFor(last)), new byte[0], Condition.ALWAYS);
+  }
+
+  /** Deletes the versions that the last look has found dropped, and the hint of one. */
+  void deleteVersions(Version last, boolean itself) {
+    boolean othersLive = strays.size() < named(NUMBERED).size() && marks.rulesOut(last);
+    Stream<Name> dead = othersLive ? strays.stream().map(Stray::name) : named(NUMBERED).stream();
+    var _ =
+        SideBySide.map(
+            dead.filter(name -> itself ? name.number == last.number() : name.number < last.number())
+                .toList(),
+            name -> {
+              io.deleteIfStill(name.file.url(), name.file.etag());
+              return name;
+            });
+    if (!othersLive && !itself) {
+      hint.delete();
+    }
+  }
+
   private boolean isUnconfirmed(Version version) {
+    TableMetadata table = version.metadata();
     return hint.number() < version.number()
-        && version.metadata().currentSnapshot() instanceof Snapshot snapshot
-        && NextVersion.jobOf(snapshot) != null;
+        && (Receipts.of(table).newest() != null
+            || (table.currentSnapshot() instanceof Snapshot snapshot
+                && NextVersion.jobOf(snapshot) != null));
   }
 
   private boolean isStray(Version version, List<Name> lower) {
     TableMetadata table = version.metadata();
     if (lower.isEmpty()) {
-      return io.store().head(io.urlOf(table.currentSnapshot().manifestListLocation())).isEmpty();
+      return table.currentSnapshot() != null
+          && io.store().head(io.urlOf(table.currentSnapshot().manifestListLocation())).isEmpty();
     }
     // The version just below may be a stray of the same table.
     Name witness =
@@ -155,6 +218,8 @@ final class TableFolder implements TableHome {
     }
     // With no hint, the lower one may be the late one: a first version that took a freed number.
     return other.uuid() != null
+        && !marks.uuids().contains(other.uuid())
+        && (witness != null || version.number() != marks.floor() + 1)
         && !other.uuid().equals(table.uuid())
         && (witness != null || other.lastUpdatedMillis() > table.lastUpdatedMillis());
   }
@@ -233,13 +298,16 @@ final class TableFolder implements TableHome {
   public void prepare(@Nullable Version base, Next next, JobTrace job, UUID key) {
     if (base != null) {
       hint.requireWritable(base.number());
+    } else if (tombstone != null) {
+      mark(tombstone);
     }
   }
 
   /** That the name was free proves nothing: a clean-up may have freed it, or a drop. */
   @Override
   public boolean commit(@Nullable Version base, Next next) {
-    put(base == null ? 1 : base.number() + 1, next.metadata());
+    int floor = Math.max(marks.floor(), tombstone == null ? 0 : tombstone.number());
+    put((base == null ? floor : base.number()) + 1, next.metadata());
     return false;
   }
 
@@ -329,7 +397,9 @@ final class TableFolder implements TableHome {
     var _ = current();
     String job = trace.job();
     for (Stray stray : strays) {
-      if (job.equals(NextVersion.jobOf(stray.metadata.currentSnapshot()))
+      if (stray.metadata.currentSnapshot() instanceof Snapshot snapshot
+          && job.equals(NextVersion.jobOf(snapshot))
+          && !DropMarks.isTombstone(stray.metadata)
           && io.files().deletesOnCondition(NextVersion.manifestPrefix(root, job) + "trial")) {
         io.files().delete(stray.name.file.url(), stray.name.file.etag());
       }

@@ -81,6 +81,13 @@ final class VersionHint {
     }
   }
 
+  /** For a table that has been dropped. Without it, readers list the folder. */
+  void delete() {
+    if (asRead instanceof Condition.IfMatch(String etag)) {
+      io.deleteIfStill(folder + NAME, etag);
+    }
+  }
+
   private void write(int number) {
     String url = io.urlOf(folder + NAME);
     io.files().put(url, Integer.toString(number).getBytes(UTF_8), asRead);

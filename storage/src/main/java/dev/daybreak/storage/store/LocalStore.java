@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The local file system, with the guarantees of an object store. */
@@ -140,6 +141,22 @@ final class LocalStore implements ObjectStore {
       version = LocalFiles.oldEtagOf(about);
     }
     return new ObjectInfo(file.toString(), about.size(), version, null);
+  }
+
+  @Override
+  public List<String> folders(String folderUrl) {
+    if (!isFolder(folderUrl)) {
+      return List.of();
+    }
+    try (Stream<Path> entries = Files.list(pathOf(folderUrl))) {
+      return entries
+          .filter(Files::isDirectory)
+          .map(path -> String.valueOf(path.getFileName()))
+          .sorted()
+          .toList();
+    } catch (IOException e) {
+      throw LocalFailures.of(folderUrl, e, Kind.TRY_AGAIN);
+    }
   }
 
   @Override

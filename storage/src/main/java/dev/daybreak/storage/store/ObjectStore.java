@@ -27,6 +27,17 @@ public interface ObjectStore {
    */
   List<ObjectInfo> list(String folderUrl, int limit);
 
+  /** The names of the folders directly below one, sorted. */
+  default List<String> folders(String folderUrl) {
+    return list(folderUrl + "/", Integer.MAX_VALUE).stream()
+        .map(object -> object.url().substring(folderUrl.length() + 1))
+        .filter(path -> path.contains("/"))
+        .map(path -> path.substring(0, path.indexOf('/')))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   /** Whether a folder exists, though it may have no object. In a bucket, its marker shows that. */
   default boolean hasFolder(String folderUrl) {
     return !list(folderUrl, 1).isEmpty();

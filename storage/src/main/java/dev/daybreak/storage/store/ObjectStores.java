@@ -156,6 +156,11 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
   }
 
   @Override
+  public List<String> folders(String folderUrl) {
+    return storeOf(folderUrl).folders(folderUrl);
+  }
+
+  @Override
   public boolean hasFolder(String folderUrl) {
     return storeOf(folderUrl).hasFolder(folderUrl);
   }

@@ -41,8 +41,8 @@ final class SnapshotSurvey {
           ErrorCode.INVALID_ARGUMENT,
           "%s has its own columns, format and partitions. Declare none.".formatted(spec.url()));
     }
-    String url = IcebergUrl.moved(spec.url(), ObjectStores::absolute);
     try {
+      String url = IcebergUrl.moved(catalog.forReading(spec.url()), ObjectStores::absolute);
       return pin(
           SnapshotReader.read(
               store,

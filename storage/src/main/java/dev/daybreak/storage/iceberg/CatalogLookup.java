@@ -1,0 +1,190 @@
+package dev.daybreak.storage.iceberg;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.storage.store.ObjectStore;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.iceberg.view.ViewMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks names up in the catalog, in any letter case that it may have them in. It changes nothing.
+ */
+public final class CatalogLookup {
+  /**
+   * A view or a function.
+   *
+   * @param name as the catalog spells it
+   * @param folder whose grants cover it
+   * @param receipt the newest that it has
+   */
+  public record Stored(
+      String name, String folder, String uuid, @Nullable String receipt, StoredSql sql) {}
+
+  /** A schema, as the catalog spells it. Its folder is null if the catalog does not say. */
+  public record Schema(
+      String name,
+      @Nullable String folder,
+      @Nullable String receipt,
+      Map<String, String> properties) {}
+
+  /** What a schema holds, in the order of the names. */
+  public record Contents(List<TableInfo> tables, List<Stored> views, List<Stored> functions) {}
+
+  private final Catalog catalog;
+  private final ObjectStore store;
+  private final Consumer<String> check;
+  private final String right;
+
+  /**
+   * Takes a check that throws for a place to which the caller lacks the right: "read" or "write".
+   */
+  public CatalogLookup(Catalog catalog, ObjectStore store, Consumer<String> check, String right) {
+    this.catalog = catalog;
+    this.store = store;
+    this.check = check;
+    this.right = right;
+  }
+
+  public Optional<TableInfo> table(String name) {
+    return first(name, this::tableSpelt);
+  }
+
+  public Optional<Stored> stored(StoredSql.Kind kind, String name) {
+    return first(name, spelt -> storedSpelt(kind, spelt));
+  }
+
+  /** The same with no listing: the name is tried as it is, and in lower case. */
+  public Optional<Stored> storedQuickly(StoredSql.Kind kind, String name) {
+    return Stream.of(name, NameCase.fold(name))
+        .distinct()
+        .filter(IcebergUrl::isName)
+        .flatMap(spelt -> storedSpelt(kind, spelt).stream())
+        .findFirst();
+  }
+
+  private <T> Optional<T> first(String name, Function<String, Optional<T>> look) {
+    return catalog
+        .directory(name)
+        .spellings(name)
+        .flatMap(spelt -> look.apply(spelt).stream())
+        .findFirst();
+  }
+
+  private Optional<TableInfo> tableSpelt(String name) {
+    var io = new StoreIo(store, check);
+    return io.briefly(
+        name,
+        () ->
+            catalog
+                .directory(name)
+                .urlOf(name)
+                .flatMap(
+                    url -> {
+                      requireRight(name, IcebergUrl.place(url));
+                      return catalog
+                          .homeOf(url, io)
+                          .current()
+                          .map(found -> TableInfo.of(name, url, found.metadata()));
+                    }));
+  }
+
+  private Optional<Stored> storedSpelt(StoredSql.Kind kind, String name) {
+    Slot.Content<ViewMetadata> found =
+        catalog.directory(name).stored(kind, name, new StoreIo(store, check)).look();
+    return found
+        .value()
+        .map(
+            view -> {
+              requireRight(name, StoreIo.plain(view.location()));
+              return new Stored(
+                  name,
+                  view.location(),
+                  view.uuid(),
+                  found.receipts().newest(),
+                  StoredSql.of(view, name));
+            });
+  }
+
+  private void requireRight(String name, String folder) {
+    var _ =
+        Catalog.checkFolder(
+            IcebergUrl.inCatalog(name),
+            right,
+            () -> {
+              check.accept(folder + "/metadata");
+              return folder;
+            });
+  }
+
+  /** It needs no grant, so only a caller that has one may show its properties. */
+  public Optional<Schema> schema(String name) {
+    Directory directory = catalog.directory(name + ".any");
+    for (String spelt : new LinkedHashSet<>(List.of(name, NameCase.fold(name)))) {
+      var found = directory.schema(spelt, new StoreIo(store, _ -> {})).look();
+      if (found.value().isPresent()) {
+        Map<String, String> properties = new TreeMap<>(found.value().get());
+        properties.keySet().removeIf(TableInfo::isOwn);
+        return Optional.of(
+            new Schema(spelt, directory.folderOf(spelt), found.receipts().newest(), properties));
+      }
+    }
+    return Optional.empty();
+  }
+
+  public List<String> schemas(@Nullable String parent) {
+    return catalog
+        .directory(requireNonNullElse(parent, "default") + ".any")
+        .schemas(parent)
+        .stream()
+        .sorted()
+        .toList();
+  }
+
+  /**
+   * All that a schema holds. It fails if any of it cannot be read, and so never gives a part.
+   *
+   * @param hide whether to leave out what the caller has no right to, instead of failing
+   */
+  public Contents contents(String schema, boolean hide) {
+    List<String> names =
+        catalog.directory(schema + ".any").names(schema).stream()
+            .sorted()
+            .map(last -> schema + "." + last)
+            .toList();
+    return new Contents(
+        each(names, hide, this::tableSpelt),
+        each(names, hide, name -> storedSpelt(StoredSql.Kind.VIEW, name)),
+        each(names, hide, name -> storedSpelt(StoredSql.Kind.FUNCTION, name)));
+  }
+
+  private static <T> List<T> each(
+      List<String> names, boolean hide, Function<String, Optional<T>> look) {
+    return SideBySide.map(
+            names,
+            name -> {
+              try {
+                return look.apply(name);
+              } catch (JobException e) {
+                if (!hide || e.code() != ErrorCode.ACCESS_DENIED) {
+                  throw e;
+                }
+                return Optional.<T>empty();
+              }
+            })
+        .stream()
+        .flatMap(Optional::stream)
+        .toList();
+  }
+}

@@ -1,0 +1,152 @@
+package dev.daybreak.storage.iceberg;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.TableEdit;
+import dev.daybreak.storage.store.StoreException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates a table with no rows, or changes a table's definition, once. Like {@link TableCommit} it
+ * builds only on a version that surely lacks the job's receipt, and succeeds only on seeing that.
+ *
+ * <p>A REST catalog takes no condition on a table's version, only on its snapshot. So there each
+ * change also adds a snapshot with the same rows, which a request that comes late cannot pass.
+ */
+final class DefinitionCommit {
+  private final StoreIo io;
+  private final String url;
+  private final String root;
+  private final String name;
+  private final String job;
+  private final TableHome home;
+  private final JobTrace trace;
+  private Attempt attempt;
+
+  DefinitionCommit(Catalog catalog, StoreIo io, String url, Attempt attempt) {
+    this.io = io;
+    this.url = url;
+    this.attempt = attempt;
+    root = IcebergUrl.place(url);
+    name = requireNonNullElse(IcebergUrl.catalogName(url), root);
+    job = attempt.job();
+    home = catalog.homeOf(url, io);
+    trace = new JobTrace(io, root, job);
+  }
+
+  /** Edits the table of this UUID. */
+  void change(String uuid, UnaryOperator<TableMetadata> edit) {
+    until(
+        current -> {
+          if (current == null || !uuid.equals(String.valueOf(current.metadata().uuid()))) {
+            throw attempt.overtaken(name);
+          }
+          if (Targets.obstacle(current, root) instanceof JobException obstacle) {
+            throw obstacle;
+          }
+          attempt.requireTraceable(Receipts.of(current.metadata()), name);
+          send(current, next(current.metadata(), edit));
+          return false;
+        });
+  }
+
+  /**
+   * Returns false if another table has the name. Then no try of this job can create it any more.
+   */
+  boolean create(List<TableEdit> definition) {
+    var taken = new AtomicBoolean();
+    String uuid = NextVersion.uuidOf(job).toString();
+    until(
+        current -> {
+          if (home instanceof TableFolder folder && folder.hasDropped(uuid)) {
+            return true;
+          }
+          if (attempt.again() && home.showsCreationBy(trace)) {
+            // The rename may have landed since the look.
+            if (home.current().filter(now -> trace.isNamedIn(now.metadata())).isPresent()) {
+              return true;
+            }
+            throw Attempt.unknown(name);
+          }
+          if (current != null) {
+            home.deleteStraysOf(trace);
+            taken.set(true);
+            return true;
+          }
+          TableMetadata.Builder first =
+              TableMetadata.buildFrom(
+                      TableEdits.define(definition, null, IcebergUrl.location(url), io))
+                  .setProperties(Map.of(NextVersion.CREATOR_KEY, job, Receipts.KEY, job));
+          TableMetadata made =
+              (IcebergUrl.isInCatalog(url) ? first : first.assignUUID(uuid)).build();
+          send(null, new TableHome.Next(made, made.changes()));
+          return false;
+        });
+    return !taken.get();
+  }
+
+  /** Looks and takes a step, until the table shows the job or the step says that it is done. */
+  private void until(Predicate<TableHome.@Nullable Version> step) {
+    for (int races = 0; races <= Slot.MAX_RACES; races++) {
+      try {
+        if (io.briefly(root, () -> isDone(step))) {
+          return;
+        }
+      } catch (StoreException e) {
+        if (e.kind() != StoreException.Kind.CONDITION_FAILED) {
+          throw e;
+        }
+      } catch (JobException e) {
+        // Another writer may have cleaned up the version that was being read.
+        if (e.code() != ErrorCode.INPUT_CHANGED) {
+          throw e;
+        }
+      }
+    }
+    throw Attempt.contended(name);
+  }
+
+  private boolean isDone(Predicate<TableHome.@Nullable Version> step) {
+    TableHome.Version current = home.settled().orElse(null);
+    if (current != null && trace.isNamedIn(current.metadata())) {
+      home.announce(current);
+      return true;
+    }
+    return step.test(current);
+  }
+
+  private void send(TableHome.@Nullable Version base, TableHome.Next next) {
+    home.prepare(base, next, trace, NextVersion.uuidOf(job));
+    // Even a refusal may answer a proxy's second copy of a request that worked.
+    attempt = attempt.repeated();
+    var _ = home.commit(base, next);
+  }
+
+  private TableHome.Next next(TableMetadata base, UnaryOperator<TableMetadata> edit) {
+    Map<String, String> receipts = Map.of(Receipts.KEY, Receipts.of(base).with(job));
+    if (!IcebergUrl.isInCatalog(url)) {
+      TableMetadata next =
+          TableMetadata.buildFrom(edit.apply(base)).setProperties(receipts).build();
+      return new TableHome.Next(next, next.changes());
+    }
+    var standIn = new StandIn(base, false, home.nowMillis());
+    var draft =
+        new Draft(
+            io,
+            edit.apply(standIn.base()),
+            NextVersion.manifestPrefix(IcebergUrl.location(url), job) + NextVersion.IN_CATALOG,
+            NextVersion.uuidOf(job).getLeastSignificantBits() & Long.MAX_VALUE);
+    draft.table().newFastAppend().set(NextVersion.JOB_KEY, job).commit();
+    return standIn.successor(
+        TableMetadata.buildFrom(draft.current()).setProperties(receipts).build());
+  }
+}

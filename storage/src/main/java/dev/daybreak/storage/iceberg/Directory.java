@@ -1,0 +1,72 @@
+package dev.daybreak.storage.iceberg;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.iceberg.view.ViewMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the names of tables, views, functions and schemas. A name is {@code NAMESPACE.NAME}, and is
+ * taken as it is spelt. Calls fail as a store's do.
+ *
+ * <p>Each {@code StoreIo} stands for the caller's grants.
+ */
+sealed interface Directory permits Warehouse, RestDirectory {
+  /** The spellings that a name may have here, the best first. */
+  Stream<String> spellings(String name);
+
+  /** The URL by which jobs name a table, with its folder. Empty if there is none. */
+  Optional<String> urlOf(String table);
+
+  /** The same for a table that does not exist, in a schema that must. Nothing is created. */
+  String newUrl(String table, @Nullable String location);
+
+  /** The folder that a new name would get, in a schema that must exist. */
+  String newFolder(String name);
+
+  boolean hasSchema(String name);
+
+  /** The names in a schema, without its own, that may be those of tables, views or functions. */
+  List<String> names(String schema);
+
+  List<String> schemas(@Nullable String parent);
+
+  /** A schema's properties. */
+  Slot<Map<String, String>> schema(String name, StoreIo io);
+
+  /** The folder whose grants cover a schema; null if only the catalog can choose one. */
+  @Nullable String folderOf(String schema);
+
+  Slot<ViewMetadata> stored(StoredSql.Kind kind, String name, StoreIo io);
+
+  /** Returns once the table of this UUID no longer has the name. */
+  void drop(String url, String uuid, StoreIo io, String job);
+
+  /** Returns once the table of this UUID has the new name. */
+  void rename(String from, String to, String uuid, Attempt attempt);
+
+  static String schemaOf(String name) {
+    return name.substring(0, name.lastIndexOf('.'));
+  }
+
+  static String lastOf(String name) {
+    return name.substring(name.lastIndexOf('.') + 1);
+  }
+
+  static JobException isView(String name) {
+    return new JobException(
+        ErrorCode.OUTPUT_EXISTS,
+        "Cannot create the table %s: the catalog has a view of that name.".formatted(name));
+  }
+
+  static JobException noSchema(String name) {
+    return new JobException(
+        ErrorCode.TABLE_NOT_FOUND,
+        "Cannot create %s: the catalog has no namespace %s. Create it, or correct the name."
+            .formatted(name, schemaOf(name)));
+  }
+}

@@ -1,0 +1,58 @@
+package dev.daybreak.storage.iceberg;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.storage.store.ObjectInfo;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.iceberg.TableMetadata;
+
+/**
+ * What dropped tables have left in a metadata folder: for each an empty file, {@code
+ * dropped-NUMBER-UUID}, with the number of its last version.
+ *
+ * <p>Invariant: no number is used twice. A new table starts above the marks, so a delete that comes
+ * late takes none of its versions, and a version that comes late is not taken for one of them.
+ *
+ * @param floor the highest of their numbers
+ */
+record DropMarks(Set<String> uuids, int floor) {
+  /** The property of a table's last version, whose commit drops it. It has the job's id. */
+  static final String TOMBSTONE_KEY = "daybreak.dropped-by";
+
+  private static final Pattern NAME = Pattern.compile(".*/dropped-(\\d{1,9})-([^/.]+)");
+
+  static DropMarks among(List<ObjectInfo> files) {
+    Set<String> uuids = new HashSet<>();
+    int floor = 0;
+    for (ObjectInfo file : files) {
+      Matcher name = NAME.matcher(file.url());
+      if (name.matches()) {
+        floor = Math.max(floor, Integer.parseInt(requireNonNull(name.group(1))));
+        uuids.add(requireNonNull(name.group(2)));
+      }
+    }
+    return new DropMarks(uuids, floor);
+  }
+
+  static String nameFor(TableHome.Version tombstone) {
+    return "dropped-%d-%s".formatted(tombstone.number(), tombstone.metadata().uuid());
+  }
+
+  static boolean isTombstone(TableMetadata table) {
+    return table.properties().containsKey(TOMBSTONE_KEY);
+  }
+
+  /**
+   * Whether the version is of a dropped table, or of a creation that was overtaken by a drop. Other
+   * engines know no marks, and start a new table at 1.
+   */
+  boolean rulesOut(TableHome.Version version) {
+    TableMetadata table = version.metadata();
+    return uuids.contains(String.valueOf(table.uuid()))
+        || (version.number() <= floor && table.properties().containsKey(NextVersion.CREATOR_KEY));
+  }
+}

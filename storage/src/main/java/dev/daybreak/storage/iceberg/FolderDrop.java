@@ -1,0 +1,63 @@
+package dev.daybreak.storage.iceberg;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.storage.store.StoreException;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.TableMetadata;
+
+/**
+ * Drops a table that has no catalog, and deletes its files. Any number of leaders may be at it.
+ *
+ * <p>A last version, the tombstone, drops the table, as a commit that races with its writers. It is
+ * deleted last, so whoever finds it can finish the work. See {@link DropMarks} for late requests.
+ */
+record FolderDrop(StoreIo io, String root, String uuid) {
+  void run(String job) {
+    for (int races = 0; races <= Slot.MAX_RACES; races++) {
+      try {
+        if (io.briefly(root, () -> isGone(job))) {
+          return;
+        }
+      } catch (StoreException e) {
+        if (e.kind() != StoreException.Kind.CONDITION_FAILED) {
+          throw e;
+        }
+      } catch (JobException e) {
+        // Another leader has deleted what was being read.
+        if (e.code() != ErrorCode.INPUT_CHANGED) {
+          throw e;
+        }
+      }
+    }
+    throw Attempt.contended(root);
+  }
+
+  private boolean isGone(String job) {
+    var home = new TableFolder(io, root);
+    TableHome.Version current = home.settled().orElse(null);
+    if (current != null && uuid.equals(String.valueOf(current.metadata().uuid()))) {
+      if (!current.writable()) {
+        throw requireNonNull(Targets.obstacle(current, root));
+      }
+      TableMetadata last =
+          TableMetadata.buildFrom(current.metadata())
+              .setProperties(Map.of(DropMarks.TOMBSTONE_KEY, job))
+              .build();
+      var _ = home.commit(current, new TableHome.Next(last, last.changes()));
+      return false;
+    }
+    if (home.tombstone() instanceof TableHome.Version tombstone
+        && uuid.equals(String.valueOf(tombstone.metadata().uuid()))) {
+      home.mark(tombstone);
+      home.deleteVersions(tombstone, false);
+      TableMetadata table = tombstone.metadata();
+      var _ = new DeadFiles(io, root, table).delete(table.snapshots(), List.of());
+      home.deleteVersions(tombstone, true);
+    }
+    return true;
+  }
+}

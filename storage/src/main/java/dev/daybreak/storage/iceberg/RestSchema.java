@@ -1,0 +1,61 @@
+package dev.daybreak.storage.iceberg;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.rest.ResourcePaths;
+import org.apache.iceberg.rest.requests.CreateNamespaceRequest;
+import org.apache.iceberg.rest.requests.UpdateNamespacePropertiesRequest;
+import org.apache.iceberg.rest.responses.CreateNamespaceResponse;
+import org.apache.iceberg.rest.responses.GetNamespaceResponse;
+import org.apache.iceberg.rest.responses.UpdateNamespacePropertiesResponse;
+
+/**
+ * A namespace of a REST catalog, whose properties hold its receipts. Only its creation is
+ * conditional.
+ */
+final class RestSchema implements Slot<Map<String, String>> {
+  private final CatalogClient client;
+  private final Namespace name;
+  private Optional<Map<String, String>> seen = Optional.empty();
+
+  RestSchema(CatalogClient client, Namespace name) {
+    this.client = client;
+    this.name = name;
+  }
+
+  @Override
+  public Content<Map<String, String>> look() {
+    seen =
+        client
+            .get(paths -> paths.namespace(name), Map.of(), GetNamespaceResponse.class)
+            .map(GetNamespaceResponse::properties);
+    return new Content<>(seen, Receipts.parse(seen.orElse(Map.of()).get(Receipts.KEY)));
+  }
+
+  @Override
+  public void send(Content<Map<String, String>> next) {
+    if (next.value().isEmpty()) {
+      client.delete(paths -> paths.namespace(name), Map.of());
+      return;
+    }
+    Map<String, String> properties = new HashMap<>(next.value().get());
+    properties.put(Receipts.KEY, next.receipts().text());
+    if (seen.isEmpty()) {
+      var request = CreateNamespaceRequest.builder().withNamespace(name).setProperties(properties);
+      var _ =
+          client.post(ResourcePaths::namespaces, request.build(), CreateNamespaceResponse.class);
+      return;
+    }
+    var request = UpdateNamespacePropertiesRequest.builder();
+    Map<String, String> old = seen.get();
+    old.keySet().stream().filter(key -> !properties.containsKey(key)).forEach(request::remove);
+    properties.entrySet().removeAll(old.entrySet());
+    var _ =
+        client.post(
+            paths -> paths.namespaceProperties(name),
+            request.updateAll(properties).build(),
+            UpdateNamespacePropertiesResponse.class);
+  }
+}

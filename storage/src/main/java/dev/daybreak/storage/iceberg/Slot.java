@@ -1,0 +1,54 @@
+package dev.daybreak.storage.iceberg;
+
+import dev.daybreak.storage.store.StoreException;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/** A place in a {@link Directory} for one view, function or schema. */
+interface Slot<T> {
+  /** How often a change is tried while others win the race, before its caller pauses. */
+  int MAX_RACES = 10;
+
+  /** What a look finds. A value that has been removed may leave its receipts. */
+  record Content<T>(Optional<T> value, Receipts receipts) {}
+
+  Content<T> look();
+
+  /**
+   * Replaces the content of the last look. Only the next look can tell whether that has worked.
+   *
+   * @throws StoreException as {@code CONDITION_FAILED} if it has seen another's change
+   */
+  void send(Content<T> next);
+
+  default Optional<T> get() {
+    return look().value();
+  }
+
+  /**
+   * Applies an edit, unless the receipts show that to have been done, or it would change nothing.
+   */
+  default void change(String name, Attempt attempt, UnaryOperator<Optional<T>> edit) {
+    for (int races = 0; races <= MAX_RACES; races++) {
+      Content<T> found = look();
+      if (found.receipts().has(attempt.job())) {
+        return;
+      }
+      Optional<T> next = edit.apply(found.value());
+      if (next.equals(found.value())) {
+        return;
+      }
+      if (found.value().isPresent()) {
+        attempt.requireTraceable(found.receipts(), name);
+      }
+      try {
+        send(new Content<>(next, found.receipts().and(attempt.job())));
+      } catch (StoreException e) {
+        if (e.kind() != StoreException.Kind.CONDITION_FAILED) {
+          throw e;
+        }
+      }
+    }
+    throw Attempt.contended(name);
+  }
+}

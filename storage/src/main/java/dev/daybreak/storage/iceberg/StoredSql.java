@@ -1,0 +1,130 @@
+package dev.daybreak.storage.iceberg;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.NameCase;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.PropertyUtil;
+import org.apache.iceberg.view.ImmutableSQLViewRepresentation;
+import org.apache.iceberg.view.ImmutableViewVersion;
+import org.apache.iceberg.view.SQLViewRepresentation;
+import org.apache.iceberg.view.ViewMetadata;
+import org.apache.iceberg.view.ViewProperties;
+import org.apache.iceberg.view.ViewVersion;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stored view or function, which is kept as an Iceberg view.
+ *
+ * @param sql a view's query, or what follows a function's name
+ * @param namespace where the bare names in it are looked for
+ * @param settings under which it was defined, as far as they can change its meaning
+ * @param columns a view's
+ * @param sources the names that its query gave those columns; empty if they go by position
+ */
+public record StoredSql(
+    String sql,
+    String dialect,
+    String namespace,
+    Map<String, String> settings,
+    List<TableInfo.Column> columns,
+    List<String> sources,
+    Map<String, String> properties) {
+  /** Spark's own key. */
+  private static final String SOURCES_KEY = "spark.query-column-names";
+
+  private static final String SETTING = "daybreak.setting.";
+
+  /** Functions have names of their own, beside those of tables and views. */
+  public enum Kind {
+    VIEW,
+    FUNCTION;
+
+    public String word() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  static StoredSql of(ViewMetadata view, String name) {
+    ViewVersion version = view.currentVersion();
+    SQLViewRepresentation text =
+        version.representations().stream()
+            .filter(SQLViewRepresentation.class::isInstance)
+            .map(SQLViewRepresentation.class::cast)
+            .max(Comparator.comparing(each -> NameCase.same(each.dialect(), "spark")))
+            .orElseThrow(
+                () -> new JobException(ErrorCode.NOT_SUPPORTED, name + " is not written in SQL."));
+    Map<String, String> properties = new TreeMap<>(view.properties());
+    String sources = properties.remove(SOURCES_KEY);
+    properties.keySet().removeIf(TableInfo::isOwn);
+    return new StoredSql(
+        text.sql(),
+        NameCase.fold(text.dialect()),
+        version.defaultNamespace().isEmpty()
+            ? Directory.schemaOf(name)
+            : version.defaultNamespace().toString(),
+        PropertyUtil.propertiesWithPrefix(version.summary(), SETTING),
+        TableInfo.columnsOf(view.schema()),
+        sources == null || sources.isEmpty() ? List.of() : List.of(sources.split(",", -1)),
+        properties);
+  }
+
+  /** The view's next metadata, with this as its current version and with these properties only. */
+  ViewMetadata after(@Nullable ViewMetadata base, String folder) {
+    var version =
+        ImmutableViewVersion.builder()
+            .versionId(1)
+            .schemaId(0)
+            .timestampMillis(System.currentTimeMillis())
+            .defaultNamespace(Namespace.of(namespace.split("\\.", -1)))
+            .addRepresentations(
+                ImmutableSQLViewRepresentation.builder().sql(sql).dialect(dialect).build());
+    settings.forEach((key, value) -> version.putSummary(SETTING + key, value));
+    Map<String, String> all = new TreeMap<>(properties);
+    all.put(SOURCES_KEY, String.join(",", sources));
+    ViewMetadata.Builder next =
+        base == null
+            ? ViewMetadata.builder().assignUUID(UUID.randomUUID().toString()).setLocation(folder)
+            : ViewMetadata.buildFrom(base);
+    if (base != null) {
+      if (base.currentVersion().representations().stream()
+          .anyMatch(
+              each ->
+                  each instanceof SQLViewRepresentation old && !old.dialect().equals(dialect))) {
+        all.put(ViewProperties.REPLACE_DROP_DIALECT_ALLOWED, "true");
+      }
+      next.removeProperties(
+          base.properties().keySet().stream()
+              .filter(key -> !all.containsKey(key) && !TableInfo.isOwn(key))
+              .collect(Collectors.toSet()));
+    }
+    return next.setProperties(all).setCurrentVersion(version.build(), schema()).build();
+  }
+
+  /** It is only shown. A query gets its types from the view's text. */
+  private Schema schema() {
+    var ids = new AtomicInteger();
+    return new Schema(
+        columns.stream()
+            .map(
+                column ->
+                    Types.NestedField.optional(
+                        ids.incrementAndGet(),
+                        column.name(),
+                        column.type() == null
+                            ? Types.StringType.get()
+                            : TableEdits.typeOf(column.type(), ids),
+                        column.comment()))
+            .toList());
+  }
+}

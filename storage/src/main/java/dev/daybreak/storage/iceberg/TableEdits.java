@@ -1,0 +1,242 @@
+package dev.daybreak.storage.iceberg;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.TableEdit;
+import dev.daybreak.plan.table.Transform;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.NullOrder;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.ReplaceSortOrder;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.UpdatePartitionSpec;
+import org.apache.iceberg.UpdateSchema;
+import org.apache.iceberg.exceptions.ValidationException;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.expressions.Term;
+import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
+
+/** Makes a table's next definition. The library judges what Iceberg allows. */
+final class TableEdits {
+  private final Draft draft;
+  private final boolean isNew;
+
+  private TableEdits(Draft draft, boolean isNew) {
+    this.draft = draft;
+    this.isNew = isNew;
+  }
+
+  static TableMetadata apply(List<TableEdit> edits, TableMetadata base, StoreIo io) {
+    return new TableEdits(new Draft(io, base), false).apply(edits);
+  }
+
+  /** The table that these edits make of one with no columns, or of the one that it replaces. */
+  static TableMetadata define(
+      List<TableEdit> edits, @Nullable TableMetadata replaced, String location, StoreIo io) {
+    Map<String, String> properties = new HashMap<>();
+    for (TableEdit edit : edits) {
+      if (edit instanceof TableEdit.SetProperties(var values)) {
+        properties.putAll(values);
+      }
+    }
+    TableMetadata empty =
+        TableMetadata.newTableMetadata(
+            new Schema(), PartitionSpec.unpartitioned(), location, Map.of());
+    TableMetadata made =
+        new TableEdits(new Draft(io, empty), true)
+            .apply(
+                edits.stream().filter(edit -> !(edit instanceof TableEdit.SetProperties)).toList());
+    return judged(
+        () ->
+            replaced == null
+                ? TableMetadata.newTableMetadata(made.schema(), made.spec(), location, properties)
+                : replaced.buildReplacement(
+                    made.schema(), made.spec(), made.sortOrder(), replaced.location(), properties));
+  }
+
+  private TableMetadata apply(List<TableEdit> edits) {
+    for (TableEdit edit : edits) {
+      var _ =
+          judged(
+              () -> {
+                apply(edit, draft.table());
+                return true;
+              });
+    }
+    var _ = SnapshotSchema.of(draft.current(), "The table");
+    if (draft.current().schema().columns().isEmpty()) {
+      throw invalid("A table needs at least one column.");
+    }
+    return draft.current();
+  }
+
+  private static <T> T judged(Supplier<T> work) {
+    try {
+      return work.get();
+    } catch (IllegalArgumentException | ValidationException | UnsupportedOperationException e) {
+      throw invalid(e.getMessage() + ".");
+    }
+  }
+
+  private void apply(TableEdit edit, BaseTable table) {
+    Schema schema = table.schema();
+    switch (edit) {
+      case TableEdit.AddColumn add -> addColumn(add, table);
+      case TableEdit.DropColumn(var path, var ifExists) -> {
+        if (!ifExists || find(path, schema) != null) {
+          table.updateSchema().deleteColumn(nameOf(path, schema)).commit();
+        }
+      }
+      case TableEdit.RenameColumn(var path, var name) ->
+          table.updateSchema().renameColumn(nameOf(path, schema), name).commit();
+      case TableEdit.ChangeType(var path, var type) -> {
+        String column = nameOf(path, schema);
+        var wanted = typeOf(type, new AtomicInteger());
+        if (wanted.isPrimitiveType()) {
+          table.updateSchema().updateColumn(column, wanted.asPrimitiveType()).commit();
+        } else if (!type.equals(IcebergTypes.sqlType(schema.findField(column)))) {
+          throw invalid("Change the fields of %s one at a time.".formatted(column));
+        }
+      }
+      case TableEdit.AllowNulls(var path) ->
+          table.updateSchema().makeColumnOptional(nameOf(path, schema)).commit();
+      case TableEdit.CommentColumn(var path, var comment) ->
+          table.updateSchema().updateColumnDoc(nameOf(path, schema), comment).commit();
+      case TableEdit.MoveColumn(var path, var after) -> {
+        String column = nameOf(path, schema);
+        (after == null
+                ? table.updateSchema().moveFirst(column)
+                : table
+                    .updateSchema()
+                    .moveAfter(
+                        column, nameOf(Nodes.concat(parentOf(path), List.of(after)), schema)))
+            .commit();
+      }
+      case TableEdit.AddPartitionField(var column, var transform, var name) ->
+          table
+              .updateSpec()
+              .addField(name, termOf(nameOf(List.of(column), schema), transform))
+              .commit();
+      case TableEdit.DropPartitionField(var column, var transform) -> {
+        UpdatePartitionSpec spec = table.updateSpec();
+        (find(List.of(column), schema) == null
+                ? spec.removeField(column)
+                : spec.removeField(termOf(nameOf(List.of(column), schema), transform)))
+            .commit();
+      }
+      case TableEdit.SetProperties(var values) -> {
+        var update = table.updateProperties();
+        values.forEach(update::set);
+        update.commit();
+      }
+      case TableEdit.UnsetProperties(var keys) -> {
+        var update = table.updateProperties();
+        keys.forEach(update::remove);
+        update.commit();
+      }
+      case TableEdit.OrderWrites(var keys) -> {
+        ReplaceSortOrder order = table.replaceSortOrder().caseSensitive(false);
+        for (TableEdit.Key key : keys) {
+          NullOrder nulls = key.nullsFirst() ? NullOrder.NULLS_FIRST : NullOrder.NULLS_LAST;
+          var _ =
+              key.descending() ? order.desc(key.column(), nulls) : order.asc(key.column(), nulls);
+        }
+        order.commit();
+      }
+    }
+  }
+
+  private void addColumn(TableEdit.AddColumn add, BaseTable table) {
+    List<String> path = add.path();
+    if (find(path, table.schema()) != null) {
+      if (add.ifAbsent()) {
+        return;
+      }
+      throw invalid("There already is a column \"%s\".".formatted(String.join(".", path)));
+    }
+    if (add.required() && !isNew) {
+      throw invalid("A new column is null in the rows that the table has. Leave NOT NULL out.");
+    }
+    String parent = path.size() == 1 ? null : nameOf(parentOf(path), table.schema());
+    var type = typeOf(add.type(), new AtomicInteger());
+    UpdateSchema update = table.updateSchema();
+    (add.required()
+            ? update.allowIncompatibleChanges().addRequiredColumn(parent, path.getLast(), type)
+            : update.addColumn(parent, path.getLast(), type))
+        .commit();
+  }
+
+  private static List<String> parentOf(List<String> path) {
+    return path.subList(0, path.size() - 1);
+  }
+
+  private static Types.@Nullable NestedField find(List<String> path, Schema schema) {
+    return schema.caseInsensitiveFindField(String.join(".", path));
+  }
+
+  /** As the table spells it. */
+  private static String nameOf(List<String> path, Schema schema) {
+    if (find(path, schema) instanceof Types.NestedField column) {
+      return schema.findColumnName(column.fieldId());
+    }
+    throw new JobException(
+        ErrorCode.UNKNOWN_NAME,
+        "The table has no column \"%s\".".formatted(String.join(".", path)));
+  }
+
+  private static Term termOf(String column, Transform transform) {
+    return switch (transform.kind()) {
+      case IDENTITY -> Expressions.ref(column);
+      case YEAR -> Expressions.year(column);
+      case MONTH -> Expressions.month(column);
+      case DAY -> Expressions.day(column);
+      case HOUR -> Expressions.hour(column);
+      case BUCKET -> Expressions.bucket(column, transform.width());
+      case TRUNCATE -> Expressions.truncate(column, transform.width());
+      case VOID -> throw invalid("A table cannot be partitioned by void.");
+    };
+  }
+
+  /** The type in which a table keeps such values. Its parts get the next ids. */
+  static org.apache.iceberg.types.Type typeOf(Type type, AtomicInteger ids) {
+    List<Types.NestedField> parts =
+        type.children().stream()
+            .map(
+                part ->
+                    Types.NestedField.optional(
+                        ids.incrementAndGet(), part.name(), typeOf(part.type(), ids)))
+            .toList();
+    return switch (type.kind()) {
+      case ARRAY -> Types.ListType.ofOptional(parts.getFirst().fieldId(), parts.getFirst().type());
+      case MAP ->
+          Types.MapType.ofOptional(
+              parts.getFirst().fieldId(),
+              parts.getLast().fieldId(),
+              parts.getFirst().type(),
+              parts.getLast().type());
+      case STRUCT -> Types.StructType.of(parts);
+      case TINYINT, SMALLINT -> Types.IntegerType.get();
+      case HUGEINT -> Types.DecimalType.of(Type.MAX_PRECISION, 0);
+      default -> {
+        if (type.kind() == Type.Kind.INTERVAL || type.nanos()) {
+          throw new JobException(
+              ErrorCode.NOT_SUPPORTED, "No table or view can hold the type %s.".formatted(type));
+        }
+        yield IcebergTypes.icebergType(type);
+      }
+    };
+  }
+
+  private static JobException invalid(String message) {
+    return new JobException(ErrorCode.INVALID_ARGUMENT, message);
+  }
+}

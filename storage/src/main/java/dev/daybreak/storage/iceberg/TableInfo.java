@@ -1,0 +1,120 @@
+package dev.daybreak.storage.iceberg;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.Transform;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.apache.iceberg.HistoryEntry;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table's definition, as it was at one look.
+ *
+ * @param name as the catalog spells it
+ * @param url by which jobs name it, with its folder
+ * @param receipt the newest that it has
+ * @param properties without Daybreak's own
+ * @param snapshots the oldest first
+ */
+public record TableInfo(
+    String name,
+    String url,
+    String uuid,
+    @Nullable String receipt,
+    List<Column> columns,
+    List<PartitionField> partitioning,
+    Map<String, String> properties,
+    int formatVersion,
+    @Nullable Long currentSnapshot,
+    List<SnapshotInfo> snapshots) {
+  /** Its type is null if SQL has none for it. */
+  public record Column(
+      String name, @Nullable Type type, boolean required, @Nullable String comment) {}
+
+  /** Its transform is null if it is unknown. */
+  public record PartitionField(String column, @Nullable Transform transform) {}
+
+  /**
+   * One of its snapshots.
+   *
+   * @param madeCurrentMillis each time that it became the current one, as far as the log goes back
+   */
+  public record SnapshotInfo(
+      long id,
+      @Nullable Long parent,
+      long millis,
+      List<Long> madeCurrentMillis,
+      @Nullable String operation,
+      @Nullable String manifestList,
+      Map<String, String> summary) {}
+
+  static TableInfo of(String name, String url, TableMetadata table) {
+    Map<String, String> properties = new TreeMap<>(table.properties());
+    properties.keySet().removeIf(TableInfo::isOwn);
+    Map<Long, List<Long>> log =
+        table.snapshotLog().stream()
+            .collect(
+                Collectors.groupingBy(
+                    HistoryEntry::snapshotId,
+                    Collectors.mapping(HistoryEntry::timestampMillis, Collectors.toList())));
+    return new TableInfo(
+        name,
+        url,
+        String.valueOf(table.uuid()),
+        Receipts.of(table).newest(),
+        columnsOf(table.schema()),
+        table.spec().fields().stream()
+            .filter(field -> !field.transform().isVoid())
+            .map(
+                field ->
+                    new PartitionField(
+                        table.schema().findColumnName(field.sourceId()),
+                        Transform.parse(field.transform().toString())))
+            .toList(),
+        properties,
+        table.formatVersion(),
+        table.currentSnapshot() == null ? null : table.currentSnapshot().snapshotId(),
+        table.snapshots().stream()
+            .sorted(
+                Comparator.comparingLong(Snapshot::sequenceNumber)
+                    .thenComparingLong(Snapshot::timestampMillis))
+            .map(
+                each ->
+                    new SnapshotInfo(
+                        each.snapshotId(),
+                        each.parentId(),
+                        each.timestampMillis(),
+                        log.getOrDefault(each.snapshotId(), List.of()),
+                        each.operation(),
+                        each.manifestListLocation(),
+                        requireNonNullElse(each.summary(), Map.of())))
+            .toList());
+  }
+
+  static List<Column> columnsOf(Schema schema) {
+    return schema.columns().stream()
+        .map(
+            column ->
+                new Column(
+                    column.name(), IcebergTypes.sqlType(column), column.isRequired(), column.doc()))
+        .toList();
+  }
+
+  /** Whether a property is Daybreak's own record, which no statement may set. */
+  public static boolean isOwn(String key) {
+    return key.startsWith("daybreak.");
+  }
+
+  public String folder() {
+    return IcebergUrl.location(url);
+  }
+}

@@ -1,0 +1,153 @@
+package dev.daybreak.storage.iceberg;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.storage.store.ObjectStore;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.util.JsonUtil;
+import org.apache.iceberg.view.ViewMetadata;
+import org.apache.iceberg.view.ViewMetadataParser;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names that are folders, as in Hadoop's catalog: {@code NAMESPACE.TABLE} is the table at {@code
+ * URL/NAMESPACE/TABLE}. A view or a function is a {@link SlotFile} in the metadata folder of its
+ * name.
+ */
+record Warehouse(ObjectStore store, String url) implements Directory {
+  private static final String DEFAULT = "default";
+  private static final String SCHEMA_FILE = "/_schema.json";
+
+  /** Only for finding out whether something exists, which no grant hides. */
+  private StoreIo unchecked() {
+    return new StoreIo(store, _ -> {});
+  }
+
+  @Override
+  public String folderOf(String name) {
+    return url + "/" + name.replace('.', '/');
+  }
+
+  @Override
+  public Stream<String> spellings(String name) {
+    String schema = Directory.schemaOf(name);
+    return Stream.concat(
+            Stream.of(name),
+            // The folders are listed only if the name is not found as it is.
+            Stream.of(schema, NameCase.fold(schema))
+                .distinct()
+                .flatMap(
+                    spelt ->
+                        names(spelt).stream()
+                            .filter(NameCase.sameAs(Directory.lastOf(name)))
+                            .map(last -> spelt + "." + last)))
+        .distinct();
+  }
+
+  @Override
+  public Optional<String> urlOf(String table) {
+    String folder = folderOf(table);
+    return new TableFolder(unchecked(), StoreIo.plain(folder)).hasTable()
+        ? Optional.of(IcebergUrl.of(folder))
+        : Optional.empty();
+  }
+
+  @Override
+  public String newUrl(String table, @Nullable String location) {
+    String folder = newFolder(table);
+    if (stored(StoredSql.Kind.VIEW, table, unchecked()).get().isPresent()) {
+      throw Directory.isView(table);
+    }
+    if (location != null
+        && !StoreIo.plain(location).replaceFirst("/+$", "").equals(StoreIo.plain(folder))) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          "In a warehouse, %s can only lie at %s. Leave LOCATION out.".formatted(table, folder));
+    }
+    return IcebergUrl.of(folder);
+  }
+
+  @Override
+  public String newFolder(String name) {
+    if (!hasSchema(Directory.schemaOf(name))) {
+      throw Directory.noSchema(name);
+    }
+    return folderOf(name);
+  }
+
+  @Override
+  public boolean hasSchema(String name) {
+    return schema(name, unchecked()).get().isPresent();
+  }
+
+  @Override
+  public List<String> names(String schema) {
+    return namesIn(folderOf(schema));
+  }
+
+  private List<String> namesIn(String folder) {
+    return store.folders(StoreIo.plain(folder)).stream().filter(IcebergUrl::isNamePart).toList();
+  }
+
+  @Override
+  public List<String> schemas(@Nullable String parent) {
+    if (parent != null) {
+      return List.of();
+    }
+    List<String> names =
+        Stream.concat(Stream.of(DEFAULT), namesIn(url).stream()).distinct().toList();
+    return SideBySide.map(names, name -> Optional.of(name).filter(this::hasSchema)).stream()
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  /** A folder that another engine has made is a schema too. */
+  @Override
+  public Slot<Map<String, String>> schema(String name, StoreIo io) {
+    return new SlotFile<>(
+        io,
+        folderOf(name) + SCHEMA_FILE,
+        Warehouse::properties,
+        properties -> JsonUtil.mapper().valueToTree(properties).toString(),
+        () ->
+            name.equals(DEFAULT)
+                    || (!name.contains(".") && store.hasFolder(StoreIo.plain(folderOf(name))))
+                ? Optional.of(Map.of())
+                : Optional.empty());
+  }
+
+  private static Map<String, String> properties(JsonNode json) {
+    return json.propertyStream()
+        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().asText()));
+  }
+
+  @Override
+  public Slot<ViewMetadata> stored(StoredSql.Kind kind, String name, StoreIo io) {
+    return new SlotFile<>(
+        io,
+        "%s/metadata/%s.json".formatted(folderOf(name), kind.word()),
+        ViewMetadataParser::fromJson,
+        ViewMetadataParser::toJson,
+        Optional::empty);
+  }
+
+  @Override
+  public void drop(String url, String uuid, StoreIo io, String job) {
+    new FolderDrop(io, IcebergUrl.place(url), uuid).run(job);
+  }
+
+  @Override
+  public void rename(String from, String to, String uuid, Attempt attempt) {
+    throw new JobException(
+        ErrorCode.NOT_SUPPORTED,
+        "A warehouse's table cannot be renamed, since its name is its folder. Write CREATE TABLE %s AS SELECT * FROM %s, and drop that."
+            .formatted(to, from));
+  }
+}
