@@ -67,6 +67,6 @@ Only the 220 were borrowed, since the trace answered the question. Every answer 
 | Totals | 66.7 | 6,372 | 195 | |
 | Second night | 78.5 | 8,012 | 136 | 42.8 |
 
-**The pauses are one store.** Of the 70 refusals for which a worker was set aside, 65 were of one store in 22. Its machine took a half more CPU than the median for the same part, and it sent
+**The pauses are one store.** Of the 70 refusals for which a worker was set aside, 65 were of one store in 22. Its machine took nearly twice the median CPU for the same part, and it sent
 9.4 GB in the second night, where another sent 6.5. That night's month scan was nearly done at 15 s, and ended at 44. In totals the pool stood idle for about 14 s of the scan, and 5 s before it.
 So a pool of 220 runs at the pace of its slowest store, and makes that store slower. The gather then took 15 s warm and 30 s cold, and the stages after it 20 to 30 s.
