@@ -1,0 +1,101 @@
+package dev.daybreak.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.plan.stage.Program;
+import dev.daybreak.plan.stage.Sink;
+import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.protocol.StageId;
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
+import dev.daybreak.scheduler.core.Micros;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class IntakeRoundsTest {
+  private static final int WORKERS = 4;
+  private static final int SPLITS = 400;
+  private static final StageId SCAN = new StageId("job", 0, "digest");
+
+  private final Rig rig = new Rig(WORKERS, 2);
+  private final Stage scan = owned(Rig.scan(0, SPLITS));
+
+  @Test
+  void aStageHasAFewRoundsHoweverManyRunsItMakes() {
+    rig.submit("job", scan);
+    scanUpTo(SPLITS / 2);
+    assertThat(rig.sent("w0", ToWorker.TakeIn.class)).hasSizeBetween(3, 4);
+    scanUpTo(SPLITS);
+    for (int i = 0; i < WORKERS; i++) {
+      assertThat(rig.sent("w" + i, ToWorker.Own.class))
+          .containsExactly(new ToWorker.Own(SCAN, i, SPLITS));
+      assertThat(rig.sent("w" + i, ToWorker.TakeIn.class)).hasSizeBetween(7, 10);
+    }
+  }
+
+  @Test
+  void readersRunAtTheirOwnersWhichThenLetGo() {
+    rig.submit("job", scan);
+    scanUpTo(SPLITS);
+    rig.finished.clear();
+    read();
+    assertThat(rig.finished)
+        .hasSize(64)
+        .allMatch(task -> task.worker().equals("w" + task.range().start() / 16));
+    rig.pass(Micros.SECOND);
+    assertThat(rig.sent("w1", ToWorker.Disown.class)).containsExactly(new ToWorker.Disown(SCAN, 1));
+  }
+
+  @Test
+  void aLostOwnersSeatGoesToItsReplacementWhichIsOfferedEverything() {
+    rig.submit("job", scan);
+    scanUpTo(SPLITS / 2);
+    rig.kill("w2");
+    rig.start("w9");
+    scanUpTo(SPLITS);
+    assertThat(rig.sent("w9", ToWorker.Own.class))
+        .containsExactly(new ToWorker.Own(SCAN, 2, SPLITS));
+    assertThat(rig.sent("w3", ToWorker.Own.class)).hasSize(1);
+  }
+
+  @Test
+  void aNewLeaderKeepsTheOwnersThatWorkersName() {
+    rig.submit("job", scan);
+    scanUpTo(SPLITS);
+    rig.replaceLeader();
+    rig.tell(new Event.JobsLoading(Set.of("job")));
+    for (int i = 0; i < WORKERS; i++) {
+      rig.tell(new Event.WorkerConnected("w" + i));
+      rig.say("w" + i, new ToLeader.Owning(SCAN, WORKERS - 1 - i));
+    }
+    rig.tell(new Event.JobAdded("job", "team", null, true), Rig.stages("job", scan));
+    rig.finished.clear();
+    read();
+    assertThat(rig.finished)
+        .hasSize(64)
+        .allMatch(task -> task.worker().equals("w" + (3 - task.range().start() / 16)));
+  }
+
+  private void read() {
+    rig.tell(Rig.stages("job", Rig.shuffle(1, 64, scan)));
+    while (!rig.tasks.isEmpty()) {
+      List.copyOf(rig.tasks).stream().filter(rig.tasks::contains).forEach(rig::finish);
+    }
+  }
+
+  /** Finishes tasks of 100 kB for each owner, until so many have been or none is left. */
+  private void scanUpTo(int splits) {
+    while (!rig.tasks.isEmpty() && (rig.finished.size() < splits || splits == SPLITS)) {
+      rig.finish(rig.tasks.getFirst(), WORKERS * 100_000);
+      rig.pass(100 * Micros.MILLI);
+    }
+  }
+
+  private static Stage owned(Stage stage) {
+    Sink sink = new Sink.Hash(List.of(), 64).ownedBy(WORKERS);
+    return new Stage(
+        0, "", new Program(stage.program().root(), sink, Map.of()), stage.splits(), 1, 0);
+  }
+}
