@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
+import software.amazon.awssdk.http.Abortable;
 import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.http.HttpExecuteRequest;
 import software.amazon.awssdk.http.HttpExecuteResponse;
@@ -83,8 +85,13 @@ final class PlainGets implements ExecutionInterceptor {
     return refused != null && System.nanoTime() - refused < PAUSE_AFTER_REFUSAL.toNanos();
   }
 
-  /** A reply with a part of the object as its body, or null if the SDK must ask. */
-  @Nullable HttpExecuteResponse send(Line line, S3Location object, String range, String etag)
+  /**
+   * A reply with a part of the object as its body, or null if the SDK must ask.
+   *
+   * @param sending is given the request, just before it is sent
+   */
+  @Nullable HttpExecuteResponse send(
+      Line line, S3Location object, String range, String etag, Consumer<Abortable> sending)
       throws IOException {
     Template template = byBucket.get(object.bucket());
     if (template == null) {
@@ -97,24 +104,25 @@ final class PlainGets implements ExecutionInterceptor {
             .putHeader("Range", range)
             .putHeader("If-Match", etag)
             .build();
-    HttpExecuteResponse reply =
+    var call =
         line.http()
             .prepareRequest(
-                HttpExecuteRequest.builder().request(signed(request, template, line)).build())
-            .call();
+                HttpExecuteRequest.builder().request(signed(request, template, line)).build());
+    sending.accept(call);
+    HttpExecuteResponse reply = call.call();
     SdkHttpResponse head = reply.httpResponse();
     if (head.statusCode() == PARTIAL_CONTENT && reply.responseBody().isPresent()) {
       return reply;
     }
-    byBucket.remove(object.bucket());
     if (Throttles.isBusy(head.statusCode())) {
       reply.responseBody().ifPresent(body -> IoUtils.closeQuietly(body, null));
-      // Asking again at once would add to the load. The next try learns the store's own words.
+      // Asking again at once, for the store's own words, would add to the load.
       throw S3Exception.builder()
           .statusCode(head.statusCode())
           .awsErrorDetails(AwsErrorDetails.builder().sdkHttpResponse(head).build())
           .build();
     }
+    byBucket.remove(object.bucket());
     reply.responseBody().ifPresent(AbortableInputStream::abort);
     refusedAtNanos.put(object.bucket(), System.nanoTime());
     return null;

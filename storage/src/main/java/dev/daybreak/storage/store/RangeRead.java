@@ -17,18 +17,38 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 record RangeRead(String url, String etag, long offset, byte[] into, int at, int length) {
   /** One attempt. Returns the number of bytes. */
-  int send(Line line) throws IOException {
+  int send(Line line, StalledReads stalls) throws IOException {
+    StalledReads.Watch first = stalls.watch(true);
+    try (first) {
+      request(line, first);
+    } catch (IOException e) {
+      if (!first.isBroken()) {
+        throw e;
+      }
+      int done = first.received();
+      if (done < length) {
+        new RangeRead(url, etag, offset + done, into, at + done, length - done)
+            .request(line, stalls.watch(false));
+      }
+    }
+    return length;
+  }
+
+  private void request(Line line, StalledReads.Watch watch) throws IOException {
     S3Location location = S3Location.parse(url);
     String range = "bytes=" + offset + "-" + (offset + length - 1);
     boolean byTime = Versions.isByTime(etag);
-    HttpExecuteResponse reply = byTime ? null : line.plainGets().send(line, location, range, etag);
+    HttpExecuteResponse reply =
+        byTime ? null : line.plainGets().send(line, location, range, etag, watch::sending);
     if (reply != null) {
       SdkHttpResponse head = reply.httpResponse();
       try (AbortableInputStream body = reply.responseBody().orElseThrow()) {
-        return receive(
+        receive(
             head.firstMatchingHeader("ETag").orElse(null),
             head.firstMatchingHeader("Content-Range").orElse(null),
-            body);
+            body,
+            watch);
+        return;
       }
     }
     GetObjectRequest request =
@@ -41,7 +61,7 @@ record RangeRead(String url, String etag, long offset, byte[] into, int at, int 
     try (var body = line.s3().getObject(request)) {
       GetObjectResponse head = body.response();
       String sent = byTime ? Versions.of(head.eTag(), head.lastModified()) : head.eTag();
-      return receive(sent, head.contentRange(), body);
+      receive(sent, head.contentRange(), body, watch);
     } catch (S3Exception e) {
       if (e.statusCode() == 412 || e.statusCode() == 416 || S3Replies.isMissingKey(e)) {
         throw StoreException.changed(url);
@@ -50,8 +70,10 @@ record RangeRead(String url, String etag, long offset, byte[] into, int at, int 
     }
   }
 
-  private <B extends InputStream & Abortable> int receive(
-      @Nullable String sentEtag, @Nullable String sentRange, B body) throws IOException {
+  private <B extends InputStream & Abortable> void receive(
+      @Nullable String sentEtag, @Nullable String sentRange, B body, StalledReads.Watch watch)
+      throws IOException {
+    watch.answered();
     boolean same = sentEtag != null && Versions.same(sentEtag, etag);
     // With no range it is the whole object, or a gateway's page.
     if (sentRange == null ? offset != 0 || !same : !sentRange.startsWith("bytes " + offset + "-")) {
@@ -62,10 +84,12 @@ record RangeRead(String url, String etag, long offset, byte[] into, int at, int 
       body.abort();
       throw StoreException.changed(url);
     }
-    int received = body.readNBytes(into, at, length);
-    if (received < length) {
-      throw new EOFException("the reply ended after %d of %d bytes".formatted(received, length));
+    for (int received = 0; received < length; watch.received(received)) {
+      int count = body.read(into, at + received, length - received);
+      if (count < 0) {
+        throw new EOFException("the reply ended after %d of %d bytes".formatted(received, length));
+      }
+      received += count;
     }
-    return received;
   }
 }

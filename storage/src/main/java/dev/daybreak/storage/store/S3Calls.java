@@ -56,10 +56,14 @@ final class S3Calls {
     T run() throws IOException;
   }
 
-  private S3Calls() {}
+  private final Throttles throttles;
+
+  S3Calls(Throttles throttles) {
+    this.throttles = throttles;
+  }
 
   /** Runs a request that does no harm if it takes effect twice. */
-  static <T extends @Nullable Object> T repeatable(String url, Attempt<T> attempt) {
+  <T extends @Nullable Object> T repeatable(String url, Attempt<T> attempt) {
     return run(url, attempt, Repeat.AFTER_ANY_FAULT);
   }
 
@@ -68,28 +72,34 @@ final class S3Calls {
    * is busy after it has acted, so a later failure may be the write's own effect, and is {@code
    * GIVEN_UP}, with that failure as its cause.
    */
-  static <T extends @Nullable Object> T write(String url, Attempt<T> attempt) {
+  <T extends @Nullable Object> T write(String url, Attempt<T> attempt) {
     return run(url, attempt, Repeat.IF_NOT_UNDER_WAY);
   }
 
   /** Runs a request that is sent again only if the store certainly ignored it. */
-  static <T extends @Nullable Object> T atMostOnce(String url, Attempt<T> attempt) {
+  <T extends @Nullable Object> T atMostOnce(String url, Attempt<T> attempt) {
     return run(url, attempt, Repeat.IF_IGNORED);
   }
 
-  private static <T extends @Nullable Object> T run(String url, Attempt<T> attempt, Repeat repeat) {
+  private <T extends @Nullable Object> T run(String url, Attempt<T> attempt, Repeat repeat) {
     Kind unknown = repeat == Repeat.AFTER_ANY_FAULT ? Kind.TRY_AGAIN : Kind.DOUBTFUL;
     long start = System.nanoTime();
     boolean mayHaveActed = false;
-    for (int failures = 0; ; failures++) {
+    int failures = 0;
+    int refusals = 0;
+    while (true) {
       StoreException failure;
+      boolean throttled = false;
       try {
-        return attempt.run();
+        T result = attempt.run();
+        throttles.served(url);
+        return result;
       } catch (StoreException e) {
         throw mayHaveActed ? inDoubt(e) : e;
       } catch (AwsServiceException e) {
         failure = classify(url, e, unknown, failures);
         mayHaveActed |= repeat != Repeat.AFTER_ANY_FAULT && isBusy(e);
+        throttled = Throttles.isBusy(e.statusCode());
       } catch (SdkException | IOException | UncheckedIOException e) {
         failure =
             new StoreException(
@@ -97,20 +107,29 @@ final class S3Calls {
                 "Cannot reach the store for %s: %s".formatted(url, e.getMessage()),
                 e);
       }
-      if (failure.kind() != Kind.TRY_AGAIN
-          || (mayHaveActed && repeat == Repeat.IF_IGNORED)
-          || failures + 1 == ATTEMPTS
-          || System.nanoTime() - start > GIVE_UP_AFTER_NANOS) {
-        throw mayHaveActed ? inDoubt(failure) : failure;
-      }
-      long backoff = FIRST_BACKOFF_MILLIS << failures;
       try {
-        Thread.sleep(ThreadLocalRandom.current().nextLong(backoff / 2, backoff));
+        if (failure.kind() == Kind.TRY_AGAIN
+            && !(mayHaveActed && repeat == Repeat.IF_IGNORED)
+            && (throttled
+                ? throttles.awaitRepeat(url, refusals++ > 0, start)
+                : awaitRepeat(failures++, start))) {
+          continue;
+        }
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
-        throw mayHaveActed ? inDoubt(failure) : failure;
       }
+      throw mayHaveActed ? inDoubt(failure) : failure;
     }
+  }
+
+  private static boolean awaitRepeat(int failuresBefore, long startNanos)
+      throws InterruptedException {
+    if (failuresBefore + 1 == ATTEMPTS || System.nanoTime() - startNanos > GIVE_UP_AFTER_NANOS) {
+      return false;
+    }
+    long backoff = FIRST_BACKOFF_MILLIS << failuresBefore;
+    Thread.sleep(ThreadLocalRandom.current().nextLong(backoff / 2, backoff));
+    return true;
   }
 
   private static StoreException inDoubt(StoreException last) {
@@ -191,8 +210,12 @@ final class S3Calls {
         status < 500 && status >= 300 && status != 429 && isNoAnswer(failure)
             ? " That is no answer of S3's. Check the endpoint, and any gateway before it."
             : (isAboutTheKeys(failure) ? " " + JobException.BAD_KEYS : "") + hint(status);
+    // Such a failure is seen only after many like it.
+    String verb =
+        kind == Kind.TRY_AGAIN && Throttles.isBusy(status) ? "keeps answering" : "answered";
     return new StoreException(
-        kind, "The store answered %d %s for %s.%s".formatted(status, code, url, hint));
+        kind,
+        "The store %s %s for %s.%s".formatted(verb, (status + " " + code).strip(), url, hint));
   }
 
   private static String hint(int status) {

@@ -57,7 +57,8 @@ final class S3Store implements ObjectStore {
   private final S3Clients clients;
   private final CallWindow reads;
   private final CallWindow uploads;
-  private final Throttles throttles = new Throttles();
+  private final S3Calls calls;
+  private final StalledReads stalls = new StalledReads();
   private final Set<String> bucketsSeen = ConcurrentHashMap.newKeySet();
 
   /** Without settings, finds S3 as AWS tools do. */
@@ -65,12 +66,13 @@ final class S3Store implements ObjectStore {
     Duration stallTimeout =
         settings == null ? S3Settings.DEFAULT_STALL_TIMEOUT : settings.stallTimeout();
     clients = new S3Clients(settings, stallTimeout, outage);
+    calls = new S3Calls(new Throttles(stallTimeout.multipliedBy(2)));
     uploads = new CallWindow(S3Clients.MAX_CONNECTIONS, stallTimeout);
     reads = new CallWindow(S3Clients.MAX_CONNECTIONS, stallTimeout);
   }
 
   private <T> T repeatable(Purpose purpose, String url, Request<T> request) {
-    return S3Calls.repeatable(url, () -> clients.send(purpose, url, request));
+    return calls.repeatable(url, () -> clients.send(purpose, url, request));
   }
 
   @Override
@@ -235,7 +237,7 @@ final class S3Store implements ObjectStore {
   }
 
   private <T> Optional<T> ifPresent(String url, Request<T> request) {
-    return S3Calls.repeatable(
+    return calls.repeatable(
         url,
         () -> {
           try {
@@ -255,8 +257,11 @@ final class S3Store implements ObjectStore {
       return;
     }
     var range = new RangeRead(url, etag, offset, into, at, length);
-    throttles.repeatable(
-        url, () -> reads.run(length, () -> clients.send(Purpose.READ, url, range::send)));
+    calls.repeatable(
+        url,
+        () ->
+            reads.run(
+                length, () -> clients.send(Purpose.READ, url, line -> range.send(line, stalls))));
   }
 
   @Override
@@ -353,7 +358,7 @@ final class S3Store implements ObjectStore {
     // A silent repeat could leave a second upload that the caller has no cause to look for.
     Request<String> opening =
         line -> required(line.s3().createMultipartUpload(request.build()).uploadId(), "UploadId");
-    return S3Calls.atMostOnce(url, writing(Purpose.WRITE, url, Condition.ALWAYS, opening));
+    return calls.atMostOnce(url, writing(Purpose.WRITE, url, Condition.ALWAYS, opening));
   }
 
   @Override
@@ -372,7 +377,7 @@ final class S3Store implements ObjectStore {
             .uploadId(uploadId)
             .partNumber(partNumber)
             .contentMD5(md5Of(content));
-    return throttles.repeatable(
+    return calls.repeatable(
         url,
         () -> {
           var part = new PartRequest(url, permit, () -> firstParts(url, uploadId));
@@ -551,7 +556,7 @@ final class S3Store implements ObjectStore {
   }
 
   private <T> T conditionally(Purpose purpose, String url, Condition condition, Request<T> write) {
-    return S3Calls.write(url, writing(purpose, url, condition, write));
+    return calls.write(url, writing(purpose, url, condition, write));
   }
 
   private <T> S3Calls.Attempt<T> writing(

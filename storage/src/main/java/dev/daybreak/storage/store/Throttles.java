@@ -2,51 +2,101 @@ package dev.daybreak.storage.store;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.daybreak.storage.store.StoreException.Kind;
 import java.time.Duration;
-import software.amazon.awssdk.awscore.exception.AwsServiceException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers the folders that the store has kept refusing. A call to one is tried just once, so its
- * task waits at the leader, and not in a slot or on a thread that other jobs' reads need.
+ * Paces the repeats of calls that a busy store has turned away. Those for one folder go one after
+ * another, with a pause that doubles when one is refused again and halves when any call is served.
+ * So however many calls wait, a process repeats about as many as are served, or seven a second.
+ *
+ * <p>Invariant: a store that is only full fails no call. One is given up once its folder has served
+ * this process nothing for the whole patience. Later calls there are then tried just once, so that
+ * their tasks wait at the leader, and hold no thread that other jobs' reads need.
  */
 final class Throttles {
   private static final int MOST_FOLDERS = 10_000;
+  private static final long FIRST_PAUSE_NANOS = 10_000_000;
+  private static final long LEAST_PAUSE_NANOS = 1_000_000;
+  private static final long LONGEST_PAUSE_NANOS = 200_000_000;
 
-  private final Cache<String, Boolean> refusing =
+  /**
+   * A call may be refused for so many times the patience, while others of its folder are served.
+   */
+  private static final int PATIENCES_OF_A_CALL = 6;
+
+  private static final class Folder {
+    final ReentrantLock turn = new ReentrantLock(true);
+    private long pauseNanos = FIRST_PAUSE_NANOS;
+    private @Nullable Long refusingSinceNanos;
+
+    synchronized void refused(boolean again) {
+      if (refusingSinceNanos == null) {
+        refusingSinceNanos = System.nanoTime();
+      }
+      if (again) {
+        pauseNanos = Math.min(LONGEST_PAUSE_NANOS, 2 * pauseNanos);
+      }
+    }
+
+    synchronized void served() {
+      refusingSinceNanos = null;
+      pauseNanos = Math.max(LEAST_PAUSE_NANOS, pauseNanos / 2);
+    }
+
+    synchronized boolean hasRefusedFor(long nanos) {
+      return refusingSinceNanos != null && System.nanoTime() - refusingSinceNanos > nanos;
+    }
+
+    synchronized Duration jitteredPause() {
+      return Duration.ofNanos(ThreadLocalRandom.current().nextLong(pauseNanos / 2, pauseNanos));
+    }
+  }
+
+  private final long patienceNanos;
+  private final Cache<String, Folder> folders =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumSize(MOST_FOLDERS)
-          .expireAfterWrite(Duration.ofMinutes(1))
+          .expireAfterAccess(Duration.ofMinutes(1))
           .build();
 
-  /** As {@link S3Calls#repeatable}. */
-  <T> T repeatable(String url, S3Calls.Attempt<T> attempt) {
-    String folder = url.substring(0, url.lastIndexOf('/'));
+  Throttles(Duration patience) {
+    patienceNanos = patience.toNanos();
+  }
+
+  /**
+   * Waits until a refused call may be sent again, or says that it is given up.
+   *
+   * @param again whether it has been refused before
+   * @param startNanos when it was first sent
+   */
+  boolean awaitRepeat(String url, boolean again, long startNanos) throws InterruptedException {
+    Folder folder = folders.get(folderOf(url), _ -> new Folder());
+    folder.refused(again);
+    folder.turn.lockInterruptibly();
     try {
-      T result =
-          S3Calls.repeatable(
-              url,
-              () -> {
-                try {
-                  return attempt.run();
-                } catch (AwsServiceException e) {
-                  if (isBusy(e.statusCode()) && refusing.getIfPresent(folder) != null) {
-                    String message = "The store keeps answering %d for %s.";
-                    throw new StoreException(
-                        Kind.TRY_AGAIN, message.formatted(e.statusCode(), url));
-                  }
-                  throw e;
-                }
-              });
-      refusing.invalidate(folder);
-      return result;
-    } catch (StoreException e) {
-      if (e.kind() == Kind.TRY_AGAIN) {
-        refusing.put(folder, true);
+      if (folder.hasRefusedFor(patienceNanos)
+          || System.nanoTime() - startNanos > PATIENCES_OF_A_CALL * patienceNanos) {
+        return false;
       }
-      throw e;
+      Thread.sleep(folder.jitteredPause());
+      return true;
+    } finally {
+      folder.turn.unlock();
     }
+  }
+
+  void served(String url) {
+    if (folders.getIfPresent(folderOf(url)) instanceof Folder folder) {
+      folder.served();
+    }
+  }
+
+  private static String folderOf(String url) {
+    return url.substring(0, url.lastIndexOf('/'));
   }
 
   static boolean isBusy(int status) {

@@ -26,14 +26,20 @@ import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -157,6 +163,73 @@ class S3FaultsTest {
     read.run();
     read.run();
     assertThat(throughPipeline).as("after a refusal").containsExactly(true, true);
+  }
+
+  @Test
+  void aFullStoreFailsNoCallAsLongAsItServesSome() {
+    HttpHandler good = reply(206, "bytes 0-0/9", 1, "a");
+    var turn = new AtomicInteger();
+    play(each -> (turn.incrementAndGet() % 3 == 0 ? good : error(429, "Busy")).handle(each));
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      var reads =
+          Stream.generate(
+                  () -> threads.submit(() -> store.read(URL, "\"1\"", 0, new byte[1], 0, 1)))
+              .limit(16)
+              .toList();
+      assertThat(reads).allSatisfy(Future::get);
+    }
+    List<HttpHandler> longWait = new ArrayList<>(Collections.nCopies(10, error(429, "Busy")));
+    longWait.add(reply(200, "", -1, ""));
+    play(longWait.toArray(HttpHandler[]::new));
+    assertThat(store.put(URL, new byte[1], Condition.IF_ABSENT)).isEqualTo("\"1\"");
+  }
+
+  @Test
+  void aFolderThatServesNothingIsProbedByOneCallAtATimeAndThenGivenUp() {
+    URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    play(error(503, "SlowDown"));
+    try (var quick = ObjectStores.of(new S3Settings(endpoint, "k", "s", Duration.ofMillis(600)));
+        var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      Callable<Kind> read = () -> failureOf(() -> quick.read(URL, "1", 0, new byte[1], 0, 1));
+      var reads = Stream.generate(() -> threads.submit(read)).limit(40).toList();
+      assertThat(reads).allSatisfy(each -> assertThat(each.get()).isEqualTo(Kind.TRY_AGAIN));
+      assertThat(requests).hasValueLessThan(3 * reads.size());
+
+      play(error(503, "SlowDown"));
+      assertThatThrownBy(() -> quick.get(URL)).hasMessageContaining("keeps answering 503");
+      assertThat(requests).hasValue(1);
+    }
+  }
+
+  @Test
+  void aReadThatStandsStillGoesOnFromWhereItWasButOnlyOneInTwenty() {
+    URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    HttpHandler whole = reply(206, "bytes 2-5/9", 4, "cdef");
+    HttpHandler half =
+        exchange -> {
+          exchange.getResponseHeaders().set("Content-Range", "bytes 2-5/9");
+          exchange.sendResponseHeaders(206, 4);
+          exchange.getResponseBody().write("cd".getBytes(UTF_8));
+          exchange.getResponseBody().flush();
+        };
+    try (var patient = ObjectStores.of(new S3Settings(endpoint, "k", "s", Duration.ofHours(1)))) {
+      byte[] into = new byte[4];
+      Runnable read = () -> patient.read(URL, "\"1\"", 2, into, 0, 4);
+      play(whole);
+      IntStream.range(0, 20).forEach(_ -> read.run());
+      Arrays.fill(into, (byte) 0);
+      play(half, reply(206, "bytes 4-5/9", 2, "EF"));
+      read.run();
+      assertThat(into).asString(UTF_8).isEqualTo("cdEF");
+
+      play(
+          exchange -> {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+            whole.handle(exchange);
+          });
+      read.run();
+      assertThat(requests).hasValue(1);
+    }
   }
 
   @Test
