@@ -87,6 +87,13 @@ public sealed interface ToLeader {
   /** The answer to a {@link ToWorker.Lead} of a lower term than this, which it has obeyed. */
   record Outranked(long term) implements ToLeader {}
 
+  /**
+   * The answer to {@link ToWorker.ReadFooters}.
+   *
+   * @param tails each file from the start of its footer on, or no bytes if that was not read
+   */
+  record FootersRead(long request, List<byte[]> tails) implements ToLeader {}
+
   /** The task has its inputs and has taken a slot. */
   record TaskStarted(long task) implements ToLeader {}
 

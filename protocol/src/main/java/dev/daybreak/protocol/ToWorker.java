@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.daybreak.plan.stage.Program;
 import dev.daybreak.plan.stage.Samples;
 import dev.daybreak.plan.stage.Split;
+import dev.daybreak.plan.table.PinnedFile;
 import java.util.List;
 import java.util.Map;
 
@@ -141,6 +142,12 @@ public sealed interface ToWorker {
    * or copied later. Its tasks and requests need no answer, and any that comes is ignored.
    */
   record DropJob(String job) implements ToWorker {}
+
+  /**
+   * Fetch the footers of these Parquet files. It needs no session and takes no slot. The answer is
+   * one {@link ToLeader.FootersRead}, on the same link.
+   */
+  record ReadFooters(long request, List<PinnedFile> files) implements ToWorker {}
 
   /** Only for another coordinator, which has asked: the workers that have links to this one. */
   record Linked(List<String> workers) implements ToWorker {}

@@ -364,7 +364,7 @@ public final class Scheduler {
         adoption.dropKept(worker);
         diskPressure.reported(worker, report);
       }
-      case ToLeader.Outranked _ -> {} // The leader's host acts on it.
+      case ToLeader.Outranked _, ToLeader.FootersRead _ -> {} // The leader's host acts on them.
       case ToLeader.Leaving() -> draining.setLeaving(worker.member, true);
       case ToLeader.RunsLost report -> runsLost(report);
       case ToLeader.Summarizing() -> summaries.advanced(worker);

@@ -4,9 +4,11 @@ import dev.daybreak.engine.block.BlockSink;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.stage.KeySketch;
 import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.task.Inputs;
 import dev.daybreak.task.TaskSlots;
 import dev.daybreak.worker.control.Command.Work;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** What slots do with a task. Tests of the worker put arithmetic here in place of SQL. */
@@ -26,6 +28,11 @@ interface Computation {
 
   /** The task is queued. This must not block. */
   void prefetch(Work work);
+
+  /** Fetches the footers of Parquet files for the leader, which reads any that this leaves out. */
+  default List<byte[]> footers(List<PinnedFile> files) {
+    return List.of();
+  }
 
   /** The job has ended, and none of its tasks is running. */
   void release(String job);

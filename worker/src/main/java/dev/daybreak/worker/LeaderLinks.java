@@ -1,24 +1,35 @@
 package dev.daybreak.worker;
 
+import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.wire.Link;
 import dev.daybreak.worker.control.Command;
 import dev.daybreak.worker.control.Event;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Numbers a worker's links to the coordinators, and turns what they hear into events. */
 public final class LeaderLinks implements Link.Listener<ToWorker, ToLeader> {
   private final Consumer<Event> events;
+  private final Function<List<PinnedFile>, List<byte[]>> footers;
   private final AtomicLong lastNumber = new AtomicLong();
   private final Map<Link<ToLeader>, Long> numbers = new ConcurrentHashMap<>();
   private final Map<Long, Link<ToLeader>> links = new ConcurrentHashMap<>();
 
+  /** For a worker that has no store. */
   public LeaderLinks(Consumer<Event> events) {
+    this(events, _ -> List.of());
+  }
+
+  /** Takes how to fetch footers, which blocks. */
+  LeaderLinks(Consumer<Event> events, Function<List<PinnedFile>, List<byte[]>> footers) {
+    this.footers = footers;
     this.events = events;
   }
 
@@ -37,7 +48,10 @@ public final class LeaderLinks implements Link.Listener<ToWorker, ToLeader> {
 
   @Override
   public void received(Link<ToLeader> link, ToWorker message) {
-    if (numbers.get(link) instanceof Long number) {
+    if (message instanceof ToWorker.ReadFooters(long request, List<PinnedFile> files)) {
+      Thread.startVirtualThread(
+          () -> link.send(new ToLeader.FootersRead(request, footers.apply(files))));
+    } else if (numbers.get(link) instanceof Long number) {
       events.accept(new Event.Received(number, message));
     }
   }

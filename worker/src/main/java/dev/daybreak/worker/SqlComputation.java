@@ -5,13 +5,16 @@ import dev.daybreak.engine.memory.MemoryPool;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.stage.KeySketch;
 import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.protocol.StageId;
+import dev.daybreak.storage.parquet.Footers;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.task.Inputs;
 import dev.daybreak.task.Task;
 import dev.daybreak.task.TaskRunner;
 import dev.daybreak.task.TaskSlots;
 import dev.daybreak.worker.control.Command.Work;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Runs tasks on the engine. */
@@ -24,8 +27,10 @@ final class SqlComputation implements Computation {
   private static final String SEPARATE_SCANS = "daybreak.separateScans";
 
   private final TaskRunner runner;
+  private final ObjectStore store;
 
   SqlComputation(MemoryPool memory, ObjectStore store) {
+    this.store = store;
     runner = new TaskRunner(memory, store, !Boolean.getBoolean(SEPARATE_SCANS));
   }
 
@@ -52,6 +57,11 @@ final class SqlComputation implements Computation {
   @Override
   public void prefetch(Work work) {
     runner.prefetch(task(work));
+  }
+
+  @Override
+  public List<byte[]> footers(List<PinnedFile> files) {
+    return Footers.fetch(store, files);
   }
 
   @Override

@@ -91,7 +91,7 @@ public final class Worker implements AutoCloseable {
     closers.push(reading::close);
     var hungDisk = new HungDisk(reading::longestCall, host::post);
     reading.afterEachCall(hungDisk::look);
-    leader = new LeaderLinks(hungDisk);
+    leader = new LeaderLinks(hungDisk, computation::footers);
     address = serving.listen(config.bind(), PeerServer.acceptor(host, store, broadcasts, reading));
     Peer self = new Peer(config.name(), config.advertisedHost(), address.getPort(), config.rack());
 

@@ -29,6 +29,7 @@ public final class WorkerLinks implements Link.Listener<ToLeader, ToWorker> {
   private final Map<String, Link<ToWorker>> links = new ConcurrentHashMap<>();
   private final AtomicLong outrankedBy = new AtomicLong();
   private final Transport transport;
+  private final WorkerFooters footers;
   private @Nullable Consumer<Event> listener;
 
   /** Sends the messages of one step. One that goes to many workers is encoded once. */
@@ -52,6 +53,11 @@ public final class WorkerLinks implements Link.Listener<ToLeader, ToWorker> {
   }
 
   public WorkerLinks(Transport transport) {
+    this(transport, new WorkerFooters());
+  }
+
+  public WorkerLinks(Transport transport, WorkerFooters footers) {
+    this.footers = footers;
     this.transport = transport;
   }
 
@@ -98,6 +104,7 @@ public final class WorkerLinks implements Link.Listener<ToLeader, ToWorker> {
       link.send(new ToWorker.Linked(names()));
       return;
     }
+    footers.opened(link);
     Link<ToWorker> replaced = links.put(link.peer(), link);
     if (replaced != null) {
       if (warned.add(link.peer())) {
@@ -115,6 +122,8 @@ public final class WorkerLinks implements Link.Listener<ToLeader, ToWorker> {
   public synchronized void received(Link<ToWorker> link, ToLeader message) {
     if (message instanceof ToLeader.Outranked(long term)) {
       outrankedBy.accumulateAndGet(term, Math::max);
+    } else if (message instanceof ToLeader.FootersRead answer) {
+      footers.received(answer);
     } else if (link.equals(links.get(link.peer()))) {
       report(new Event.Received(link.peer(), message));
     }
@@ -122,6 +131,7 @@ public final class WorkerLinks implements Link.Listener<ToLeader, ToWorker> {
 
   @Override
   public synchronized void closed(Link<ToWorker> link) {
+    footers.closed(link);
     if (links.remove(link.peer(), link)) {
       report(new Event.WorkerDisconnected(link.peer()));
     }

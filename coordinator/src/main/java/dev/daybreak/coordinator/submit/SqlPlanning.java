@@ -28,6 +28,7 @@ import dev.daybreak.storage.iceberg.Targets;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.Room;
 import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.storage.table.FooterFetcher;
 import dev.daybreak.storage.table.KeptFiles;
 import dev.daybreak.storage.table.Tables;
 import java.time.Instant;
@@ -51,11 +52,21 @@ public final class SqlPlanning implements Planning {
       new AdaptiveStager(new Sizing(Long.getLong("daybreak.laneRows", Sizing.DEFAULT.laneRows())));
 
   public SqlPlanning(ObjectStore store, Catalog catalog, PathGuard guard, PlanningBudget budget) {
+    this(store, catalog, guard, budget, FooterFetcher.NONE);
+  }
+
+  public SqlPlanning(
+      ObjectStore store,
+      Catalog catalog,
+      PathGuard guard,
+      PlanningBudget budget,
+      FooterFetcher workers) {
     this.store = store;
     this.catalog = catalog;
     this.guard = guard;
     this.budget = budget;
-    this.pinning = new Pinning(new Tables(store, catalog), guard, Pinning.DEFAULT_MAX_FILES);
+    this.pinning =
+        new Pinning(new Tables(store, catalog, workers), guard, Pinning.DEFAULT_MAX_FILES);
   }
 
   @Override

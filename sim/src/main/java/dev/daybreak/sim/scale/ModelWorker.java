@@ -98,7 +98,11 @@ final class ModelWorker {
 
   void receive(ToWorker message) {
     switch (message) {
-      case ToWorker.Linked _, ToWorker.Own _, ToWorker.TakeIn _, ToWorker.Disown _ -> {}
+      case ToWorker.Linked _,
+          ToWorker.ReadFooters _,
+          ToWorker.Own _,
+          ToWorker.TakeIn _,
+          ToWorker.Disown _ -> {}
       case ToWorker.Lead _ -> register();
       case ToWorker.Ping ping -> {
         poolSize = ping.poolSize();

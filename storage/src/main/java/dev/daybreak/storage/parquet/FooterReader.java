@@ -21,6 +21,7 @@ import dev.daybreak.storage.source.ReadBudget;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.Versions;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,9 @@ final class FooterReader {
 
   /** A file this small is read whole with its footer. */
   private static final int SMALL_FILE_BYTES = 64 << 10;
+
+  /** Of a footer that is fetched for another process. */
+  private static final int MAX_FETCHED_BYTES = 64 << 10;
 
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
@@ -92,15 +96,35 @@ final class FooterReader {
   }
 
   static Footer read(ObjectStore store, PinnedFile file) {
-    return located(store, file, () -> parse(store, file));
+    return read(store, file, new byte[0]);
   }
 
-  private static Footer parse(ObjectStore store, PinnedFile file) {
+  /** Takes the file's last bytes, and reads any that it needs beyond them. */
+  static Footer read(ObjectStore store, PinnedFile file, byte[] known) {
+    return located(store, file, () -> parse(store, file, known));
+  }
+
+  /** The file from the start of its footer on; nothing if that is long. */
+  static byte[] fetch(ObjectStore store, PinnedFile file) {
+    Bytes tail = tail(store, file, (int) Math.min(file.size(), TAIL_BYTES));
+    long length = (long) footerLength(tail, file.size()) + TRAILER_BYTES;
+    if (length > MAX_FETCHED_BYTES) {
+      return new byte[0];
+    }
+    if (length > tail.length()) {
+      tail = tail(store, file, (int) length);
+    }
+    return Arrays.copyOfRange(tail.array(), tail.end() - (int) length, tail.end());
+  }
+
+  private static Footer parse(ObjectStore store, PinnedFile file, byte[] known) {
     require(
         file.size() >= MAGIC_BYTES + TRAILER_BYTES,
         "it is too short to be a Parquet file. If it is none, declare the format");
     Bytes tail =
-        tail(store, file, file.size() <= SMALL_FILE_BYTES ? (int) file.size() : TAIL_BYTES);
+        known.length >= TRAILER_BYTES
+            ? new Bytes(Arrays.copyOf(known, known.length + Buffer.PADDING), 0, known.length)
+            : tail(store, file, file.size() <= SMALL_FILE_BYTES ? (int) file.size() : TAIL_BYTES);
     int length = footerLength(tail, file.size());
     try (ReadBudget.Share fetched = FETCHED.newShare();
         ReadBudget.Share parsed = PARSING.newShare()) {

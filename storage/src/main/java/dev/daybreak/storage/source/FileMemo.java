@@ -48,6 +48,11 @@ public final class FileMemo<K, V> {
             .build();
   }
 
+  /** Whether the fact is at hand, or is being read. */
+  public boolean has(K key) {
+    return known.asMap().containsKey(key) || reading.containsKey(key);
+  }
+
   public CompletableFuture<V> get(K key, Supplier<V> read) {
     V value = known.getIfPresent(key);
     if (value != null) {

@@ -85,6 +85,7 @@ public final class Tables {
   private final ObjectStore store;
   private final Catalog catalog;
   private final Footers footers;
+  private final FooterFetcher fetcher;
   private final long littleBytes;
   private final FileMemo<SampleKey, TextSample> samples =
       new FileMemo<>(CACHE_BYTES, TextSample::retainedBytes);
@@ -94,10 +95,20 @@ public final class Tables {
   }
 
   public Tables(ObjectStore store, Catalog catalog) {
-    this(store, catalog, FOOTER_CACHE_BYTES, LITTLE_BYTES);
+    this(store, catalog, FooterFetcher.NONE);
   }
 
-  Tables(ObjectStore store, Catalog catalog, long footerCacheBytes, long littleBytes) {
+  public Tables(ObjectStore store, Catalog catalog, FooterFetcher fetcher) {
+    this(store, catalog, fetcher, FOOTER_CACHE_BYTES, LITTLE_BYTES);
+  }
+
+  Tables(
+      ObjectStore store,
+      Catalog catalog,
+      FooterFetcher fetcher,
+      long footerCacheBytes,
+      long littleBytes) {
+    this.fetcher = fetcher;
     this.catalog = catalog;
     this.store = store;
     this.footers = Footers.summing(store, footerCacheBytes);
@@ -174,12 +185,12 @@ public final class Tables {
   private PinnedTable describe(TableSpec spec, Listing listing) {
     Runnable refuseLogged =
         listing.lookForLogsAbove(new TableLogs(store, looks, spec.format() != null));
-    try {
+    try (var fetched = new FetchedFooters(footers, fetcher, littleBytes)) {
       PartitionColumns partitions = new PartitionColumns(listing, spec);
-      var examiner = new Examiner(i -> footers.of(listing.files().get(i)), littleBytes);
+      var examiner = new Examiner(i -> fetched.of(listing.files().get(i)), littleBytes);
       return BackgroundReads.asSeries(
           () -> {
-            Survey survey = examine(listing.files(), partitions, spec, examiner);
+            Survey survey = examine(listing.files(), partitions, spec, examiner, fetched);
             return survey.pin(SchemaBuilder.build(spec, survey, partitions), examiner);
           });
     } finally {
@@ -192,7 +203,11 @@ public final class Tables {
   }
 
   private Survey examine(
-      List<PinnedFile> files, PartitionColumns partitions, TableSpec spec, Examiner examiner) {
+      List<PinnedFile> files,
+      PartitionColumns partitions,
+      TableSpec spec,
+      Examiner examiner,
+      FetchedFooters fetched) {
     List<FileKind> kinds =
         files.stream().map(file -> FileKind.of(file.url(), spec.format())).toList();
     Survey survey = new Survey(files, spec, partitions.keys());
@@ -205,9 +220,14 @@ public final class Tables {
     }
     chosen.or(oneOfEachOtherName(files, chosen));
     chosen.or(oneOfEachOtherFolder(files, chosen, partitions.keys()));
+    fetched.expect(
+        chosen.stream()
+            .filter(i -> kinds.get(i).format() == TableFormat.PARQUET)
+            .mapToObj(files::get)
+            .toList());
     examiner.each(
         chosen.stream().toArray(),
-        i -> examine(i, files.get(i), kinds.get(i), declared, sampleBytes),
+        i -> examine(i, files.get(i), kinds.get(i), declared, sampleBytes, fetched),
         Finding::bytes,
         (found, i) -> {
           found.addTo().accept(survey);
@@ -229,7 +249,7 @@ public final class Tables {
         Survey more = new Survey(files, spec, partitions.keys());
         examiner.each(
             Arrays.copyOfRange(rest, from, Math.min(rest.length, from + step)),
-            i -> examine(i, files.get(i), kinds.get(i), declared, bytes),
+            i -> examine(i, files.get(i), kinds.get(i), declared, bytes, fetched),
             Finding::bytes,
             (found, _) -> found.addTo().accept(more));
         survey.addNamesOf(more);
@@ -294,9 +314,14 @@ public final class Tables {
   }
 
   private CompletableFuture<Finding> examine(
-      int position, PinnedFile file, FileKind kind, TextDeclaration declared, int sampleBytes) {
+      int position,
+      PinnedFile file,
+      FileKind kind,
+      TextDeclaration declared,
+      int sampleBytes,
+      FetchedFooters fetched) {
     if (kind.format() == TableFormat.PARQUET) {
-      return footers
+      return fetched
           .of(file)
           .thenApply(
               footer ->

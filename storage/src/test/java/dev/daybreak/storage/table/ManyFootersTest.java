@@ -7,17 +7,24 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.storage.DuckFiles;
 import dev.daybreak.storage.MemoryStore;
 import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.parquet.Footers;
 import dev.daybreak.storage.store.Condition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,9 +37,9 @@ class ManyFootersTest {
   @TempDir Path folder;
   private final MemoryStore store = new MemoryStore();
   private final AtomicInteger turns = new AtomicInteger();
+  private FooterFetcher fetcher = FooterFetcher.NONE;
 
-  @Test
-  void footersThatAreNotKeptGiveTheSameTable() throws IOException {
+  private void putParquetFiles() throws IOException {
     try (DuckFiles duck = new DuckFiles(folder)) {
       for (int i = 0; i < FILES; i++) {
         // The last file widens a column, and with it the bounds of all the others.
@@ -44,6 +51,48 @@ class ManyFootersTest {
             Files.readAllBytes(duck.write("t.parquet", query, "ROW_GROUP_SIZE 2048")));
       }
     }
+  }
+
+  @Test
+  void footersThatOthersFetchGiveTheSameTableWhetherTheyAnswerOrNot() throws IOException {
+    putParquetFiles();
+    PinnedTable alone = pin(TableSpec.of(TABLE), 1L << 30);
+    Map<PinnedFile, byte[]> tails = new HashMap<>();
+    alone.files().forEach(file -> tails.put(file, Footers.fetch(store, List.of(file)).getFirst()));
+    Function<List<PinnedFile>, CompletableFuture<List<byte[]>>> sound =
+        files -> CompletableFuture.completedFuture(files.stream().map(tails::get).toList());
+
+    store.reads.set(0);
+    fetcher = files -> Optional.of(sound.apply(files));
+    assertThat(pin(TableSpec.of(TABLE), 1L << 30)).isEqualTo(alone);
+    assertThat(store.reads).hasValue(0);
+
+    var requests = new AtomicInteger();
+    fetcher =
+        files ->
+            switch (requests.getAndIncrement()) {
+              case 0 -> Optional.of(new CompletableFuture<>());
+              case 1 -> Optional.of(sound.apply(files.subList(0, 6)));
+              case 2 -> Optional.of(sound.apply(files));
+              default -> Optional.empty();
+            };
+    assertThat(pin(TableSpec.of(TABLE), 1L << 30)).isEqualTo(alone);
+    assertThat(store.reads).hasValue(FILES - 6 - 16);
+  }
+
+  @Test
+  void aFileThatIsNoParquetIsLeftToThePinWhichNamesIt() throws IOException {
+    putParquetFiles();
+    put("999.parquet", "Not what its name says".getBytes(UTF_8));
+    fetcher = files -> Optional.of(CompletableFuture.completedFuture(Footers.fetch(store, files)));
+
+    assertThatThrownBy(() -> pin(TableSpec.of(TABLE), 1L << 30))
+        .hasMessageContaining("999.parquet");
+  }
+
+  @Test
+  void footersThatAreNotKeptGiveTheSameTable() throws IOException {
+    putParquetFiles();
 
     PinnedTable roomy = pin(TableSpec.of(TABLE), 1L << 30);
     assertThat(store.reads.getAndSet(0)).isEqualTo(FILES);
@@ -99,7 +148,7 @@ class ManyFootersTest {
   }
 
   private PinnedTable pin(TableSpec spec, long littleBytes) {
-    return new Tables(store, Catalog.NONE, 0, littleBytes)
+    return new Tables(store, Catalog.NONE, fetcher, 0, littleBytes)
         .pin(spec, _ -> true, _ -> {}, turns::incrementAndGet);
   }
 }

@@ -1,0 +1,80 @@
+package dev.daybreak.coordinator.host;
+
+import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
+import dev.daybreak.storage.table.FooterFetcher;
+import dev.daybreak.wire.Link;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Has the linked workers, in turn, fetch footers for this coordinator.
+ *
+ * <p>Invariant: the answers on their way have a bound that does not grow with the pool. A worker
+ * that owes a few is asked for no more, so one that is paused holds pins up only once.
+ */
+public final class WorkerFooters implements FooterFetcher {
+  static final int MOST_OF_WORKER = 4;
+  static final int MOST_AWAITED = 128;
+
+  /** After this a request no longer counts against the pool, but only against its worker. */
+  private static final Duration OVERDUE = Duration.ofSeconds(5);
+
+  private record Request(
+      Link<ToWorker> link, long sentNanos, CompletableFuture<List<byte[]>> answer) {}
+
+  /** The links that could take a request, the next first. */
+  private final SequencedSet<Link<ToWorker>> free = new LinkedHashSet<>();
+
+  private final Map<Long, Request> owed = new HashMap<>();
+  private long lastRequest;
+
+  synchronized void opened(Link<ToWorker> link) {
+    free.add(link);
+  }
+
+  synchronized void closed(Link<ToWorker> link) {
+    free.remove(link);
+    owed.values().stream()
+        .filter(each -> each.link.equals(link))
+        .forEach(each -> end(each, List.of()));
+    owed.values().removeIf(each -> each.link.equals(link));
+  }
+
+  synchronized void received(ToLeader.FootersRead answer) {
+    if (owed.remove(answer.request()) instanceof Request request) {
+      free.add(request.link);
+      end(request, answer.tails());
+    }
+  }
+
+  /** Not on the network's thread, nor under this lock. */
+  private static void end(Request request, List<byte[]> tails) {
+    Thread.startVirtualThread(() -> request.answer.complete(tails));
+  }
+
+  @Override
+  public synchronized Optional<CompletableFuture<List<byte[]>>> tryFetch(List<PinnedFile> files) {
+    long now = System.nanoTime();
+    if (free.isEmpty()
+        || owed.values().stream().filter(each -> now - each.sentNanos < OVERDUE.toNanos()).count()
+            >= MOST_AWAITED) {
+      return Optional.empty();
+    }
+    var request = new Request(free.removeFirst(), now, new CompletableFuture<>());
+    owed.put(++lastRequest, request);
+    if (owed.values().stream().filter(each -> each.link.equals(request.link)).count()
+        < MOST_OF_WORKER) {
+      free.add(request.link);
+    }
+    request.link.send(new ToWorker.ReadFooters(lastRequest, files));
+    return Optional.of(request.answer);
+  }
+}

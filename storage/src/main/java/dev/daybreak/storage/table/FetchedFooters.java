@@ -1,0 +1,88 @@
+package dev.daybreak.storage.table;
+
+import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.storage.parquet.Footer;
+import dev.daybreak.storage.parquet.Footers;
+import dev.daybreak.storage.store.ObjectStores;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The footers that one pin examines. Other machines fetch them from the last file backwards, while
+ * the pin reads those at the front that nobody has been asked for. Thread-safe.
+ *
+ * <p>Invariant: it changes only who reads a footer. One that does not come soon is read here, so
+ * every failure is the pin's own.
+ */
+final class FetchedFooters implements AutoCloseable {
+  private static final int FILES_AT_ONCE = 16;
+  private static final long PATIENCE_MILLIS = 1000;
+  private static final byte[] UNREAD = {};
+
+  private final Footers footers;
+  private final FooterFetcher fetcher;
+  private final SequencedSet<PinnedFile> unasked = new LinkedHashSet<>();
+  private final Map<PinnedFile, CompletableFuture<byte[]>> asked = new HashMap<>();
+  private long roomBytes;
+
+  /** It asks for no more once it holds so many bytes. */
+  FetchedFooters(Footers footers, FooterFetcher fetcher, long roomBytes) {
+    this.footers = footers;
+    this.fetcher = fetcher;
+    this.roomBytes = roomBytes;
+  }
+
+  /** Takes the files that will be examined, in that order. A few are as soon read here. */
+  synchronized void expect(List<PinnedFile> files) {
+    List<PinnedFile> unknown =
+        files.stream()
+            .filter(file -> !ObjectStores.isLocal(file.url()) && !footers.knows(file))
+            .toList();
+    if (unknown.size() > Examiner.READS_IN_FLIGHT) {
+      unasked.addAll(unknown);
+      askMore();
+    }
+  }
+
+  synchronized CompletableFuture<Footer> of(PinnedFile file) {
+    unasked.remove(file);
+    askMore();
+    return asked.get(file) instanceof CompletableFuture<byte[]> tail
+        ? tail.thenCompose(bytes -> footers.of(file, bytes))
+        : footers.of(file);
+  }
+
+  private void askMore() {
+    while (!unasked.isEmpty() && roomBytes > 0) {
+      List<PinnedFile> some = unasked.reversed().stream().limit(FILES_AT_ONCE).toList().reversed();
+      if (!(fetcher.tryFetch(some).orElse(null)
+          instanceof CompletableFuture<List<byte[]>> answer)) {
+        return;
+      }
+      var tails = answer.completeOnTimeout(List.of(), PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
+      for (int i = 0; i < some.size(); i++) {
+        int position = i;
+        unasked.remove(some.get(i));
+        asked.put(
+            some.get(i),
+            tails.thenApply(all -> position < all.size() ? all.get(position) : UNREAD));
+      }
+      var _ = tails.thenAccept(this::arrived);
+    }
+  }
+
+  private synchronized void arrived(List<byte[]> tails) {
+    roomBytes -= tails.stream().mapToLong(tail -> tail.length).sum();
+    askMore();
+  }
+
+  @Override
+  public synchronized void close() {
+    unasked.clear();
+  }
+}
