@@ -66,7 +66,7 @@ final class S3Store implements ObjectStore {
     Duration stallTimeout =
         settings == null ? S3Settings.DEFAULT_STALL_TIMEOUT : settings.stallTimeout();
     clients = new S3Clients(settings, stallTimeout, outage);
-    calls = new S3Calls(new Throttles(stallTimeout.multipliedBy(2)));
+    calls = new S3Calls(new Throttles(stallTimeout.multipliedBy(4)));
     uploads = new CallWindow(S3Clients.MAX_CONNECTIONS, stallTimeout);
     reads = new CallWindow(S3Clients.MAX_CONNECTIONS, stallTimeout);
   }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Paces the repeats of calls that a busy store has turned away. Those for one folder go one after
  * another, with a pause that doubles when one is refused again and halves when any call is served.
- * So however many calls wait, a process repeats about as many as are served, or seven a second.
+ * So however many calls wait, a process repeats about as many as are served, or three a second.
  *
  * <p>Invariant: a store that is only full fails no call. One is given up once its folder has served
  * this process nothing for the whole patience. Later calls there are then tried just once, so that
@@ -20,7 +20,7 @@ final class Throttles {
   private static final int MOST_FOLDERS = 10_000;
   private static final long FIRST_PAUSE_NANOS = 10_000_000;
   private static final long LEAST_PAUSE_NANOS = 1_000_000;
-  private static final long LONGEST_PAUSE_NANOS = 200_000_000;
+  private static final long LONGEST_PAUSE_NANOS = 400_000_000;
 
   /**
    * A call may be refused for so many times the patience, while others of its folder are served.

@@ -188,7 +188,7 @@ class S3FaultsTest {
   void aFolderThatServesNothingIsProbedByOneCallAtATimeAndThenGivenUp() {
     URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     play(error(503, "SlowDown"));
-    try (var quick = ObjectStores.of(new S3Settings(endpoint, "k", "s", Duration.ofMillis(600)));
+    try (var quick = ObjectStores.of(new S3Settings(endpoint, "k", "s", Duration.ofMillis(400)));
         var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       Callable<Kind> read = () -> failureOf(() -> quick.read(URL, "1", 0, new byte[1], 0, 1));
       var reads = Stream.generate(() -> threads.submit(read)).limit(40).toList();
