@@ -14,6 +14,8 @@ public enum ErrorCode {
   TABLE_NOT_FOUND(Fault.USER),
   INPUT_CHANGED(Fault.USER),
   OUTPUT_EXISTS(Fault.USER),
+  /** Another writer changed what a statement relied on. It had no effect, and may be run again. */
+  WRITE_CONFLICT(Fault.USER),
   JOB_NOT_FOUND(Fault.USER),
   UPSTREAM_FAILED(Fault.USER),
   UNAUTHENTICATED(Fault.USER),

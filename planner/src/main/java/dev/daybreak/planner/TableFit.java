@@ -51,7 +51,8 @@ record TableFit(Select select, TableOutput output) {
             columns,
             partition,
             TableKeys.of(select, partition),
-            partitioning.derived()));
+            partitioning.derived(),
+            null));
   }
 
   /** A column that was left out by mistake would be null in every row, with no sign of it. */

@@ -2,13 +2,10 @@ package dev.daybreak.planner;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
-import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Ids;
 import dev.daybreak.plan.JobException;
-import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
@@ -167,17 +164,8 @@ record TablePartitioning(List<TableOutput.Column> columns, List<PartitionField> 
     List<Symbol> added = new ArrayList<>();
     List<Expr> exprs = new ArrayList<>(select.root().outputs());
     for (PartitionField field : derived()) {
-      Symbol source = select.columns().get(positionOf(field));
-      Type type = requireNonNull(field.transform().resultOf(source.type()));
-      added.add(ids.symbol(nameOf(field), type));
-      exprs.add(
-          field.transform().kind() == Transform.Kind.VOID
-              ? new Literal.Null(type)
-              : Call.of(
-                  Function.PARTITION_VALUE,
-                  type,
-                  source,
-                  Literal.of(field.transform().toString())));
+      exprs.add(field.valueOf(select.columns().get(positionOf(field))));
+      added.add(ids.symbol(nameOf(field), exprs.getLast().type()));
     }
     return new Select(
         new Node.Project(select.root(), Nodes.concat(select.root().outputs(), added), exprs),

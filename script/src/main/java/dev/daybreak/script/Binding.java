@@ -22,11 +22,14 @@ import dev.daybreak.sql.syntax.Substitution;
 import dev.daybreak.sql.syntax.TableNames;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.Targets;
+import dev.daybreak.storage.store.ObjectStores;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One statement's surroundings while it is bound, and the steps that all kinds of statement share.
@@ -105,7 +108,13 @@ public final class Binding {
 
   /** The URL of a table to write, with its folder. It need not exist, but must be granted. */
   public String locate(Name name) {
-    String located = resources.catalog().locate(IcebergUrl.inCatalog(tableName(name)));
+    return locate(IcebergUrl.inCatalog(tableName(name)), null);
+  }
+
+  /** The same for a table's URL, with any folder that a new table is asked to have. */
+  String locate(String url, @Nullable String location) {
+    String located =
+        IcebergUrl.moved(resources.catalog().locate(url, location), ObjectStores::absolute);
     return Catalog.checkFolder(
         located,
         "write",
@@ -146,8 +155,12 @@ public final class Binding {
 
   /** The tables that a query reads. Each is pinned once for the whole statement. */
   public Map<String, PinnedTable> pin(Script script) {
+    return pin(TableNames.usedBy(script, resources.tableNames(), resources.catalog().exists()));
+  }
+
+  /** Takes names of the job's own tables, or of the catalog's. */
+  Map<String, PinnedTable> pin(Set<String> used) {
     Set<String> given = resources.tableNames();
-    Set<String> used = TableNames.usedBy(script, given, resources.catalog().exists());
     Map<String, TableSpec> wanted = new TreeMap<>();
     for (String name : Sets.difference(used, pinned.keySet())) {
       wanted.put(
@@ -164,6 +177,16 @@ public final class Binding {
     return resources.withinBudget(
         tables.values(),
         () -> SqlCompiler.compile(script, QueryPlans.schemasOf(tables), environment, _ -> 0));
+  }
+
+  /** Plans a query whose input is pinned. See {@link QueryPlans#plan}. */
+  dev.daybreak.plan.Query plan(
+      Script script,
+      Map<String, PinnedTable> tables,
+      BiFunction<Select, Map<String, PinnedTable>, dev.daybreak.plan.Query> finish) {
+    return resources.pinKeptFiles(
+        resources.withinBudget(
+            tables.values(), () -> QueryPlans.plan(script, tables, _ -> 0, finish, environment)));
   }
 
   /** Pins a query's input, and plans it. */

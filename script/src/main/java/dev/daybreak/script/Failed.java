@@ -12,13 +12,13 @@ public final class Failed {
 
   /** One that has lost a race for its table has committed nothing, and is bound again. */
   public static boolean mayRunAgain(ErrorCode code, int attempts) {
-    return code.name().equals("WRITE_CONFLICT") && attempts < MAX_ATTEMPTS;
+    return code == ErrorCode.WRITE_CONFLICT && attempts < MAX_ATTEMPTS;
   }
 
   /** An insert into several tables is not run again once one of them has its rows. */
   public static JobException afterOtherInserts(JobException cause) {
     ErrorCode code =
-        cause.code().name().equals("WRITE_CONFLICT") ? ErrorCode.INPUT_CHANGED : cause.code();
+        cause.code() == ErrorCode.WRITE_CONFLICT ? ErrorCode.INPUT_CHANGED : cause.code();
     return new JobException(
         code, cause.getMessage() + "\nThe statement's earlier inserts have been committed.", cause);
   }

@@ -14,6 +14,8 @@ import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.storage.source.FileKind;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.ToIntFunction;
 
 /** From a query's syntax and its listed tables to the plan that is pinned. It does no I/O. */
 public final class QueryPlans {
@@ -21,12 +23,21 @@ public final class QueryPlans {
 
   public static Query plan(
       Script script, Map<String, PinnedTable> listed, QueryTarget target, Environment environment) {
+    return plan(script, listed, target::misfits, target::queryOf, environment);
+  }
+
+  /** The same, where {@code finish} gets the checked query and its tables. */
+  static Query plan(
+      Script script,
+      Map<String, PinnedTable> listed,
+      ToIntFunction<Select> misfits,
+      BiFunction<Select, Map<String, PinnedTable>, Query> finish,
+      Environment environment) {
     Map<String, PinnedTable> pinned =
-        SqlCompiler.withJsonAsUsed(
-            script, listed, FileKind::areAllJson, environment, target::misfits);
-    Select select = SqlCompiler.compile(script, schemasOf(pinned), environment, target::misfits);
+        SqlCompiler.withJsonAsUsed(script, listed, FileKind::areAllJson, environment, misfits);
+    Select select = SqlCompiler.compile(script, schemasOf(pinned), environment, misfits);
     Map<String, PinnedTable> guarded = PartialStars.guard(script, pinned, environment);
-    return target.queryOf(select, OrderedShapes.guard(select, guarded));
+    return finish.apply(select, OrderedShapes.guard(select, guarded));
   }
 
   public static Map<String, TableSchema> schemasOf(Map<String, PinnedTable> tables) {

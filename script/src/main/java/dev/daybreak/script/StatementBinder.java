@@ -83,7 +83,9 @@ public final class StatementBinder {
       case Statement.DropView drop ->
           new Bound.SessionChange(session.without(SessionState.Kind.VIEW, drop.name()));
       case Statement.Tuning _ -> new Bound.SessionChange(session);
-      case RowChange _ -> throw text.unsupported(statement, "A change of a table's rows");
+      case RowChange change -> new RowChanges(binding).bind(change);
+      case CatalogStatement.CreateTable create when create.query() instanceof Query query ->
+          new RowChanges(binding).bind(create, query);
       case CatalogStatement _ -> throw text.unsupported(statement, "A change of the catalog");
       case Statement.Command command -> throw text.unsupported(command, command.name());
     };

@@ -6,6 +6,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.storage.parquet.FileReport;
+import dev.daybreak.storage.parquet.SplitFiles;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -53,9 +54,11 @@ final class SplitReports implements AutoCloseable {
     memory.resize(HELD_PER_PACKED_BYTE * packedBytes);
   }
 
-  StageSummary.Result result(int split) {
+  /** Takes the URLs of the files that the split removes. */
+  StageSummary.Result result(int split, List<String> removed) {
     long bytes = files.stream().mapToLong(FileReport::bytes).sum();
-    return new StageSummary.Result(split, bytes, FileReport.pack(files));
+    return new StageSummary.Result(
+        split, bytes, new SplitFiles(removed, FileReport.pack(files)).pack());
   }
 
   @Override

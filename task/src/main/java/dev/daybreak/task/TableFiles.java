@@ -26,6 +26,7 @@ import dev.daybreak.storage.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * Writes one split's sorted rows as data files of a table: one for each partition, or several if it
@@ -79,7 +80,18 @@ final class TableFiles {
   }
 
   StageSummary write(BatchStream rows) {
-    int[] positions = Columns.positions(layout.columns(), task.program().root().outputs());
+    return write(
+        rows, Columns.positions(layout.columns(), task.program().root().outputs()), List.of());
+  }
+
+  /** Writes the table's columns as they come, to take the place of the files with these URLs. */
+  StageSummary replace(List<String> removed, BatchStream rows) {
+    partition =
+        table.partition().stream().<Literal>map(i -> new Literal.Null(table.typeAt(i))).toList();
+    return write(rows, IntStream.range(0, table.columns().size()).toArray(), removed);
+  }
+
+  private StageSummary write(BatchStream rows, int[] positions, List<String> removed) {
     BatchGatherer gatherer = new BatchGatherer(positions.length);
     ChunkWriter writer = encoder.writer(this::add);
     try (written;
@@ -88,13 +100,13 @@ final class TableFiles {
       for (Batch batch; (batch = rows.next()) != null; ) {
         Column[] columns = Columns.pick(batch.columns(), positions);
         for (int from = 0, to; from < batch.rows(); from = to) {
-          List<Literal> next = partitionAt(columns, from);
+          List<Literal> next = removed.isEmpty() ? partitionAt(columns, from) : partition;
           if (!next.equals(partition)) {
             writer.finish();
             finishFile();
             partition = next;
           }
-          to = endOfPartition(columns, from, batch.rows());
+          to = removed.isEmpty() ? endOfPartition(columns, from, batch.rows()) : batch.rows();
           writer.append(gatherer.slice(columns, from, to - from));
           writer.reserveIn(buffers);
         }
@@ -102,7 +114,7 @@ final class TableFiles {
       writer.finish();
       finishFile();
       uploads.finish();
-      var result = written.result(task.firstSplit());
+      var result = written.result(task.firstSplit(), removed);
       return new StageSummary(
           new long[1], new long[1], List.of(), List.of(), List.of(), List.of(result));
     } finally {

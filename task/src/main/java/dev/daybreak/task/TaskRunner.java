@@ -54,7 +54,9 @@ public final class TaskRunner {
     try (BatchStream rows = open(task, context, inputs)) {
       return switch (task.program().sink()) {
         case Sink.Upload upload when upload.layout().files() != null ->
-            new TableFiles(task, upload, context, store).write(rows);
+            FileRewrite.is(task)
+                ? new FileRewrite(task, upload, context, scanner, store).run(rows)
+                : new TableFiles(task, upload, context, store).write(rows);
         case Sink.Upload upload -> new OutputParts(task, context, store).uploadRows(upload, rows);
         case Sink.Encode encode -> new OutputParts(task, context, store).encode(encode, rows, run);
         case Sink.Refine refine ->

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param count a power of two
  */
 public record KeyBucket(List<String> keys, int index, int count) {
+  public static final KeyBucket UNKNOWN = new KeyBucket(List.of(), 0, 1);
+
   /** A new hash would need a new version. */
   private static final String HASH = "h1";
 

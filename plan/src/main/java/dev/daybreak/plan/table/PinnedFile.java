@@ -1,5 +1,7 @@
 package dev.daybreak.plan.table;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,11 @@ public record PinnedFile(
   public boolean hasVersion() {
     // 0.3.0 logged null for a file that its store listed without an ETag.
     return !"".equals(etag);
+  }
+
+  /** Of a file of {@link RowEdit#ROWS}. */
+  public SnapshotEntry.Numbers numbers() {
+    return requireNonNull(requireNonNull(entry).numbers());
   }
 
   public boolean hasDeletes() {

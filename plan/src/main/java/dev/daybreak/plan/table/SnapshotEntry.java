@@ -13,14 +13,23 @@ import org.jspecify.annotations.Nullable;
  * @param path as the table spells it, which is how delete files name it; empty if there are none
  * @param partition by column, the value of every row, whatever the file holds
  * @param imported null unless the table has a name mapping, and so may have files without field ids
+ * @param numbers null unless a statement may remove its rows
  */
 public record SnapshotEntry(
     String path,
     Map<String, Literal> partition,
     List<Deletes> deletes,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Import imported) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Import imported,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Numbers numbers) {
   public SnapshotEntry(String path, Map<String, Literal> partition, List<Deletes> deletes) {
-    this(path, partition, deletes, null);
+    this(path, partition, deletes, null, null);
+  }
+
+  /** The values of {@link RowEdit#ROW} in the file, with those of deleted rows. */
+  public record Numbers(long first, long count) {
+    public long end() {
+      return first + count;
+    }
   }
 
   /**

@@ -1,8 +1,10 @@
 package dev.daybreak.plan.table;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Ids;
+import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param derived the partition fields that are no plain column. The query gives their values after
  *     its columns, and {@code partition} has those positions
  * @param keys the positions of the columns whose hash decides a row's file
+ * @param edit null unless the job is a statement
  */
 public record TableOutput(
     TableWrite.Mode mode,
@@ -25,20 +28,23 @@ public record TableOutput(
     List<Column> columns,
     List<Integer> partition,
     List<Integer> keys,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TargetTable.PartitionField> derived) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TargetTable.PartitionField> derived,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RowEdit edit) {
   public TableOutput(
       TableWrite.Mode mode,
       TargetTable.@Nullable Version base,
       List<Column> columns,
       List<Integer> partition,
       List<Integer> keys,
-      @Nullable List<TargetTable.PartitionField> derived) {
+      @Nullable List<TargetTable.PartitionField> derived,
+      @Nullable RowEdit edit) {
     this.mode = mode;
     this.base = base;
     this.columns = columns;
     this.partition = partition;
     this.keys = keys;
     this.derived = Objects.requireNonNullElse(derived, List.of());
+    this.edit = edit;
   }
 
   public TableOutput(
@@ -47,7 +53,28 @@ public record TableOutput(
       List<Column> columns,
       List<Integer> partition,
       List<Integer> keys) {
-    this(mode, base, columns, partition, keys, List.of());
+    this(mode, base, columns, partition, keys, List.of(), null);
+  }
+
+  public TableOutput with(RowEdit other) {
+    return new TableOutput(mode, base, columns, partition, keys, derived, other);
+  }
+
+  public TableOutput keyedBy(List<Integer> others) {
+    return new TableOutput(mode, base, columns, partition, others, derived, edit);
+  }
+
+  /** Whether the query also gives rows to remove. */
+  public boolean removesRows() {
+    return edit != null && edit.rewritten() != null;
+  }
+
+  /** The values of the derived fields, given those of the columns. */
+  public List<Expr> derivedOf(List<Symbol> values) {
+    List<Integer> ids = columns.stream().map(Column::id).toList();
+    return derived.stream()
+        .map(field -> field.valueOf(values.get(ids.indexOf(field.source()))))
+        .toList();
   }
 
   /**

@@ -1,6 +1,13 @@
 package dev.daybreak.plan.table;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +15,14 @@ import org.jspecify.annotations.Nullable;
 /** An Iceberg table that a job is about to write to. */
 public record TargetTable(Version version, List<Column> columns, List<PartitionField> partition) {
   /** One of the values that it is partitioned by, which follows from the column of this id. */
-  public record PartitionField(int source, Transform transform) {}
+  public record PartitionField(int source, Transform transform) {
+    public Expr valueOf(Symbol column) {
+      Type type = requireNonNull(transform.resultOf(column.type()));
+      return transform.kind() == Transform.Kind.VOID
+          ? new Literal.Null(type)
+          : Call.of(Function.PARTITION_VALUE, type, column, Literal.of(transform.toString()));
+    }
+  }
 
   /**
    * Which table it is, and how far its history had got.
@@ -29,6 +43,7 @@ public record TargetTable(Version version, List<Column> columns, List<PartitionF
    * @param required whether it takes no nulls
    * @param omissible whether a writer may leave it out, to be null
    * @param children the parts of a nested one
+   * @param otherwise its DEFAULT, if it has one
    */
   public record Column(
       int id,
@@ -36,5 +51,6 @@ public record TargetTable(Version version, List<Column> columns, List<PartitionF
       @Nullable Type type,
       boolean required,
       boolean omissible,
-      List<TableOutput.Column> children) {}
+      List<TableOutput.Column> children,
+      @Nullable Literal otherwise) {}
 }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stages that write a job's rows as the files of a table. The rows are stored by the hash of
@@ -48,6 +49,12 @@ public final class TableStages {
   private final List<Symbol> partition;
   private final List<Symbol> wholeRow;
 
+  /** Null unless the job takes rows out of files. */
+  private final @Nullable Removals removals;
+
+  /** The stored result of such a job, which every step keeps until the last. */
+  private Node.@Nullable Read result;
+
   public TableStages(Query query, TableOutput table, Cutter cutter) {
     this.cutter = cutter;
     this.query = query;
@@ -56,13 +63,47 @@ public final class TableStages {
     keys = table.keys().stream().map(columns::get).distinct().toList();
     partition = table.partition().stream().map(columns::get).toList();
     wholeRow = columns.stream().limit(table.columns().size()).distinct().toList();
+    removals = table.removesRows() ? new Removals(query, table, cutter) : null;
   }
 
   /** The next step, given what is left of the query. */
   public Step finish(Node rest) {
+    return removals == null ? add(rest) : edit(rest, removals);
+  }
+
+  private Step edit(Node rest, Removals removals) {
+    Node.Read stored = removals.resultIn(rest);
+    if (stored == null) {
+      Flow flow = new Distributor(cutter).visit(rest);
+      return cutter.step(
+          flow.isWaiting()
+              ? flow.node()
+              : cutter.cut(
+                  flow.with(Nodes.select(flow.node(), query.select().columns())), removals.sink()));
+    }
+    if (!cutter.isComplete(stored)) {
+      return cutter.step(rest);
+    }
+    result = stored;
+    for (Node.Read rows : Nodes.find(rest, Node.Read.class)) {
+      if (rows.stage() != stored.stage()) {
+        return add(rows);
+      }
+    }
+    Node.Read rows =
+        removals.storeRowsToWrite(stored, count -> counted(keys, FileLayout.bucketsFor(count)));
+    return rows == null ? upload(List.of(), List.of(), List.of()) : step(rows);
+  }
+
+  private Step step(Node rows) {
+    return cutter.step(
+        result == null ? rows : new Node.Union(List.of(rows, result), rows.outputs()));
+  }
+
+  private Step add(Node rest) {
     Flow flow = new Distributor(cutter).visit(rest, keys.equals(wholeRow) ? List.of() : keys);
     if (flow.isWaiting()) {
-      return cutter.step(flow.node());
+      return step(flow.node());
     }
     if (flow.node() instanceof Node.Read read) {
       switch (cutter.input(read).sink()) {
@@ -127,7 +168,7 @@ public final class TableStages {
 
   /** Each split takes one run, so its rows stay on their worker until they are written. */
   private Step storeAgain(Node.Read read, Sink sink) {
-    return cutter.step(cutter.cutByProducer(read, read, sink, Integer.MAX_VALUE));
+    return step(cutter.cutByProducer(read, read, sink, Integer.MAX_VALUE));
   }
 
   /**
@@ -141,16 +182,9 @@ public final class TableStages {
       IntStream.range(0, count).forEach(i -> buckets.add(KeyBucket.of(columns, i, count)));
     }
     Node sorted = new Node.Sort(read, order(), 0, Node.Sort.NO_LIMIT);
-    var files = new Sink.DataFiles(table, MAX_FILES_PER_SPLIT, buckets);
-    Sink sink =
-        new Sink.Upload(
-            new Sink.Layout(
-                query.format(), select.columns(), select.fields(), Sink.Layout.VERSION, files),
-            false,
-            null);
     StageSummary summary = cutter.summary(read);
     double microsPerRow =
-        cutter.costs().micros(sorted, sink) / (double) Math.max(1, summary.rows());
+        cutter.costs().micros(sorted, sinkOf(buckets)) / (double) Math.max(1, summary.rows());
     List<Split> splits = new ArrayList<>();
     int stored = summary.bucketRows().length;
     for (int from = 0, width = stored / buckets.size(); from < stored; from += width) {
@@ -166,8 +200,43 @@ public final class TableStages {
               1 + (long) (microsPerRow * (double) rows),
               null));
     }
-    cutter.cut(sorted, sink, splits, 1, false);
+    return upload(List.of(sorted), splits, buckets);
+  }
+
+  /** The last stage: any that writes sorted rows, with the splits that rewrite files after it. */
+  private Step upload(List<Node> sorted, List<Split> writers, List<KeyBucket> ofWriters) {
+    if (removals == null || result == null) {
+      cutter.cut(sorted.getFirst(), sinkOf(ofWriters), writers, 1, false);
+      return cutter.lastStep();
+    }
+    List<Split> splits = new ArrayList<>(writers);
+    List<KeyBucket> buckets = new ArrayList<>(ofWriters);
+    for (Removals.Rewrite rewrite : removals.rewrites(result)) {
+      splits.add(rewrite.split());
+      buckets.add(rewrite.bucket());
+    }
+    if (splits.isEmpty()) {
+      splits.add(new Split(List.of(), List.of(), 1, 1, null));
+      buckets.add(KeyBucket.UNKNOWN);
+    }
+    cutter.cut(
+        new Node.Union(Nodes.concat(sorted, List.of(result)), result.outputs()),
+        sinkOf(buckets),
+        splits,
+        1,
+        false);
     return cutter.lastStep();
+  }
+
+  private Sink sinkOf(List<KeyBucket> buckets) {
+    Select select = query.select();
+    TableOutput told = table.edit() == null ? table : table.with(table.edit().forWorkers());
+    var files = new Sink.DataFiles(told, MAX_FILES_PER_SPLIT, buckets);
+    return new Sink.Upload(
+        new Sink.Layout(
+            query.format(), select.columns(), select.fields(), Sink.Layout.VERSION, files),
+        false,
+        null);
   }
 
   /** By partition, and within that as one object would be. */

@@ -45,9 +45,9 @@ statement
   ;
 change
   : insert query
-  | UPDATE path tableAlias? SET assignments where?
-  | DELETE FROM path tableAlias? where?
-  | MERGE (WITH SCHEMA EVOLUTION)? INTO path tableAlias? USING relation ON expr mergeRule+
+  | UPDATE target tableAlias? SET assignments (FROM relation joinStep*)? where?
+  | DELETE FROM target tableAlias? (USING relation joinStep*)? where?
+  | MERGE (WITH SCHEMA EVOLUTION)? INTO target tableAlias? USING relation ON expr mergeRule+
   ;
 insert
   : INSERT OVERWRITE LOCAL? DIRECTORY string? tableOption*
@@ -55,7 +55,7 @@ insert
   ;
 mergeRule
   : WHEN NOT? MATCHED (BY (SOURCE | TARGET))? (AND expr)? THEN
-    (DELETE | UPDATE SET ('*' | assignments) | INSERT ('*' | paths VALUES row))
+    (DELETE | UPDATE SET ('*' | assignments) | INSERT ('*' | paths VALUES row | VALUES row))
   ;
 assignments : path '=' expr (',' path '=' expr)* ;
 command

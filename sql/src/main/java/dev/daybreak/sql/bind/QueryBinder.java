@@ -74,10 +74,11 @@ public final class QueryBinder {
   }
 
   /** Whether the order is the query's own, and not that of a subquery. */
-  private static boolean hasOrderBy(Query query) {
+  static boolean hasOrderBy(Query query) {
     return switch (query) {
       case Query.Ordered ordered -> !ordered.order().isEmpty();
       case Query.With with -> hasOrderBy(with.body());
+      case Query.Changed _ -> true;
       default -> false;
     };
   }
@@ -100,6 +101,7 @@ public final class QueryBinder {
               }
               case Query.Ordered ordered -> bind(ordered.query(), ordered, scope);
               case Query.SetOperation operation -> setOperation(operation, scope);
+              case Query.Changed changed -> ChangeBinder.bind(changed, scope, context);
               case Query.Values values ->
                   context.dialect.equals(Dialect.DUCKDB)
                       ? values(values.rows(), scope)
@@ -177,6 +179,11 @@ public final class QueryBinder {
             "This row must have %d values, as the first has.".formatted(width));
       }
     }
+    return values(rows);
+  }
+
+  Table values(List<List<Expr>> rows) {
+    int width = rows.getFirst().size();
     List<List<Expr>> typed =
         IntStream.range(0, width)
             .mapToObj(i -> context.unify(rows.stream().map(row -> row.get(i)).toList(), false))

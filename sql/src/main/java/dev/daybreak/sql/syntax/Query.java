@@ -1,5 +1,8 @@
 package dev.daybreak.sql.syntax;
 
+import dev.daybreak.plan.table.TableWrite;
+import dev.daybreak.plan.table.TargetTable;
+import dev.daybreak.plan.table.Transform;
 import dev.daybreak.sql.syntax.Expression.Name;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +59,41 @@ public sealed interface Query extends Statement {
 
   record With(Position at, boolean recursive, List<Definition> definitions, Query body)
       implements Query {}
+
+  /** The rows that a change writes to its table, and those that it removes. */
+  record Changed(Change change, TargetTable table, WriteSettings settings) implements Query {
+    @Override
+    public Position at() {
+      return change.table().at();
+    }
+
+    /** What becomes of the table's rows, apart from those that the query removes. */
+    public TableWrite.Mode mode() {
+      return switch (change) {
+        case Change.Insert insert when insert.overwrite() -> {
+          long constants = insert.partition().stream().filter(each -> each.value() != null).count();
+          long fields =
+              table.partition().stream()
+                  .filter(field -> field.transform().kind() != Transform.Kind.VOID)
+                  .count();
+          yield settings.dynamic() && fields > constants
+              ? TableWrite.Mode.OVERWRITE_PARTITIONS
+              : constants == 0 ? TableWrite.Mode.OVERWRITE : TableWrite.Mode.APPEND;
+        }
+        case Change.Delete delete when delete.where() == null && delete.partitions().isEmpty() ->
+            TableWrite.Mode.OVERWRITE;
+        default -> TableWrite.Mode.APPEND;
+      };
+    }
+
+    /** Whether it needs the table as {@link RowEdit#ROWS}. */
+    public boolean readsRows() {
+      return mode() == TableWrite.Mode.APPEND
+          && !(change instanceof Change.Insert insert
+              && !insert.overwrite()
+              && insert.replaced() == null);
+    }
+  }
 
   /** A query that WITH names. */
   record Definition(Position at, String name, List<Name> columns, Query query) implements Syntax {}

@@ -8,6 +8,7 @@ import dev.daybreak.sql.grammar.SqlParser.GroupByContext;
 import dev.daybreak.sql.grammar.SqlParser.GroupingItemContext;
 import dev.daybreak.sql.grammar.SqlParser.ItemContext;
 import dev.daybreak.sql.grammar.SqlParser.ItemsContext;
+import dev.daybreak.sql.grammar.SqlParser.LateralViewContext;
 import dev.daybreak.sql.grammar.SqlParser.NamedQueryContext;
 import dev.daybreak.sql.grammar.SqlParser.NamesContext;
 import dev.daybreak.sql.grammar.SqlParser.OrderItemContext;
@@ -45,7 +46,7 @@ final class QueryReader {
   private final Terminals terminals;
   private final SqlText text;
   final ExpressionReader exprs;
-  private final SourceReader sources;
+  final SourceReader sources;
 
   QueryReader(Terminals terminals) {
     this.terminals = terminals;
@@ -82,8 +83,14 @@ final class QueryReader {
   }
 
   Query with(@Nullable WithContext rule, Query body) {
+    return rule == null
+        ? body
+        : new Query.With(Position.of(rule), rule.RECURSIVE() != null, definitions(rule), body);
+  }
+
+  List<Query.Definition> definitions(@Nullable WithContext rule) {
     if (rule == null) {
-      return body;
+      return List.of();
     }
     List<Query.Definition> definitions = new ArrayList<>();
     for (NamedQueryContext named : rule.namedQuery()) {
@@ -94,7 +101,7 @@ final class QueryReader {
               terminals.names(named.names()),
               query(named.query())));
     }
-    return new Query.With(Position.of(rule), rule.RECURSIVE() != null, definitions, body);
+    return definitions;
   }
 
   /**
@@ -211,14 +218,33 @@ final class QueryReader {
                   terminals.names(rule.names())))
           : terminals.spark() ? allOf(SourceReader.numberedFromOne(values)) : values;
     }
-    SelectContext select = rule.select(0);
-    ClausesContext clauses = rule.clauses(0);
+    return block(
+        at,
+        rule.select(0),
+        rule.from() == null ? null : sources.from(rule.from()),
+        rule.clauses(0));
+  }
+
+  /** The query of the nth INSERT after a FROM. */
+  Query inserted(SimpleQueryContext rule, int nth) {
+    SelectContext select = rule.select(nth);
+    Source from = sources.from(rule.from());
+    for (int i = rule.children.indexOf(select) + 1;
+        rule.getChild(i) instanceof LateralViewContext view;
+        i++) {
+      from = sources.lateralView(from, view);
+    }
+    return rest(block(Position.of(select), select, from, rule.clauses(nth)), rule.queryRest(nth));
+  }
+
+  private Query block(
+      Position at, @Nullable SelectContext select, @Nullable Source from, ClausesContext clauses) {
     return new Query.Block(
         at,
         select != null && select.DISTINCT() != null && select.ON() == null,
         select == null ? List.of() : exprs.all(select.exprs()),
         select == null ? List.of(new Star(at, null, List.of(), List.of())) : items(select.items()),
-        rule.from() == null ? null : sources.from(rule.from()),
+        from,
         clauses.where() == null ? null : exprs.expr(clauses.where().expr()),
         clauses.groupBy() == null ? null : groupBy(clauses.groupBy()),
         exprs.optional(clauses.having),

@@ -1,17 +1,24 @@
 package dev.daybreak.sql.syntax;
 
+import dev.daybreak.plan.Nodes;
 import java.util.List;
 
-/** A statement that changes a table's rows: INSERT, MERGE, UPDATE or DELETE. */
-public sealed interface RowChange extends Statement {
-  /** The names, values and queries in it, in written order. */
-  List<Syntax> parts();
+/**
+ * A statement that changes rows: INSERT, MERGE, UPDATE, DELETE or TRUNCATE.
+ *
+ * @param with the queries that a WITH before it names
+ * @param changes several only in Hive's {@code FROM t INSERT ... INSERT ...}
+ */
+public record RowChange(
+    Position at, boolean recursive, List<Query.Definition> with, List<Change> changes)
+    implements Statement {
+  /** The values and queries in it, in written order. */
+  public List<Syntax> parts() {
+    return Nodes.concat(with, changes.stream().flatMap(change -> change.parts().stream()).toList());
+  }
 
-  /** One whose syntax is checked, but which no job can run. */
-  record Unsupported(Position at, String name) implements RowChange {
-    @Override
-    public List<Syntax> parts() {
-      return List.of();
-    }
+  /** The query of one of its changes. */
+  public Query queryOf(Query.Changed change) {
+    return with.isEmpty() ? change : new Query.With(at, recursive, with, change);
   }
 }

@@ -62,7 +62,9 @@ public record Script(
           }
         }
         case Statement.Tuning _ -> {}
-        case RowChange.Unsupported change -> throw text.unsupported(change, change.name());
+        case RowChange _ ->
+            throw text.unsupported(
+                statement, "In a job that has an output, a change of a table's rows");
         case CatalogStatement _ -> throw text.unsupported(statement, "A change of the catalog");
         case Statement.Command command -> throw text.unsupported(command, command.name());
         case Statement.Setting(var _, var name, var value) -> {

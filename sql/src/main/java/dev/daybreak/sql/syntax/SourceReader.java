@@ -40,7 +40,7 @@ final class SourceReader {
     return joined(relation(rule.relation()), rule.joinStep());
   }
 
-  private Source joined(Source first, List<JoinStepContext> steps) {
+  Source joined(Source first, List<JoinStepContext> steps) {
     Source source = first;
     for (JoinStepContext step : steps) {
       source =
@@ -97,7 +97,7 @@ final class SourceReader {
   }
 
   /** {@code LATERAL VIEW [OUTER] f(x) t AS c} is a join with {@code f(x) t(c)}. */
-  private Source lateralView(Source left, LateralViewContext rule) {
+  Source lateralView(Source left, LateralViewContext rule) {
     Position at = Position.of(rule);
     Source rows =
         new Source.Renamed(
@@ -125,7 +125,7 @@ final class SourceReader {
         : new Source.Generated(call.at(), call);
   }
 
-  private Source relation(RelationContext rule) {
+  Source relation(RelationContext rule) {
     if (rule.table() != null) {
       return table(rule.table());
     }

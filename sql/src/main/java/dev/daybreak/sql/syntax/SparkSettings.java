@@ -4,6 +4,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.time.DateTimeException;
 import java.time.ZoneId;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** The settings of a script that change its answers. */
@@ -18,7 +19,7 @@ public record SparkSettings(boolean ansi, ZoneId zone) {
   private static final Pattern ONLY_TUNE =
       Pattern.compile(
           "spark\\.sql\\.((adaptive|cbo|codegen|exchange|inMemoryColumnarStorage|join|objectHashAggregate|optimizer|shuffle|statistics|ui|windowExec)\\..*"
-              + "|autoBroadcastJoinThreshold|broadcastTimeout|sources\\.partitionOverwriteMode"
+              + "|autoBroadcastJoinThreshold|broadcastTimeout"
               + "|files\\.(maxPartitionBytes|maxRecordsPerFile|openCostInBytes|m..PartitionNum)"
               + "|(parquet|orc)\\.(compression\\.codec|enableVectorizedReader|filterPushdown))");
 
@@ -37,6 +38,10 @@ public record SparkSettings(boolean ansi, ZoneId zone) {
         throw new JobException(
             ErrorCode.INVALID_ARGUMENT, "There is no time zone \"%s\".".formatted(value));
       }
+    }
+    if (name.equals(WriteSettings.OVERWRITE_MODE) || name.equals(WriteSettings.ASSIGNMENT)) {
+      var _ = WriteSettings.of(asked -> Optional.of(value).filter(_ -> asked.equals(name)));
+      return this;
     }
     if (MAY_CHANGE_ANSWERS.matcher(name).matches() && !ONLY_TUNE.matcher(name).matches()) {
       throw new JobException(

@@ -88,6 +88,7 @@ public final class SyntaxTrees {
                   .add(n.having())
                   .add(n.windows().stream().map(Window.Declaration::window).toList())
                   .add(n.qualify());
+          case Query.Changed n -> parts.add(n.change().parts());
           case Query.Values n -> parts.add(n.rows().stream().flatMap(List::stream).toList());
           case Query.SetOperation n -> parts.add(n.left()).add(n.right());
           case Query.Ordered n ->

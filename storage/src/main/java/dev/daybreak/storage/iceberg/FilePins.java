@@ -63,7 +63,9 @@ public final class FilePins {
                       new SnapshotEntry.Deletes(
                           withVersion(each.file(), pinned), each.vector(), each.keys()))
               .toList();
-      entry = new SnapshotEntry(entry.path(), entry.partition(), deletes, entry.imported());
+      entry =
+          new SnapshotEntry(
+              entry.path(), entry.partition(), deletes, entry.imported(), entry.numbers());
     }
     return new PinnedFile(
         file.url(), file.size(), Objects.requireNonNull(pinned.get(file.url())).etag(), entry);

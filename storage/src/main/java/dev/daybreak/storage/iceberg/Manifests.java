@@ -6,11 +6,15 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
@@ -109,22 +113,51 @@ final class Manifests {
     return !io.blocksOf(snapshot.manifestListLocation()).mayGoOn();
   }
 
+  /** By URL, those of these data files that the table now has. */
+  static Map<String, DataFile> dataFilesAt(Set<String> urls, TableMetadata table, StoreIo io) {
+    Map<String, DataFile> found = new HashMap<>();
+    for (ManifestFile manifest : of(table, table.currentSnapshot(), io)) {
+      if (manifest.content() == ManifestContent.DATA && found.size() < urls.size()) {
+        forEachLive(
+            manifest,
+            table,
+            io,
+            file -> {
+              String url = StoreIo.plain(file.location());
+              if (urls.contains(url)) {
+                found.put(url, ((DataFile) file).copyWithoutStats());
+              }
+            });
+      }
+    }
+    return found;
+  }
+
   /** Names those of a manifest's live files, of data or of deletes, that pass the test. */
   static Set<String> liveFiles(
       ManifestFile manifest, TableMetadata table, StoreIo io, Predicate<ContentFile<?>> test) {
     Set<String> names = new HashSet<>();
+    forEachLive(
+        manifest,
+        table,
+        io,
+        file -> {
+          if (test.test(file)) {
+            names.add(file.location());
+          }
+        });
+    return names;
+  }
+
+  private static void forEachLive(
+      ManifestFile manifest, TableMetadata table, StoreIo io, Consumer<ContentFile<?>> action) {
     try (ManifestReader<? extends ContentFile<?>> files =
         manifest.content() == ManifestContent.DATA
             ? ManifestFiles.read(manifest, io, table.specsById())
             : ManifestFiles.readDeleteManifest(manifest, io, table.specsById())) {
-      for (ContentFile<?> file : files) {
-        if (test.test(file)) {
-          names.add(file.location());
-        }
-      }
+      files.forEach(action);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return names;
   }
 }

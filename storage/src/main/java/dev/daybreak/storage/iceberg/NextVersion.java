@@ -1,23 +1,28 @@
 package dev.daybreak.storage.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.RowEdit;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.plan.table.Transform;
 import dev.daybreak.storage.parquet.FileReport;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.BaseTable;
@@ -31,6 +36,8 @@ import org.apache.iceberg.ReplacePartitions;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotUpdate;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.avro.AvroSchemaUtil;
@@ -65,6 +72,9 @@ final class NextVersion {
   private final WrittenFiles written;
   private final TableOutput output;
 
+  /** Null unless the job is a statement that creates or replaces the table. */
+  private final @Nullable Map<String, String> properties;
+
   NextVersion(StoreIo io, String url, String job, WrittenFiles written) {
     this.io = io;
     root = IcebergUrl.place(url);
@@ -72,6 +82,7 @@ final class NextVersion {
     this.job = job;
     this.written = written;
     output = written.table();
+    properties = output.edit() == null ? null : output.edit().properties();
   }
 
   /** How the URLs of a job's manifests begin, so that those of lost attempts can be found. */
@@ -99,7 +110,11 @@ final class NextVersion {
   TableHome.Next after(TableHome.@Nullable Version current, long nowMillis) {
     if (current != null) {
       requireNoRepeat(current.metadata(), nowMillis);
-      requireFit(Targets.describe(current, root, output.mode(), io));
+      if (properties == null) {
+        requireFit(Targets.describe(current, root, output.mode(), io));
+      } else if (output.base() == null) {
+        throw changed("whether it exists");
+      }
     }
     var standIn =
         new StandIn(
@@ -111,24 +126,18 @@ final class NextVersion {
     Draft draft =
         new Draft(
             io,
-            base,
+            properties == null || current == null ? base : replacement(base, properties),
             manifestPrefix(location, job) + (IcebergUrl.isInCatalog(url) ? IN_CATALOG : ""),
             snapshotId());
-    var metrics = new FileMetrics(base, output);
-    List<DataFile> files =
-        written.files().map(file -> dataFile(file, location, base.spec(), metrics)).toList();
-    Long planned = output.base() == null ? null : output.base().snapshot();
-    if (output.mode() == TableWrite.Mode.OVERWRITE
-        && !ReplacedRows.all(io, base).areAsIn(planned)) {
-      throw changed("its rows");
+    Set<String> urls = written.removed();
+    Map<String, DataFile> removed = Manifests.dataFilesAt(urls, base, io);
+    if (removed.size() < urls.size()) {
+      throw changed("the files that it removes");
     }
-    if (output.mode() == TableWrite.Mode.OVERWRITE_PARTITIONS
-        && !files.isEmpty()
-        && !ReplacedRows.inPartitionsOf(files, io, base).areAsIn(planned)) {
-      throw changed(REPLACED);
-    }
+    List<DataFile> files = dataFiles(draft.current(), location, removed);
+    requireSameRows(base, files);
     try {
-      SnapshotUpdate<?> update = update(draft.table(), files);
+      SnapshotUpdate<?> update = update(draft.table(), files, removed.values());
       update.scanManifestsWith(io.visit().threads);
       update.writeManifestsWith(io.visit().threads, Visit.THREADS);
       update.set(JOB_KEY, job);
@@ -143,6 +152,39 @@ final class NextVersion {
     Map<String, String> receipts = Map.of(Receipts.KEY, Receipts.of(base).with(job));
     return standIn.successor(
         TableMetadata.buildFrom(draft.current()).setProperties(receipts).build());
+  }
+
+  private void requireSameRows(TableMetadata base, List<DataFile> files) {
+    Long planned = output.base() == null ? null : output.base().snapshot();
+    if (output.mode() == TableWrite.Mode.OVERWRITE
+        && !ReplacedRows.all(io, base).areAsIn(planned)) {
+      throw changed("its rows");
+    }
+    if (output.mode() == TableWrite.Mode.OVERWRITE_PARTITIONS
+        && !files.isEmpty()
+        && !ReplacedRows.inPartitionsOf(files, io, base).areAsIn(planned)) {
+      throw changed(REPLACED);
+    }
+    if (output.edit() instanceof RowEdit edit
+        && !edit.dependsOn().equals(Exprs.FALSE)
+        && !ReplacedRows.meeting(edit.dependsOn(), output, io, base).areAsIn(planned)) {
+      throw changed("rows that it has read or replaces");
+    }
+  }
+
+  /** The table with the job's columns and partitions, and no rows. Its history stays. */
+  private TableMetadata replacement(TableMetadata base, Map<String, String> added) {
+    Schema schema = schemaOf(output);
+    TableMetadata next =
+        base.buildReplacement(schema, specOf(schema), SortOrder.unsorted(), base.location(), added);
+    if (!next.schema().sameSchema(schema)) {
+      throw changed("its columns");
+    }
+    return next;
+  }
+
+  static Schema schemaOf(TableOutput output) {
+    return new Schema(output.columns().stream().map(IcebergTypes::fieldOf).toList());
   }
 
   /** A restore frees the keys of the jobs that it forgets, and their clients then try again. */
@@ -188,19 +230,18 @@ final class NextVersion {
 
   private JobException changed(String what) {
     return new JobException(
-        ErrorCode.OUTPUT_EXISTS,
+        output.edit() == null ? ErrorCode.OUTPUT_EXISTS : ErrorCode.WRITE_CONFLICT,
         "Cannot commit to the table at %s: another writer changed %s while the job ran. Submit the job again."
             .formatted(root, what));
   }
 
   /** The library numbers a new table's columns from 1, as the planner did. */
   private TableMetadata emptyTable() {
-    Schema schema = new Schema(output.columns().stream().map(IcebergTypes::fieldOf).toList());
-    return TableMetadata.newTableMetadata(
-        schema,
-        specOf(schema),
-        IcebergUrl.location(url),
-        Map.of(TableProperties.FORMAT_VERSION, FORMAT_VERSION, CREATOR_KEY, job));
+    Schema schema = schemaOf(output);
+    Map<String, String> all = new TreeMap<>(requireNonNullElse(properties, Map.of()));
+    all.putIfAbsent(TableProperties.FORMAT_VERSION, FORMAT_VERSION);
+    all.put(CREATOR_KEY, job);
+    return TableMetadata.newTableMetadata(schema, specOf(schema), IcebergUrl.location(url), all);
   }
 
   /**
@@ -235,7 +276,14 @@ final class NextVersion {
     return spec.build();
   }
 
-  private SnapshotUpdate<?> update(BaseTable table, List<DataFile> files) {
+  private SnapshotUpdate<?> update(
+      BaseTable table, List<DataFile> files, Collection<DataFile> removed) {
+    if (!removed.isEmpty()) {
+      OverwriteFiles overwrite = table.newOverwrite();
+      removed.forEach(overwrite::deleteFile);
+      files.forEach(overwrite::addFile);
+      return overwrite;
+    }
     if (output.mode() == TableWrite.Mode.OVERWRITE) {
       OverwriteFiles overwrite =
           table.newOverwrite().overwriteByRowFilter(Expressions.alwaysTrue());
@@ -252,8 +300,53 @@ final class NextVersion {
     return append;
   }
 
+  /** A file that succeeds another keeps its partition, even one of an earlier partitioning. */
+  private List<DataFile> dataFiles(
+      TableMetadata table, String location, Map<String, DataFile> removed) {
+    var metrics = new FileMetrics(table, output);
+    return written
+        .bySplit()
+        .flatMap(
+            split ->
+                written
+                    .filesOf(split)
+                    .map(
+                        file -> {
+                          DataFile before =
+                              split.removed().isEmpty()
+                                  ? null
+                                  : removed.get(split.removed().getFirst());
+                          return before == null
+                              ? dataFile(
+                                  file,
+                                  location,
+                                  table.spec(),
+                                  partitionOf(file, table.spec()),
+                                  metrics)
+                              : dataFile(
+                                  file,
+                                  location,
+                                  table.spec(before.specId()),
+                                  before.partition(),
+                                  metrics);
+                        }))
+        .toList();
+  }
+
+  private static StructLike partitionOf(FileReport file, PartitionSpec spec) {
+    var partition = new PartitionData(spec.partitionType());
+    for (int i = 0; i < file.partition().size(); i++) {
+      partition.set(i, IcebergTypes.value(file.partition().get(i)));
+    }
+    return partition;
+  }
+
   private DataFile dataFile(
-      FileReport file, String location, PartitionSpec spec, FileMetrics metrics) {
+      FileReport file,
+      String location,
+      PartitionSpec spec,
+      StructLike partition,
+      FileMetrics metrics) {
     DataFiles.Builder builder =
         DataFiles.builder(spec)
             .withPath(TableOutput.dataFolder(location, job) + "/" + file.name())
@@ -262,10 +355,6 @@ final class NextVersion {
             .withSplitOffsets(file.offsets())
             .withMetrics(metrics.of(file));
     if (spec.isPartitioned()) {
-      var partition = new PartitionData(spec.partitionType());
-      for (int i = 0; i < file.partition().size(); i++) {
-        partition.set(i, IcebergTypes.value(file.partition().get(i)));
-      }
       builder.withPartition(partition);
     }
     return builder.build();

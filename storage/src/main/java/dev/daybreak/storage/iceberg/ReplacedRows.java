@@ -1,7 +1,10 @@
 package dev.daybreak.storage.iceberg;
 
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.table.TableOutput;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -37,6 +40,15 @@ record ReplacedRows(
     Predicate<ManifestFile> mayList) {
   static ReplacedRows all(StoreIo io, TableMetadata table) {
     return new ReplacedRows(io, table, _ -> true, _ -> true);
+  }
+
+  /** Those that a statement depends on. The table has the columns that it was planned with. */
+  static ReplacedRows meeting(Expr condition, TableOutput output, StoreIo io, TableMetadata table) {
+    var bounds = new FileBounds(table, new FieldHistory(table).hasImports());
+    Map<String, Integer> ids =
+        output.columns().stream()
+            .collect(Collectors.toMap(TableOutput.Column::name, TableOutput.Column::id));
+    return new ReplacedRows(io, table, file -> bounds.mayConcern(file, condition, ids), _ -> true);
   }
 
   /** It fails if some lie in files of an older partitioning, which the job would not replace. */

@@ -6,7 +6,6 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
-import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.SnapshotEntry;
@@ -24,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -35,7 +33,6 @@ import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
-import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableScan;
 import org.apache.iceberg.io.CloseableIterable;
@@ -63,6 +60,7 @@ public final class SnapshotReader {
   private final TableMetadata table;
   private final TableSchema schema;
   private final FieldHistory history;
+  private final FileBounds fileBounds;
   private final Map<String, Long> sizes = new HashMap<>();
   private final Map<String, String> urls = new HashMap<>();
 
@@ -71,6 +69,7 @@ public final class SnapshotReader {
     this.table = table;
     schema = SnapshotSchema.of(table, url);
     history = new FieldHistory(table);
+    fileBounds = new FileBounds(table, history.hasImports());
   }
 
   /**
@@ -159,9 +158,10 @@ public final class SnapshotReader {
                 ? new Listed(
                     task.file().copyWithStats(ids),
                     task.deletes(),
-                    partitionOf(task),
+                    fileBounds.partitionOf(task.file()),
                     history.importOf(task.file()))
-                : new Listed(task.file(), task.deletes(), partitionOf(task), null));
+                : new Listed(
+                    task.file(), task.deletes(), fileBounds.partitionOf(task.file()), null));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -231,8 +231,9 @@ public final class SnapshotReader {
       Types.NestedField column = table.schema().asStruct().field(field.name());
       Literal value = partition.get(field.name());
       bounds.put(
-          field.name(), value == null ? boundsOf(data, column, field.type()) : Bounds.of(value));
-      bytes.compute(field.name(), (_, _) -> metric(data.columnSizes(), column));
+          field.name(),
+          value == null ? fileBounds.boundsOf(data, column, field.type()) : Bounds.of(value));
+      bytes.compute(field.name(), (_, _) -> FileBounds.metric(data.columnSizes(), column));
     }
     // Only leaves have sizes, so nested columns share what the others leave of the file.
     List<Field> nested = measured.stream().filter(field -> field.type().nested()).toList();
@@ -250,7 +251,11 @@ public final class SnapshotReader {
         partition.isEmpty() && deletes.isEmpty() && listed.imported == null
             ? null
             : new SnapshotEntry(
-                deletes.isEmpty() ? "" : data.location(), partition, deletes, listed.imported);
+                deletes.isEmpty() ? "" : data.location(),
+                partition,
+                deletes,
+                listed.imported,
+                null);
     return new LiveFiles.Entry(
         new PinnedFile(file.url(), file.size(), file.etag(), entry),
         data.recordCount(),
@@ -285,51 +290,5 @@ public final class SnapshotReader {
         ? new SnapshotEntry.Vector(
             file.contentOffset(), Math.toIntExact(file.contentSizeInBytes()), file.recordCount())
         : null;
-  }
-
-  /**
-   * The values of the columns that the file is partitioned by as they are. A file is imported by
-   * its bounds, so it may have nulls beside that value: if its entry counts them, it is read.
-   */
-  private Map<String, Literal> partitionOf(FileScanTask task) {
-    Map<String, Literal> values = new TreeMap<>();
-    List<PartitionField> fields = task.spec().fields();
-    for (int i = 0; i < fields.size(); i++) {
-      Types.NestedField column = table.schema().asStruct().field(fields.get(i).sourceId());
-      if (column != null
-          && fields.get(i).transform().isIdentity()
-          && IcebergTypes.sqlType(column) instanceof Type type) {
-        DataFile file = task.file();
-        Literal value = IcebergTypes.literal(type, file.partition().get(i, Object.class));
-        Long nulls = metric(file.nullValueCounts(), column);
-        if (nulls == null || nulls == (value instanceof Literal.Null ? file.recordCount() : 0)) {
-          values.put(column.name(), value);
-        }
-      }
-    }
-    return values;
-  }
-
-  private Bounds boundsOf(DataFile file, Types.NestedField column, Type type) {
-    if (type.nested()) {
-      return Bounds.UNKNOWN;
-    }
-    Long nulls = metric(file.nullValueCounts(), column);
-    if (nulls != null && nulls == file.recordCount()) {
-      return Bounds.ALL_NULL;
-    }
-    Bounds bounds =
-        TimeBounds.widened(
-            new Bounds(
-                IcebergTypes.bound(column, type, metric(file.lowerBounds(), column)),
-                IcebergTypes.bound(column, type, metric(file.upperBounds(), column)),
-                nulls == null || nulls != 0,
-                true),
-            type);
-    return history.hasImports() ? TimeBounds.orOfNanoseconds(bounds, type) : bounds;
-  }
-
-  private static <T> @Nullable T metric(@Nullable Map<Integer, T> byId, Types.NestedField column) {
-    return byId == null ? null : byId.get(column.fieldId());
   }
 }

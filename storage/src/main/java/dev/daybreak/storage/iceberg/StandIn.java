@@ -84,9 +84,7 @@ final class StandIn {
     }
     json.set(
         PROPERTIES,
-        before
-            .withObjectProperty(PROPERTIES)
-            .put(Receipts.KEY, built.properties().get(Receipts.KEY)));
+        before.withObjectProperty(PROPERTIES).setAll(json.withObjectProperty(PROPERTIES)));
     ArrayNode snapshots = before.withArrayProperty(SNAPSHOT_LOG);
     snapshots.addObject().put(TIME, stampMillis).put("snapshot-id", id);
     json.set(SNAPSHOT_LOG, snapshots);

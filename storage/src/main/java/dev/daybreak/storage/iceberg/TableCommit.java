@@ -345,7 +345,9 @@ public final class TableCommit {
               root, () -> new NextVersion(io, url, job, written).after(current, home.nowMillis()));
     } catch (JobException e) {
       // These follow from the rows, columns and partitioning, which every try requires.
-      if (e.code() != ErrorCode.OUTPUT_EXISTS && e.code() != ErrorCode.NOT_SUPPORTED) {
+      if (e.code() != ErrorCode.OUTPUT_EXISTS
+          && e.code() != ErrorCode.WRITE_CONFLICT
+          && e.code() != ErrorCode.NOT_SUPPORTED) {
         throw e;
       }
       return new Rejected(e);

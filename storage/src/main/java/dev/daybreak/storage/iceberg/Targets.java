@@ -14,6 +14,7 @@ import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -47,6 +48,20 @@ public final class Targets {
    */
   public static @Nullable TargetTable look(
       ObjectStore store, Catalog catalog, String url, TableWrite write, Consumer<String> check) {
+    return look(
+        store,
+        catalog,
+        url,
+        check,
+        (found, io) -> describe(found, IcebergUrl.place(url), requireNonNull(write.mode()), io));
+  }
+
+  static <T> @Nullable T look(
+      ObjectStore store,
+      Catalog catalog,
+      String url,
+      Consumer<String> check,
+      BiFunction<TableHome.Version, StoreIo, T> describe) {
     String root = IcebergUrl.place(url);
     StoreIo io = StoreIo.below(root, store, check);
     if (root.contains("*")
@@ -57,11 +72,11 @@ public final class Targets {
           "Cannot write %s: name the table's top folder.".formatted(url));
     }
     try {
-      return io.<@Nullable TargetTable>briefly(
+      return io.<@Nullable T>briefly(
           root,
           () -> {
             if (catalog.homeOf(url, io).current().orElse(null) instanceof TableHome.Version found) {
-              return describe(found, root, requireNonNull(write.mode()), io);
+              return describe.apply(found, io);
             }
             requireNoOtherSpelling(catalog, url);
             requireNoOtherFiles(io, root, IcebergUrl.isInCatalog(url));
@@ -103,6 +118,10 @@ public final class Targets {
 
   /** A catalog need not keep a table's versions in its folder, so manifests count too. */
   private static void requireNoOtherFiles(StoreIo io, String root, boolean inCatalog) {
+    // A table that was dropped may have left orphans.
+    if (!DropMarks.among(io.metadataFiles(root)).uuids().isEmpty()) {
+      return;
+    }
     Pattern tolerated = inCatalog ? TOLERATED_IN_CATALOG : TOLERATED_AT_PATH;
     List<ObjectInfo> first = io.store().list(root + "/", PROBED_FILES);
     Stream.of(
@@ -162,7 +181,7 @@ public final class Targets {
         table.spec().fields().stream().map(field -> fieldOf(field, table, root)).toList());
   }
 
-  private static TargetTable.Version versionOf(TableMetadata table) {
+  static TargetTable.Version versionOf(TableMetadata table) {
     Snapshot snapshot = table.currentSnapshot();
     return new TargetTable.Version(
         String.valueOf(table.uuid()),
@@ -204,7 +223,10 @@ public final class Targets {
         column.isOptional()
             && column.writeDefaultLiteral() == null
             && column.initialDefaultLiteral() == null,
-        written == null ? List.of() : written.children());
+        written == null ? List.of() : written.children(),
+        written == null || column.writeDefaultLiteral() == null
+            ? null
+            : IcebergTypes.literal(written.type(), column.writeDefaultLiteral().value()));
   }
 
   private static TargetTable.PartitionField fieldOf(

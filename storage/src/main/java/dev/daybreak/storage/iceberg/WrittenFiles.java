@@ -3,7 +3,10 @@ package dev.daybreak.storage.iceberg;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.storage.parquet.FileReport;
+import dev.daybreak.storage.parquet.SplitFiles;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a job commits to a table.
  *
- * @param splits each one's files, as {@link FileReport#pack} gives them
+ * @param splits each one's files, as {@link SplitFiles#pack} gives them
  * @param creationKey given if a restore may have forgotten a creation under the job's usual key
  * @param request a digest of the job's key and request, if it has a key and must not act twice
  */
@@ -23,6 +26,21 @@ public record WrittenFiles(
   }
 
   Stream<FileReport> files() {
-    return splits.stream().flatMap(split -> FileReport.unpack(split, table).stream());
+    return bySplit().flatMap(this::filesOf);
+  }
+
+  Stream<SplitFiles> bySplit() {
+    return splits.stream().map(SplitFiles::unpack);
+  }
+
+  Stream<FileReport> filesOf(SplitFiles split) {
+    return FileReport.unpack(split.written(), table).stream();
+  }
+
+  /** The URLs of the files that leave the table. */
+  Set<String> removed() {
+    Set<String> urls = new HashSet<>(table.edit() == null ? List.of() : table.edit().dropped());
+    bySplit().forEach(split -> urls.addAll(split.removed()));
+    return urls;
   }
 }

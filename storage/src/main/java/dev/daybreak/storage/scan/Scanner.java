@@ -4,9 +4,11 @@ import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Sieve;
 import dev.daybreak.engine.memory.MemoryPool;
 import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.table.FilePiece;
+import dev.daybreak.plan.table.RowEdit;
 import dev.daybreak.plan.table.TableFormat;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.storage.parquet.ChunkShelf;
@@ -18,6 +20,7 @@ import dev.daybreak.storage.source.RowSource;
 import dev.daybreak.storage.source.ScanRequest;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.text.TextSource;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +59,8 @@ public final class Scanner {
       List<FilePiece> pieces,
       TaskContext task) {
     ScanRequest request = requestOf(scan, schema);
-    ReadAhead readAhead = readAhead(job, request, pieces);
+    ScanRequest stored = withoutNumbers(request);
+    ReadAhead readAhead = readAhead(job, stored, pieces);
     return new ScanStream(
         new LateDecoding(scan, request, keyFilters, task),
         request,
@@ -65,19 +69,22 @@ public final class Scanner {
         task,
         format ->
             format == TableFormat.PARQUET
-                ? undeleted(new ParquetSource(request, readAhead, task), job, schema, pieces, task)
+                ? undeleted(new ParquetSource(stored, readAhead, task), job, request, pieces, task)
                 : new TextSource(store, request, piecesIn(format, schema, pieces), task));
   }
 
   private RowSource undeleted(
       ParquetSource rows,
       String job,
-      TableSchema schema,
+      ScanRequest request,
       List<FilePiece> pieces,
       TaskContext task) {
-    return pieces.stream().anyMatch(piece -> piece.file().hasDeletes())
+    TableSchema schema = request.schema();
+    return request.columns().stream().anyMatch(Scanner::isNumber)
+            || pieces.stream().anyMatch(piece -> piece.file().hasDeletes())
         ? new UndeletedRows(
             rows,
+            request,
             new PositionDeletes(this, store, job, schema.url(), task),
             new EqualityDeletes(
                 schema, (columns, some) -> columnsOf(job, schema, columns, some, task), task))
@@ -97,7 +104,7 @@ public final class Scanner {
 
   /** Starts to fetch the beginning of a scan that is about to be opened, and returns at once. */
   public void prefetch(String job, Node.Scan scan, TableSchema schema, List<FilePiece> pieces) {
-    readAhead(job, requestOf(scan, schema), pieces);
+    readAhead(job, withoutNumbers(requestOf(scan, schema)), pieces);
   }
 
   /** Drops whatever was kept only for this job. */
@@ -125,9 +132,28 @@ public final class Scanner {
     return shelf;
   }
 
+  static boolean isNumber(Symbol column) {
+    return column.name().equals(RowEdit.ROW.name());
+  }
+
+  /** No file holds its rows' numbers. */
+  private static ScanRequest withoutNumbers(ScanRequest request) {
+    return new ScanRequest(
+        request.schema(),
+        request.columns().stream().filter(column -> !isNumber(column)).toList(),
+        request.checked(),
+        request.filters().stream()
+            .filter(filter -> Exprs.symbols(filter).stream().noneMatch(Scanner::isNumber))
+            .toList(),
+        request.outputs());
+  }
+
   private static ScanRequest requestOf(Node.Scan scan, TableSchema schema) {
     List<Symbol> inFiles =
-        scan.columns().stream().filter(column -> !schema.isPartition(column.name())).toList();
+        scan.columns().stream()
+            .filter(column -> !schema.isPartition(column.name()))
+            .sorted(Comparator.comparing(Scanner::isNumber))
+            .toList();
     List<Symbol> checked =
         scan.columns().stream()
             .filter(column -> schema.folderChecks().containsKey(column.name()))

@@ -2,25 +2,42 @@ package dev.daybreak.storage.scan;
 
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.LongColumn;
+import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.storage.parquet.ParquetSource;
 import dev.daybreak.storage.source.RowSource;
+import dev.daybreak.storage.source.ScanRequest;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of Parquet files, less those that their table has deleted. */
+/** The rows of Parquet files, less those that their table has deleted, and with their numbers. */
 final class UndeletedRows implements RowSource {
   private final ParquetSource source;
   private final PositionDeletes deletes;
   private final EqualityDeletes byKeys;
   private final int[] kept = new int[Batch.MAX_ROWS];
   private final int[] picked = new int[Batch.MAX_ROWS];
+  private final int numberColumn;
+  private final boolean testsNumbers;
+  private final long[] numbers;
   private BitSet deleted = new BitSet();
+
+  /** The numbers of the file's first row, and of the first of the source's current rows. */
+  private long firstInFile;
+
+  private long firstInBatch;
 
   /** Whether any of the source's current rows is deleted. */
   private boolean thinned;
 
-  UndeletedRows(ParquetSource source, PositionDeletes deletes, EqualityDeletes byKeys) {
+  /** The source has all of the request's columns but any {@link RowEdit#ROW}, which is last. */
+  UndeletedRows(
+      ParquetSource source, ScanRequest request, PositionDeletes deletes, EqualityDeletes byKeys) {
+    numberColumn =
+        request.columns().stream().anyMatch(Scanner::isNumber) ? request.columns().size() - 1 : -1;
+    testsNumbers = Exprs.symbols(request.filters()).stream().anyMatch(Scanner::isNumber);
+    numbers = new long[numberColumn < 0 ? 0 : Batch.MAX_ROWS];
     this.byKeys = byKeys;
     this.source = source;
     this.deletes = deletes;
@@ -31,6 +48,7 @@ final class UndeletedRows implements RowSource {
     deleted = deletes.of(piece.file());
     byKeys.forEachIn(piece, position -> deletes.delete(position, piece.file()));
     source.open(piece);
+    firstInFile = numberColumn < 0 ? 0 : piece.file().numbers().first();
   }
 
   @Override
@@ -39,6 +57,7 @@ final class UndeletedRows implements RowSource {
       int count = deleted.isEmpty() ? rows : keep(source.endPosition() - rows, rows);
       if (count > 0) {
         thinned = count < rows;
+        firstInBatch = numberColumn < 0 ? 0 : firstInFile + source.endPosition() - rows;
         return count;
       }
     }
@@ -57,18 +76,28 @@ final class UndeletedRows implements RowSource {
 
   @Override
   public boolean allPass() {
-    return source.allPass();
+    return !testsNumbers && source.allPass();
   }
 
   @Override
   public Column read(int column, int @Nullable [] rows, int count) {
     if (!thinned || rows == null) {
-      return source.read(column, thinned ? kept : rows, count);
+      return readAt(column, thinned ? kept : rows, count);
     }
     for (int i = 0; i < count; i++) {
       picked[i] = kept[rows[i]];
     }
-    return source.read(column, picked, count);
+    return readAt(column, picked, count);
+  }
+
+  private Column readAt(int column, int @Nullable [] rows, int count) {
+    if (column != numberColumn) {
+      return source.read(column, rows, count);
+    }
+    for (int i = 0; i < count; i++) {
+      numbers[i] = firstInBatch + (rows == null ? i : rows[i]);
+    }
+    return new LongColumn(numbers, null);
   }
 
   @Override

@@ -1,0 +1,39 @@
+package dev.daybreak.plan.table;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.Type;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a statement does to its table, besides adding its rows.
+ *
+ * @param dependsOn which of the table's rows it has read or replaces, by its columns' names. It is
+ *     committed only if no other writer has changed a file that may hold such a row
+ * @param dropped the URLs of the files that go whole, and unread
+ * @param rewritten the table that the query reads as {@link #ROWS}, if it removes single rows. Its
+ *     last column is then the {@link #ROW} of one to remove, or null in a row to write. No row is
+ *     removed twice
+ * @param properties null unless it creates the table, or replaces it with its columns
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record RowEdit(
+    Expr dependsOn,
+    List<String> dropped,
+    @Nullable TableSchema rewritten,
+    @Nullable Map<String, String> properties) {
+  /** The name under which a statement reads the rows that it may remove. */
+  public static final String ROWS = "rows to change";
+
+  /** That table's last column, which numbers the rows of all its files. */
+  public static final Field ROW = new Field("$row number", Type.BIGINT);
+
+  /** The part that workers need. */
+  public RowEdit forWorkers() {
+    return new RowEdit(Exprs.TRUE, List.of(), rewritten, null);
+  }
+}

@@ -1,0 +1,152 @@
+package dev.daybreak.planner;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.OutputFormat;
+import dev.daybreak.plan.Query;
+import dev.daybreak.plan.Select;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.RowEdit;
+import dev.daybreak.plan.table.TableOutput;
+import dev.daybreak.plan.table.TableWrite;
+import dev.daybreak.plan.table.TargetTable;
+import dev.daybreak.planner.rewrite.Pushdown;
+import dev.daybreak.planner.rewrite.StrayFiles;
+import dev.daybreak.storage.table.EditedFiles;
+import dev.daybreak.storage.table.TableBuckets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans an INSERT, MERGE, UPDATE or DELETE of a table that exists.
+ *
+ * @param own the names under which it may read that table, besides {@link RowEdit#ROWS}
+ */
+public record TableStatement(TargetTable table, TableWrite.Mode mode, Set<String> own) {
+  /**
+   * The query, optimised.
+   *
+   * @param rows has all the columns that can be written, and then any {@link RowEdit#ROW}
+   */
+  public Query queryOf(Select rows, Map<String, PinnedTable> given) {
+    Map<String, PinnedTable> tables = new TreeMap<>(EmptyRows.guard(rows, given));
+    Select select = rows;
+    List<Expr> dependsOn = new ArrayList<>();
+    List<String> dropped = List.of();
+    if (removes(rows) && filtersOfRemoval(rows) instanceof List<Expr> filters) {
+      EditedFiles files = EditedFiles.of(requireNonNull(tables.get(RowEdit.ROWS)), filters);
+      dependsOn.add(Exprs.connect(Function.AND, filters));
+      dropped = files.dropped();
+      tables.put(RowEdit.ROWS, files.mixed());
+      select = files.mixed().files().isEmpty() ? withoutRemoval(rows) : rows;
+    }
+    PinnedTable edited = removes(select) ? tables.get(RowEdit.ROWS) : null;
+    var write = new TableWrite(mode, List.of());
+    TableFit fit =
+        edited == null ? TableFit.of(select, write, table) : fitWithRemovals(select, write, edited);
+    Select optimized = Optimizer.optimize(fit.select(), tables);
+    Nodes.find(optimized.root(), Node.Scan.class).stream()
+        .filter(scan -> own.contains(scan.table()) || scan.table().equals(RowEdit.ROWS))
+        .forEach(scan -> dependsOn.add(Exprs.connect(Function.AND, scan.filters())));
+    var edit =
+        new RowEdit(
+            Exprs.connect(Function.OR, dependsOn),
+            dropped,
+            edited == null ? null : edited.schema(),
+            null);
+    return StrayFiles.setApart(
+        new Query(optimized, tables, OutputFormat.PARQUET, fit.output().with(edit)));
+  }
+
+  private static boolean removes(Select select) {
+    return select.names().getLast().equals(RowEdit.ROW.name());
+  }
+
+  /** The filters, if the query or its last branch only removes the rows that pass some. */
+  private static @Nullable List<Expr> filtersOfRemoval(Select select) {
+    Node removal =
+        select.root() instanceof Node.Union union ? union.inputs().getLast() : select.root();
+    boolean plain =
+        Nodes.find(removal, Node.class).stream()
+            .allMatch(
+                node ->
+                    node instanceof Node.Project
+                        || node instanceof Node.Filter
+                        || node instanceof Node.Scan);
+    Node pushed = plain ? Pushdown.apply(removal) : removal;
+    return plain && Nodes.find(pushed, Node.Filter.class).isEmpty()
+        ? Nodes.find(pushed, Node.Scan.class).getFirst().filters()
+        : null;
+  }
+
+  private static Select withoutRemoval(Select select) {
+    List<Symbol> layout = select.root().outputs();
+    Node written =
+        select.root() instanceof Node.Union union
+            ? union.inputs().getFirst()
+            : new Node.Values(layout, List.of());
+    int width = select.columns().size() - 1;
+    return new Select(
+        written,
+        Nodes.pick(written.outputs(), layout, select.columns().subList(0, width)),
+        select.names().subList(0, width),
+        select.order().stream()
+            .map(key -> key.on(written.outputs().get(layout.indexOf(key.symbol()))))
+            .toList(),
+        select.nextId());
+  }
+
+  /** New rows lie by the keys that most of the table does. */
+  private TableFit fitWithRemovals(Select select, TableWrite write, PinnedTable edited) {
+    for (TargetTable.Column column : table.columns()) {
+      if (column.type() == null) {
+        throw new JobException(
+            ErrorCode.NOT_SUPPORTED,
+            "The table's files cannot be rewritten: column \"%s\" is of a type that cannot be written."
+                .formatted(column.name()));
+      }
+    }
+    if (!edited.schema().columns().equals(select.fields())) {
+      throw new JobException(
+          ErrorCode.WRITE_CONFLICT, "Another writer has just changed the table's columns.");
+    }
+    int width = select.columns().size() - 1;
+    List<String> names = select.names().subList(0, width);
+    TableFit fit =
+        TableFit.of(
+            new Select(
+                select.root(),
+                select.columns().subList(0, width),
+                names,
+                List.of(),
+                select.nextId()),
+            write,
+            table);
+    Select fitted = fit.select();
+    TableOutput output = fit.output();
+    TableBuckets buckets =
+        TableBuckets.of(TableBuckets.apart(edited).stream().findFirst().orElse(edited));
+    return new TableFit(
+        new Select(
+            fitted.root(),
+            Nodes.concat(fitted.columns(), List.of(select.columns().getLast())),
+            Nodes.concat(fitted.names(), List.of(RowEdit.ROW.name())),
+            List.of(),
+            fitted.nextId()),
+        buckets == null
+            ? output
+            : output.keyedBy(buckets.keys().stream().map(names::indexOf).toList()));
+  }
+}

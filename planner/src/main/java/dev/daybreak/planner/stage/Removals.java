@@ -1,0 +1,257 @@
+package dev.daybreak.planner.stage;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Ids;
+import dev.daybreak.plan.JoinKind;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Query;
+import dev.daybreak.plan.SortKey;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.stage.Sink;
+import dev.daybreak.plan.stage.Slice;
+import dev.daybreak.plan.stage.Split;
+import dev.daybreak.plan.table.FilePiece;
+import dev.daybreak.plan.table.KeyBucket;
+import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.plan.table.RowEdit;
+import dev.daybreak.plan.table.TableOutput;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stages by which a statement takes rows out of its table. Its result is stored with a bucket
+ * for each file, which has the numbers of the rows that leave it, and a last one for the new rows.
+ * The counts then tell which files it touches, and no row that stays in a large file ever moves.
+ *
+ * <p>What is left of a small file joins the new rows, or each night's MERGE would leave one more.
+ *
+ * <p>Invariant: which files are written depends on the table and the counts alone.
+ */
+final class Removals {
+  private static final long SMALL_FILE_ROWS = FileLayout.SMALL_BUCKET_ROWS / 4;
+  private static final long SMALL_FILE_BYTES = 16 << 20;
+  private static final long PIECE_BYTES = 64 << 20;
+  private static final int VALUES_PER_MICRO = 25;
+  private static final int DROPPED_PER_SPLIT = 1 << 10;
+
+  /** What becomes of a bucket's files. */
+  private enum Fate {
+    UNTOUCHED,
+    EMPTIED,
+    MERGED,
+    COPIED
+  }
+
+  /** A file, with the name of the query's table that has it. */
+  private record Candidate(String table, PinnedFile file) {}
+
+  /** A split of the last stage, and the keys of the files that it writes. */
+  record Rewrite(Split split, KeyBucket bucket) {}
+
+  private final Cutter cutter;
+  private final TableOutput table;
+  private final List<Symbol> columns;
+  private final Symbol number;
+
+  /** One file in each, unless there are more files than a stage can have buckets. */
+  private final List<List<Candidate>> buckets;
+
+  Removals(Query query, TableOutput table, Cutter cutter) {
+    this.cutter = cutter;
+    this.table = table;
+    columns = query.select().columns();
+    number = columns.getLast();
+    List<Candidate> files = new ArrayList<>();
+    query
+        .tables()
+        .forEach(
+            (name, pinned) -> {
+              if (pinned.schema().columns().contains(RowEdit.ROW)) {
+                pinned.files().forEach(file -> files.add(new Candidate(name, file)));
+              }
+            });
+    files.sort(Comparator.comparingLong(each -> each.file.numbers().first()));
+    buckets =
+        files.stream()
+            .gather(
+                Gatherers.windowFixed(
+                    Math.max(1, Math.ceilDiv(files.size(), BucketCounts.MAX - 1))))
+            .toList();
+  }
+
+  /** Where the statement's result goes. Nulls come after the last bound. */
+  Sink sink() {
+    return new Sink.Range(
+        List.of(SortKey.ascending(number)),
+        buckets.stream()
+            .map(
+                files ->
+                    List.<Literal>of(Literal.of(Type.BIGINT, files.getLast().file.numbers().end())))
+            .toList());
+  }
+
+  /** The read of that result in what is left of the query, once it has been cut. */
+  Node.@Nullable Read resultIn(Node rest) {
+    return Nodes.find(rest, Node.Read.class).stream()
+        .filter(
+            read ->
+                cutter.input(read).sink() instanceof Sink.Range range
+                    && range.order().getFirst().symbol().equals(number))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private Fate fateOf(int bucket, Node.Read result) {
+    long removed = cutter.summary(result).bucketRows()[bucket];
+    PinnedFile file = buckets.get(bucket).getFirst().file;
+    if (removed == 0 || buckets.get(bucket).size() > 1) {
+      return removed == 0 ? Fate.UNTOUCHED : Fate.COPIED;
+    }
+    if (removed == file.numbers().count()) {
+      return Fate.EMPTIED;
+    }
+    return file.numbers().count() - removed < SMALL_FILE_ROWS && file.size() < SMALL_FILE_BYTES
+        ? Fate.MERGED
+        : Fate.COPIED;
+  }
+
+  private List<Integer> bucketsThatAre(Fate fate, Node.Read result) {
+    return IntStream.range(0, buckets.size())
+        .filter(bucket -> fateOf(bucket, result) == fate)
+        .boxed()
+        .toList();
+  }
+
+  /**
+   * Stores the new rows, and those that are left of small files. Null if there are none.
+   *
+   * @param sinkFor so many rows
+   */
+  Node.@Nullable Read storeRowsToWrite(Node.Read result, LongFunction<Sink> sinkFor) {
+    List<Node> branches = new ArrayList<>();
+    List<Split> splits = new ArrayList<>();
+    long rows = cutter.summary(result).bucketRows()[buckets.size()];
+    if (rows > 0) {
+      Node.Read added = cutter.again(result);
+      Slice all = cutter.slice(added, buckets.size(), buckets.size() + 1);
+      int wanted =
+          (int)
+              Math.min(Math.ceilDiv(rows, cutter.sizing().laneRows()), 4L * cutter.pool().slots());
+      List<Slice> slices = Lanes.byProducer(all, cutter.input(added), wanted);
+      for (Slice slice : slices) {
+        splits.add(new Split(List.of(), List.of(slice), 1, micros(rows / slices.size()), null));
+      }
+      branches.add(added);
+    }
+    Map<String, Node> leftOf = new TreeMap<>();
+    for (int bucket : bucketsThatAre(Fate.MERGED, result)) {
+      Candidate small = buckets.get(bucket).getFirst();
+      Node left = leftOf.computeIfAbsent(small.table, name -> rowsLeft(name, result));
+      var part =
+          new Split.TablePart(
+              Nodes.find(left, Node.Scan.class).getFirst().id(),
+              List.of(new FilePiece(small.file, 0, small.file.size())),
+              bucket);
+      Slice removed =
+          cutter.slice(Nodes.find(left, Node.Read.class).getFirst(), bucket, bucket + 1);
+      splits.add(
+          new Split(
+              List.of(part), List.of(removed), 1, micros(small.file.numbers().count()), null));
+      rows += small.file.numbers().count();
+    }
+    branches.addAll(leftOf.values());
+    if (splits.isEmpty()) {
+      return null;
+    }
+    double micros = (double) splits.stream().mapToLong(Split::costMicros).sum();
+    return cutter.cut(
+        new Node.Union(branches, result.outputs()),
+        sinkFor.apply(rows),
+        splits,
+        cutter.maxRange(splits.size(), micros),
+        false);
+  }
+
+  /** The rows of a table's files that are not removed, with the columns of the result. */
+  private Node rowsLeft(String name, Node.Read result) {
+    Ids ids = cutter.ids();
+    List<Symbol> values =
+        table.columns().stream().map(column -> ids.symbol(column.name(), column.type())).toList();
+    Symbol own = ids.symbol(RowEdit.ROW.name(), RowEdit.ROW.type());
+    List<Symbol> scanned = Nodes.concat(values, List.of(own));
+    Node left =
+        new Node.Join(
+            JoinKind.ANTI,
+            new Node.Scan(ids.fresh(), name, scanned, List.of(), scanned),
+            Nodes.select(cutter.again(result), List.of(number)),
+            List.of(new Node.Join.Key(own, number, false)),
+            List.of(),
+            values);
+    List<Expr> row =
+        Nodes.concat(
+            Nodes.<Expr>concat(values, table.derivedOf(values)),
+            List.of(new Literal.Null(number.type())));
+    return new Node.Project(
+        left,
+        result.outputs().stream().map(column -> ids.symbol(column.name(), column.type())).toList(),
+        Nodes.pick(row, columns, result.outputs()));
+  }
+
+  /** The splits that copy files or drop them, for a stage that has this read. */
+  List<Rewrite> rewrites(Node.Read result) {
+    List<Rewrite> rewrites = new ArrayList<>();
+    for (int bucket : bucketsThatAre(Fate.COPIED, result)) {
+      List<Slice> removed = List.of(cutter.slice(result, bucket, bucket + 1));
+      for (Candidate each : buckets.get(bucket)) {
+        PinnedFile file = each.file;
+        long pieces = Math.max(1, Math.round((double) file.size() / PIECE_BYTES));
+        long step = Math.ceilDiv(file.size(), pieces);
+        for (long offset = 0; offset < file.size(); offset += step) {
+          var piece = new FilePiece(file, offset, Math.min(step, file.size() - offset));
+          rewrites.add(
+              new Rewrite(
+                  new Split(
+                      partOf(List.of(piece), result),
+                      removed,
+                      1,
+                      micros(file.numbers().count() / pieces),
+                      null),
+                  requireNonNullElse(KeyBucket.ofFile(file.url()), KeyBucket.UNKNOWN)));
+        }
+      }
+    }
+    List<FilePiece> dropped =
+        Nodes.concat(bucketsThatAre(Fate.EMPTIED, result), bucketsThatAre(Fate.MERGED, result))
+            .stream()
+            .map(bucket -> buckets.get(bucket).getFirst().file)
+            .map(file -> new FilePiece(new PinnedFile(file.url(), file.size(), file.etag()), 0, 0))
+            .toList();
+    for (List<FilePiece> some :
+        dropped.stream().gather(Gatherers.windowFixed(DROPPED_PER_SPLIT)).toList()) {
+      rewrites.add(
+          new Rewrite(new Split(partOf(some, result), List.of(), 1, 1, null), KeyBucket.UNKNOWN));
+    }
+    return rewrites;
+  }
+
+  /** The program has no scan for them, since its sink opens them. */
+  private static List<Split.TablePart> partOf(List<FilePiece> pieces, Node.Read result) {
+    return List.of(new Split.TablePart(result.id(), pieces));
+  }
+
+  private long micros(long rows) {
+    return 1 + rows * table.columns().size() / VALUES_PER_MICRO;
+  }
+}

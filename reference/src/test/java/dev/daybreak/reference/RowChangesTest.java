@@ -1,0 +1,315 @@
+package dev.daybreak.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.hash.HashCode;
+import dev.daybreak.plan.stage.Sink;
+import dev.daybreak.plan.table.FilePiece;
+import dev.daybreak.plan.table.KeyBucket;
+import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.plan.table.TableWrite;
+import dev.daybreak.planner.stage.Sizing;
+import dev.daybreak.storage.store.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Changes a table, and DuckDB's copy of it, and looks at which files that has read and written. */
+class RowChangesTest {
+  private static final String ROWS =
+      "SELECT range AS id, range %% 2 AS day, 'v' || range %% 1000 AS s FROM range(%d)";
+  private static final String DIGEST =
+      "SELECT day, count(*), count(DISTINCT id), sum(id * (length(s) + 1)), min(s), max(s) FROM t GROUP BY day ORDER BY day";
+  private static final String UPSERT =
+      """
+      MERGE INTO t USING (SELECT range * 97 AS id FROM range(%d)) f ON t.id = f.id
+      WHEN MATCHED AND f.id %% 5 = 0 THEN DELETE
+      WHEN MATCHED THEN UPDATE SET s = s || '+', day = f.id %% 3
+      WHEN NOT MATCHED THEN INSERT VALUES (f.id, 7, 'new')""";
+
+  @TempDir Path folder;
+  private TestTable tables;
+
+  @BeforeEach
+  void open() {
+    tables = new TestTable(folder);
+  }
+
+  @AfterEach
+  void close() {
+    tables.close();
+  }
+
+  private void create(int rows, String... partitionBy) {
+    tables.write(ROWS.formatted(rows), TableWrite.Mode.CREATE, partitionBy);
+    tables.duck.execute("CREATE TABLE t AS " + ROWS.formatted(rows));
+  }
+
+  private void run(String sql, ObjectStore store, Reference.Options options) {
+    ReferenceScript.run(sql, Map.of("t", TableSpec.of(tables.url())), null, store, options);
+  }
+
+  private void run(String sql) {
+    run(sql, tables.store, TestTable.options());
+  }
+
+  private void change(String sql) {
+    run(sql);
+    expectAfter(sql);
+  }
+
+  private void expectAfter(String... statements) {
+    Stream.of(statements).forEach(tables.duck::execute);
+    assertThat(tables.query(DIGEST)).as(statements[0]).isEqualTo(tables.expected(DIGEST));
+  }
+
+  private List<String> files() {
+    return tables.liveFiles().stream().map(DataFile::location).toList();
+  }
+
+  @Test
+  void duckDbsStatementsMeanWhatTheyDoThere() {
+    create(1000, "day");
+    Stream.of(
+            "INSERT INTO t VALUES ('2000', 2.5, 7), (2001.5, NULL, DEFAULT)",
+            "INSERT INTO t BY NAME SELECT 'x' AS s, 3000 AS id",
+            "UPDATE t SET s = id // 2 WHERE id % 7 = 0",
+            "UPDATE t SET s = v.s FROM (VALUES (1, 'one'), (2, 'two')) v(id, s) WHERE t.id = v.id",
+            "DELETE FROM t USING range(10) a, range(3) b WHERE id = a.range * 10",
+            "DELETE FROM t WHERE id > (SELECT avg(id) * 1.5 FROM t)",
+            UPSERT.formatted(20),
+            "TRUNCATE t",
+            UPSERT.formatted(20))
+        .forEach(this::change);
+  }
+
+  @Test
+  void largeFilesKeepTheirOrderAndBucketsOnEveryShapeOfPool() throws IOException {
+    create(1_200_000, "day");
+    List<String> buckets =
+        tables.liveFiles().stream()
+            .map(file -> file.partition() + " " + KeyBucket.ofFile(file.location()))
+            .toList();
+    long first = tables.table().currentSnapshot().snapshotId();
+    change(UPSERT.formatted(13_000));
+    assertThat(tables.liveFiles())
+        .extracting(file -> file.partition() + " " + KeyBucket.ofFile(file.location()))
+        .containsAll(buckets)
+        .hasSize(buckets.size() + 4);
+    Map<String, HashCode> bytes = digests();
+    tables.table().manageSnapshots().rollbackTo(first).commit();
+    run(
+        UPSERT.formatted(13_000),
+        tables.store,
+        TestTable.options().withPool(8, 2, 128 << 20).withSizing(new Sizing(2000)));
+    assertThat(digests()).isEqualTo(bytes);
+  }
+
+  private Map<String, HashCode> digests() throws IOException {
+    Map<String, HashCode> digests = new TreeMap<>();
+    for (String file : files()) {
+      digests.put(Path.of(file).getFileName().toString(), Warehouse.digest(Path.of(file)));
+    }
+    return digests;
+  }
+
+  @Test
+  void onlyTouchedFilesAreRewrittenAndSmallOnesDoNotMultiply() {
+    create(1000, "day");
+    List<String> before = files();
+    change("DELETE FROM t WHERE id % 1000 = 2000");
+    assertThat(files()).isEqualTo(before);
+    change("UPDATE t SET s = 'odd' WHERE id % 10 = 3");
+    assertThat(files()).hasSize(2).filteredOn(before::contains).hasSize(1);
+  }
+
+  @Test
+  void wholeFilesGoUnread() {
+    create(1000, "day");
+    List<FilePiece> read = new ArrayList<>();
+    Reference.Options noting =
+        TestTable.options()
+            .withOnStage(
+                stage ->
+                    stage
+                        .splits()
+                        .forEach(
+                            split -> split.parts().forEach(part -> read.addAll(part.pieces()))));
+    run("DELETE FROM t WHERE day = 1", tables.store, noting);
+    expectAfter("DELETE FROM t WHERE day = 1");
+    run("INSERT INTO t REPLACE WHERE id < 5000 SELECT 1, 2, 'x'", tables.store, noting);
+    expectAfter("DELETE FROM t", "INSERT INTO t SELECT 1, 2, 'x'");
+    assertThat(read).isEmpty();
+  }
+
+  @Test
+  void filesOfAnEarlierPartitioningAndWithDeletesAreRewrittenRightly() {
+    create(300_000);
+    Table table = tables.table();
+    Path keys = tables.parquet("SELECT range * 3 AS id FROM range(3000)", "id: 1");
+    Path positions =
+        tables.parquet(
+            "SELECT '%s' AS file_path, range * 7 AS pos FROM range(3000)"
+                .formatted(files().getFirst()),
+            "file_path: 2147483546, pos: 2147483545");
+    table
+        .newRowDelta()
+        .addDeletes(deletes(table, keys).ofEqualityDeletes(1).build())
+        .addDeletes(deletes(table, positions).ofPositionDeletes().build())
+        .commit();
+    table.updateSpec().addField("day").commit();
+    expectAfter("DELETE FROM t WHERE id % 3 = 0 AND id < 9000 OR id % 7 = 0 AND id < 21000");
+    change(UPSERT.formatted(4000));
+    run("INSERT OVERWRITE t PARTITION (day = 1) VALUES (3, 'only')");
+    expectAfter("DELETE FROM t WHERE day = 1", "INSERT INTO t VALUES (3, 1, 'only')");
+    assertThat(tables.liveFiles()).extracting(DataFile::specId).contains(0, 1);
+  }
+
+  private static FileMetadata.Builder deletes(Table table, Path file) {
+    return FileMetadata.deleteFileBuilder(table.spec())
+        .withPath(file.toString())
+        .withFileSizeInBytes(file.toFile().length())
+        .withRecordCount(3000);
+  }
+
+  /**
+   * Runs a statement, with another writer's just before its commit. Gives how many tries it took.
+   */
+  private long race(String sql, Runnable other) {
+    Set<String> jobs = ConcurrentHashMap.newKeySet();
+    var due = new AtomicBoolean(true);
+    run(
+        sql,
+        tables.storeThatFirst(
+            (method, url) -> {
+              if (method.equals("put") && url.endsWith(".metadata.json") && due.getAndSet(false)) {
+                TestTable.aside(other);
+              }
+            }),
+        TestTable.options()
+            .withOnStage(
+                stage -> {
+                  if (stage.program().sink() instanceof Sink.Upload upload) {
+                    jobs.add(upload.target().uploadId());
+                  }
+                }));
+    assertThat(due).isFalse();
+    return jobs.size();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      UPDATE t SET s = concat(s, 'a') WHERE id < 10          | UPDATE t SET s = concat(s, 'bb') WHERE id > 5 | 2
+      UPDATE t SET s = concat(s, 'a') WHERE day = 0          | UPDATE t SET s = 'b' WHERE day = 1      | 1
+      DELETE FROM t WHERE day = 0                      | INSERT INTO t VALUES (5000, 0, 'late')  | 2
+      DELETE FROM t WHERE id < 10                      | INSERT INTO t VALUES (5000, 0, 'late')  | 1
+      DELETE FROM t                                    | INSERT INTO t VALUES (5000, 0, 'late')  | 2
+      INSERT INTO t VALUES (5000, 0, 'blind')          | DELETE FROM t WHERE day = 0             | 1
+      INSERT INTO t SELECT -id, 1, s FROM t WHERE day = 0 | DELETE FROM t WHERE day = 0 AND id < 50 | 2
+      DELETE FROM t WHERE day = 0 AND id + 1 IN (SELECT id FROM t) | DELETE FROM t WHERE day = 1 | 2
+      MERGE INTO t USING (SELECT 5000 k) ON id = k WHEN NOT MATCHED THEN INSERT (id) VALUES (k) | INSERT INTO t VALUES (5000, 0, 'late') | 2
+      """)
+  void aStatementThatMeetsAnotherWritersChangeComesAfterIt(String sql, String other, int tries) {
+    create(100, "day");
+    assertThat(race(sql, () -> run(other))).isEqualTo(tries);
+    expectAfter(other, sql);
+  }
+
+  @Test
+  void anOverwriteOfWhatItReadsLosesNoRow() {
+    create(100, "day");
+    String late = "INSERT INTO t VALUES (5000, 0, 'late')";
+    assertThat(
+            race(
+                "INSERT OVERWRITE t PARTITION (day) SELECT id, 1, s FROM t WHERE day = 0",
+                () -> run(late)))
+        .isEqualTo(2);
+    expectAfter(late, "DELETE FROM t WHERE day = 1", "INSERT INTO t SELECT id, 1, s FROM t");
+  }
+
+  @Test
+  void aCompactionOrADeleteFileOfATouchedFileIsNotUndone() {
+    create(100);
+    Path copy = tables.parquet(ROWS.formatted(100), "id: 1, day: 2, s: 3");
+    String sql = "UPDATE t SET s = s || '!' WHERE id < 10";
+    assertThat(
+            race(
+                sql,
+                () ->
+                    tables
+                        .table()
+                        .newRewrite()
+                        .deleteFile(tables.liveFiles().getFirst())
+                        .addFile(tables.dataFile(tables.table(), copy).build())
+                        .commit()))
+        .isEqualTo(2);
+    expectAfter(sql);
+    Path keys = tables.parquet("SELECT 50::BIGINT AS id", "id: 1");
+    assertThat(
+            race(
+                sql,
+                () ->
+                    tables
+                        .table()
+                        .newRowDelta()
+                        .addDeletes(deletes(tables.table(), keys).ofEqualityDeletes(1).build())
+                        .commit()))
+        .isEqualTo(2);
+    expectAfter("DELETE FROM t WHERE id = 50", sql);
+  }
+
+  @Test
+  void aColumnThatIsLeftOutGetsItsDefault() {
+    tables.create(
+        new Schema(
+            Types.NestedField.optional(1, "id", Types.LongType.get()),
+            Types.NestedField.optional("s")
+                .withId(2)
+                .ofType(Types.StringType.get())
+                .withWriteDefault(Expressions.lit("none"))
+                .build()),
+        PartitionSpec.unpartitioned(),
+        3);
+    run(
+        "INSERT INTO t (id) VALUES (1); INSERT INTO t VALUES (2, DEFAULT), (3, 'x'), (4, 'y'); UPDATE t SET s = DEFAULT WHERE id = 3");
+    assertThat(tables.query("FROM t")).containsExactly("1,none", "2,none", "3,none", "4,y");
+  }
+
+  @Test
+  void aFailedStatementLeavesTheTableAsItWas() {
+    create(100);
+    List<String> before = files();
+    assertThatThrownBy(
+            () ->
+                run("MERGE INTO t USING range(2) r ON id = 5 WHEN MATCHED THEN UPDATE SET s = 'x'"))
+        .hasMessageContaining("matches several");
+    assertThatThrownBy(() -> run("INSERT OVERWRITE DIRECTORY '/x' SELECT 1"))
+        .hasMessageContaining("CREATE OR REPLACE TABLE");
+    assertThat(files()).isEqualTo(before);
+  }
+}

@@ -1,0 +1,182 @@
+package dev.daybreak.script;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.RowEdit;
+import dev.daybreak.plan.table.TableWrite;
+import dev.daybreak.plan.table.TargetTable;
+import dev.daybreak.plan.table.Transform;
+import dev.daybreak.planner.TableCreation;
+import dev.daybreak.planner.TableStatement;
+import dev.daybreak.sql.syntax.CatalogStatement;
+import dev.daybreak.sql.syntax.Change;
+import dev.daybreak.sql.syntax.Expression.Name;
+import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.sql.syntax.Query;
+import dev.daybreak.sql.syntax.RowChange;
+import dev.daybreak.sql.syntax.Script;
+import dev.daybreak.sql.syntax.WriteSettings;
+import dev.daybreak.storage.iceberg.ReplacedTable;
+import dev.daybreak.storage.table.EditedFiles;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Binds the statements that write rows. Each target is looked at before any input is pinned, so its
+ * commit notices every change that the statement has not read.
+ */
+record RowChanges(Binding binding) {
+  /**
+   * A table that exists.
+   *
+   * @param name by which it is pinned
+   * @param url by which it is written
+   */
+  private record Target(String name, String url, TargetTable table) {}
+
+  Bound bind(RowChange statement) {
+    List<Target> targets =
+        statement.changes().stream()
+            .map(change -> binding.text().at(change.table(), () -> look(change.table())))
+            .toList();
+    return new Bound.Writes(
+        Streams.zip(
+                statement.changes().stream(),
+                targets.stream(),
+                (change, target) -> write(statement, change, target))
+            .toList());
+  }
+
+  private Target look(Name name) {
+    Resources resources = binding.resources();
+    if (binding.session().find(SessionState.Kind.VIEW, name.toString()).isPresent()) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED, "This is a view. Change the table that it reads.");
+    }
+    String given =
+        resources.tableNames().stream()
+            .filter(NameCase.sameAs(name.toString()))
+            .sorted()
+            .findFirst()
+            .orElse(null);
+    String url = given == null ? binding.locate(name) : locate(resources.table(given).url());
+    TargetTable table =
+        binding.target(url, new TableWrite(TableWrite.Mode.APPEND, List.of())).table();
+    if (table == null) {
+      throw new JobException(
+          ErrorCode.TABLE_NOT_FOUND,
+          "There is no table %s. Correct the name, or create the table first."
+              .formatted(given == null ? binding.tableName(name) : "at " + url));
+    }
+    return new Target(given == null ? binding.tableName(name) : given, url, table);
+  }
+
+  private String locate(String given) {
+    if (!IcebergUrl.is(given)) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          "Only an Iceberg table can be changed, and this is plain files. Copy them with CREATE TABLE AS.");
+    }
+    return binding.locate(given, null);
+  }
+
+  private Bound.Write write(RowChange statement, Change change, Target target) {
+    var changed = new Query.Changed(change, target.table, settingsFor(change));
+    Script script = binding.scriptOf(statement.queryOf(changed));
+    Map<String, PinnedTable> tables = binding.pin(script);
+    String folder = IcebergUrl.place(target.url) + "/";
+    Set<String> own =
+        Set.copyOf(
+            Maps.filterEntries(
+                    tables,
+                    each ->
+                        NameCase.same(each.getKey(), target.name)
+                            || liesIn(folder, each.getValue()))
+                .keySet());
+    if (changed.readsRows()) {
+      tables.put(
+          RowEdit.ROWS,
+          EditedFiles.numbered(requireNonNull(binding.pin(Set.of(target.name)).get(target.name))));
+    }
+    return new Bound.Write(
+        target.url,
+        binding.plan(
+            script, tables, new TableStatement(target.table, changed.mode(), own)::queryOf));
+  }
+
+  /** In DuckDB's dialect, which has no such setting, a partition's column with no value decides. */
+  private WriteSettings settingsFor(Change change) {
+    return binding.environment().language() == Language.SPARK
+        ? WriteSettings.of(binding::setting)
+        : new WriteSettings(
+            change instanceof Change.Insert insert
+                && insert.partition().stream().anyMatch(each -> each.value() == null),
+            false);
+  }
+
+  /** A table may have several names. */
+  private static boolean liesIn(String folder, PinnedTable table) {
+    return table.files().stream().anyMatch(file -> file.url().startsWith(folder));
+  }
+
+  Bound bind(CatalogStatement.CreateTable create, Query query) {
+    if (!create.columns().isEmpty() || create.like() != null) {
+      throw binding
+          .text()
+          .error(
+              ErrorCode.SYNTAX_ERROR,
+              create,
+              "The query gives this table its columns. List none, and no types in PARTITIONED BY.");
+    }
+
+    Resources resources = binding.resources();
+    String url =
+        binding
+            .text()
+            .at(
+                create.name(),
+                () ->
+                    binding.locate(
+                        IcebergUrl.inCatalog(binding.tableName(create.name())), create.location()));
+    ReplacedTable existing =
+        ReplacedTable.look(resources.store(), resources.catalog(), url, resources::checkWrite);
+    if (existing != null && create.ifTaken() == CatalogStatement.IfTaken.KEEP) {
+      return new Bound.SessionChange(binding.session());
+    }
+    if (existing != null && create.ifTaken() == CatalogStatement.IfTaken.FAIL) {
+      throw binding
+          .text()
+          .error(
+              ErrorCode.OUTPUT_EXISTS,
+              create.name(),
+              "The table %s already exists. Write CREATE OR REPLACE, or IF NOT EXISTS."
+                  .formatted(binding.tableName(create.name())));
+    }
+    var creation =
+        new TableCreation(
+            create.partitioning().stream().map(RowChanges::spelled).toList(),
+            create.properties(),
+            existing);
+    Script script = binding.scriptOf(query);
+    return Bound.Writes.of(url, binding.plan(script, binding.pin(script), creation::queryOf));
+  }
+
+  private static String spelled(CatalogStatement.PartitionField field) {
+    Transform transform = field.transform();
+    return transform.equals(Transform.IDENTITY)
+        ? field.column().toString()
+        : "%s(%s%s)"
+            .formatted(
+                transform.kind(),
+                transform.width() == 0 ? "" : transform.width() + ",",
+                field.column());
+  }
+}
