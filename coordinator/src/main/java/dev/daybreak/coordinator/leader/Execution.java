@@ -53,7 +53,7 @@ final class Execution {
     if (job.failsWithResultOf((plan.parts() - 1L) * ObjectStore.MIN_PART_BYTES)) {
       return;
     }
-    leader.exchanges().began(id, plan).forEach(leader::drive);
+    leader.exchanges().began(id, logged.team(), plan, leader.now().micros()).forEach(leader::drive);
 
     if (uploadIsWitnessed) {
       plan.aimAt(logged);
@@ -61,7 +61,7 @@ final class Execution {
         commit.gone(logged.upload());
       }
     }
-    Event.StagesAdded news = plan.news(logged.upload());
+    Event.StagesAdded news = waitsToStart(logged) ? null : plan.news(logged.upload());
     if (news != null) {
       leader.schedule(news);
     }
@@ -74,6 +74,27 @@ final class Execution {
           plan.advance(
               logged.team(), pool, leader.exchanges()::open, leader.profile(job).stages()));
     }
+  }
+
+  /** A job does not begin scans that it is about to give up, or is likely to. */
+  private boolean waitsToStart(LoggedJob logged) {
+    if (plan.hasStarted()) {
+      return false;
+    }
+    if (plan.isStartingOver()) {
+      return true;
+    }
+    long micros = leader.exchanges().holdMicros(id, logged.team(), plan, leader.now().micros());
+    if (micros > 0) {
+      leader.later(
+          micros,
+          () -> {
+            if (leader.exchanges().isLive(id)) {
+              leader.drive(id);
+            }
+          });
+    }
+    return micros > 0;
   }
 
   /** Takes the stager's step, which is null if no stage can start yet. */

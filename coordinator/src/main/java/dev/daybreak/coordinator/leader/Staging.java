@@ -103,6 +103,9 @@ final class Staging {
   /** Whether the stager has yet to hear of something. */
   private boolean hasNews;
 
+  /** Whether the scheduler of this leader or of an earlier one may have heard of a stage. */
+  private boolean started;
+
   private final Map<String, Long> tableBytes = new TreeMap<>();
 
   Staging(String job, Blob queryBlob, BlockingCall.Loaded loaded) {
@@ -112,6 +115,7 @@ final class Staging {
     this.plan = loaded.plan();
     this.digest = queryBlob.digest();
     loaded.steps().forEach(this::add);
+    started = !loaded.steps().isEmpty();
     inherited = new TreeMap<>(recorded);
     hasNews = remainder == null && layout == null;
   }
@@ -200,6 +204,22 @@ final class Staging {
     return toOffer != null ? toOffer : offering != null ? offering : sharing.exchanges();
   }
 
+  long bytesOf(TableUse use) {
+    return query.tables().entrySet().stream()
+        .filter(table -> table.getValue().schema().url().equals(use.location()))
+        .mapToLong(table -> tableBytes.getOrDefault(table.getKey(), 0L))
+        .max()
+        .orElse(0);
+  }
+
+  boolean hasStarted() {
+    return started;
+  }
+
+  boolean isStartingOver() {
+    return toOffer != null || offering != null;
+  }
+
   boolean isShared(int stage) {
     return sharedDigests.containsKey(stage);
   }
@@ -223,10 +243,7 @@ final class Staging {
   }
 
   private boolean abandonsLayout() {
-    return layout != null
-        && alone
-        && !sharing.stages().isEmpty()
-        && (toOffer != null || offering != null);
+    return layout != null && alone && !sharing.stages().isEmpty() && isStartingOver();
   }
 
   private String extend(String decision) {
@@ -302,6 +319,7 @@ final class Staging {
         remainder == null ? 0 : Objects.requireNonNullElse(remainder.outputBytes(), 0L);
     var news = new Event.StagesAdded(job, List.copyOf(untold), wanted, laterCost, outputBytes);
     untold.clear();
+    started = true;
     toldWanted = wanted;
     return news;
   }
