@@ -9,6 +9,7 @@ import dev.daybreak.coordinator.host.Leadership;
 import dev.daybreak.coordinator.host.Peers;
 import dev.daybreak.coordinator.host.ResultSweeper;
 import dev.daybreak.coordinator.host.Supervisor;
+import dev.daybreak.coordinator.host.WorkerFooters;
 import dev.daybreak.coordinator.host.WorkerLinks;
 import dev.daybreak.coordinator.http.ApiServer;
 import dev.daybreak.coordinator.http.Authentication;
@@ -57,6 +58,8 @@ public final class Coordinator implements AutoCloseable {
 
   private volatile @Nullable Supervisor started;
 
+  private final WorkerFooters footers = new WorkerFooters();
+
   private Coordinator() {}
 
   /** Starts a coordinator that finds S3 as AWS tools do. */
@@ -69,7 +72,12 @@ public final class Coordinator implements AutoCloseable {
     var coordinator = new Coordinator();
     var budget = new PlanningBudget(new LoggedAttempts(coordinator::leadership));
     var planning =
-        new SqlPlanning(store, Catalog.at(config.catalog(), store), config.guard(), budget);
+        new SqlPlanning(
+            store,
+            Catalog.at(config.catalog(), store),
+            config.guard(),
+            budget,
+            coordinator.footers);
     return coordinator.launch(
         config, store, planning, () -> WarmUp.inBackground(config.dir().resolve("warm-up")));
   }
@@ -168,7 +176,7 @@ public final class Coordinator implements AutoCloseable {
         new BlockingCalls(store, state, planning, outputCheck.andThen(trial::requireFor), disks);
     var transport = new Transport(credentials, self.name(), NETWORK_THREADS);
     closers.push(transport::close);
-    var links = new WorkerLinks(transport);
+    var links = new WorkerLinks(transport, footers);
     transport.serve(new InetSocketAddress(self.host(), self.workerPort()), ToLeader.class, links);
 
     Outage outage = store instanceof ObjectStores real ? real.outage() : new Outage();

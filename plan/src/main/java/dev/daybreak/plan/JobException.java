@@ -12,6 +12,9 @@ public class JobException extends RuntimeException {
   /** Is in the message of an {@code ACCESS_DENIED} that a node with other keys would not get. */
   public static final String BAD_KEYS = "It does not accept this node's keys.";
 
+  /** Begins the message of a call that reached the store, and that it was too busy for. */
+  public static final String THROTTLED = "The store keeps answering";
+
   /** Ends the message of a write that a local folder had no room for. */
   public static final String NO_ROOM = "Make room on its file system.";
 

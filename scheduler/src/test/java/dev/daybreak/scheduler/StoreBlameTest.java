@@ -4,6 +4,7 @@ import static dev.daybreak.scheduler.core.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.scheduler.Rig.Held;
 import java.util.List;
 import java.util.function.Predicate;
@@ -109,11 +110,27 @@ class StoreBlameTest {
         .containsOnly("w1");
   }
 
+  @Test
+  void aWorkerThatAloneIsThrottledIsNotSetAside() {
+    Rig rig = new Rig(3, 1);
+    rig.submit("job", Rig.scan(0, 100));
+    String busy = JobException.THROTTLED + " 429.";
+    run(rig, ErrorCode.STORE_UNAVAILABLE, busy, task -> task.worker().equals("w1"), 20);
+
+    assertThat(rig.commands(Command.StageComplete.class)).hasSize(1);
+    assertNobodyWasQuarantined(rig);
+  }
+
   private static void run(Rig rig, ErrorCode code, Predicate<Held> fails, int seconds) {
+    run(rig, code, "the cause", fails, seconds);
+  }
+
+  private static void run(
+      Rig rig, ErrorCode code, String message, Predicate<Held> fails, int seconds) {
     for (int step = 0; step < 10 * seconds; step++) {
       for (Held task : List.copyOf(rig.tasks)) {
         if (rig.tasks.contains(task) && fails.test(task)) {
-          rig.fail(task, code);
+          rig.fail(task, code, message);
         } else if (rig.tasks.contains(task)) {
           rig.finish(task);
         }

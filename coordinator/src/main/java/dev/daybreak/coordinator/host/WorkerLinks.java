@@ -52,10 +52,6 @@ public final class WorkerLinks implements Link.Listener<ToLeader, ToWorker> {
     }
   }
 
-  public WorkerLinks(Transport transport) {
-    this(transport, new WorkerFooters());
-  }
-
   public WorkerLinks(Transport transport, WorkerFooters footers) {
     this.footers = footers;
     this.transport = transport;

@@ -37,7 +37,7 @@ class SuccessionTest {
       new Succession(credentials, linksTo("w2", "w3"), () -> now.toNanos());
 
   private WorkerLinks linksTo(String... workers) {
-    var links = new WorkerLinks(transport);
+    var links = new WorkerLinks(transport, new WorkerFooters());
     Stream.of(workers).map(Idle::new).forEach(links::opened);
     return links;
   }

@@ -7,12 +7,22 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class TurnstileTest {
-  private final Turnstile single = new Turnstile(1, Duration.ofDays(1));
+  private static final LongSupplier BUSY =
+      () -> System.nanoTime() * 10 * Runtime.getRuntime().availableProcessors();
+
+  private final Turnstile single = new Turnstile(1, Duration.ofDays(1), BUSY);
+
+  @Test
+  void workThatLeavesTheCoresIdleKeepsNobodyOut() {
+    var idle = new Turnstile(1, Duration.ofDays(1), () -> 0);
+    assertThat(idle.pass("waits", () -> idle.pass("team", () -> "next"))).isEqualTo("next");
+  }
 
   @Test
   void jobsPassInOrderAndTeamsAlternate() throws InterruptedException {
@@ -51,7 +61,7 @@ class TurnstileTest {
                     }));
     assertThat(single.pass("team", () -> "next")).isEqualTo("next");
 
-    var lapsing = new Turnstile(1, Duration.ofMillis(1));
+    var lapsing = new Turnstile(1, Duration.ofMillis(1), BUSY);
     assertThat(lapsing.pass("slow", () -> lapsing.pass("team", () -> "next"))).isEqualTo("next");
   }
 }

@@ -1,5 +1,6 @@
 package dev.daybreak.scheduler.blame;
 
+import dev.daybreak.plan.JobException;
 import dev.daybreak.scheduler.Tuning;
 import dev.daybreak.scheduler.blame.StoreAccess.Fault;
 import dev.daybreak.scheduler.core.State;
@@ -48,7 +49,9 @@ public final class StoreBlame {
     access.lastFailure = state.now;
     job.crew.remove(worker);
     worker.unstarted().stream().filter(other -> other.job() == job).forEach(attempts::recall);
-    if (isSuspect(worker.member) && worker.member.suspectedOfDenials == denied) {
+    if (isSuspect(worker.member)
+        && worker.member.suspectedOfDenials == denied
+        && !isThrottled(fault)) {
       convict(worker, fault);
     } else if (!denied && access.failedOn.size() >= Math.min(2, state.pool.usable.size())) {
       narrow(job);
@@ -110,7 +113,7 @@ public final class StoreBlame {
       if (failed.stage == attempt.stage && failed.range.overlaps(attempt.range) && isOver(fault)) {
         access.faults.remove(failed.worker);
         access.passedOver.remove(failed.worker);
-        if (!storeChanged) {
+        if (!storeChanged && !isThrottled(fault)) {
           accuse(fault, access.failedOn.size() == 1);
         }
       }
@@ -246,6 +249,11 @@ public final class StoreBlame {
 
   private boolean isSuspect(Member member) {
     return member.badKeys || state.now < member.storeSuspectUntil;
+  }
+
+  /** The worker has reached the store, which serves whoever comes when it has room. */
+  private static boolean isThrottled(Fault fault) {
+    return fault.message().contains(JobException.THROTTLED);
   }
 
   private static boolean isOver(Fault fault) {

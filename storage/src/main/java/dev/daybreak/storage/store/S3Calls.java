@@ -211,11 +211,12 @@ final class S3Calls {
             ? " That is no answer of S3's. Check the endpoint, and any gateway before it."
             : (isAboutTheKeys(failure) ? " " + JobException.BAD_KEYS : "") + hint(status);
     // Such a failure is seen only after many like it.
-    String verb =
-        kind == Kind.TRY_AGAIN && Throttles.isBusy(status) ? "keeps answering" : "answered";
+    String start =
+        kind == Kind.TRY_AGAIN && Throttles.isBusy(status)
+            ? JobException.THROTTLED
+            : "The store answered";
     return new StoreException(
-        kind,
-        "The store %s %s for %s.%s".formatted(verb, (status + " " + code).strip(), url, hint));
+        kind, "%s %s for %s.%s".formatted(start, (status + " " + code).strip(), url, hint));
   }
 
   private static String hint(int status) {
