@@ -1,5 +1,7 @@
 package dev.daybreak.scheduler.lineage;
 
+import dev.daybreak.plan.stage.Slice;
+import dev.daybreak.plan.stage.Split;
 import dev.daybreak.protocol.Priorities;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.RunId;
@@ -12,6 +14,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -52,7 +55,8 @@ public final class Attempts {
 
   public void handOut(Worker worker, StageState stage, Range range, int priority, TaskKind kind) {
     define(worker, stage);
-    stage.inputs.forEach(input -> announceHolders(worker, input));
+    List<Split> splits = stage.plan.splits().subList(range.start(), range.end());
+    stage.inputs.forEach(input -> announceHolders(worker, input, splitsRead(stage, splits, input)));
     boolean alone = stage.suspects.anyIsolated(range);
     if (alone) {
       // A crash is charged only if no other task could have taken a slot unnoticed.
@@ -65,12 +69,7 @@ public final class Attempts {
     state.outbox.send(
         worker,
         new ToWorker.RunTask(
-            attempt.id,
-            new RunId(stage.id, range),
-            stage.plan.splits().subList(range.start(), range.end()),
-            priority,
-            alone,
-            kind));
+            attempt.id, new RunId(stage.id, range), splits, priority, alone, kind));
   }
 
   /** Tells a worker of a stage that it need have no task of. It may then keep something of it. */
@@ -114,14 +113,22 @@ public final class Attempts {
         .forEach(this::recall);
   }
 
-  private void announceHolders(Worker worker, StageState stage) {
+  private static Set<Range> splitsRead(StageState reader, List<Split> splits, StageState input) {
+    Set<Range> read = new LinkedHashSet<>();
+    for (Split split : splits) {
+      for (Slice slice : split.slices()) {
+        if (reader.job.stage(slice.stage()) == input && slice.fromSplit() < slice.toSplit()) {
+          read.add(new Range(slice.fromSplit(), slice.toSplit()));
+        }
+      }
+    }
+    return read;
+  }
+
+  private void announceHolders(Worker worker, StageState stage, Set<Range> splits) {
     // A shared stage is a job of its own, which its readers' workers must be told to drop too.
     stage.job.keptOn(worker);
-    Integer told = stage.told.put(worker, stage.version);
-    if (told != null && told == stage.version) {
-      return;
-    }
-    ToWorker.Holders news = stage.holdersSince(told == null ? 0 : told);
+    ToWorker.Holders news = stage.news.of(splits, worker);
     if (!news.holders().isEmpty()) {
       state.outbox.send(worker, news);
     }

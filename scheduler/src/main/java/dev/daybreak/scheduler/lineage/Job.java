@@ -144,7 +144,7 @@ public final class Job {
     store.forget(worker);
     for (StageState stage : stages.values()) {
       stage.mutableDefined.remove(worker);
-      stage.told.remove(worker);
+      stage.news.forget(worker);
     }
   }
 

@@ -135,8 +135,7 @@ public final class MissingInputs {
   /** Adds every holder that has gained a run since the consumer was last told of them all. */
   private static ToWorker.Holders withAllRepairs(
       StageState stage, Worker consumer, List<Peer> named) {
-    Integer told = stage.told.put(consumer, stage.version);
-    ToWorker.Holders news = stage.holdersSince(told == null ? 0 : told);
+    ToWorker.Holders news = stage.news.ofAll(consumer);
     Set<Peer> all = new LinkedHashSet<>(news.holders());
     return all.addAll(named) ? new ToWorker.Holders(stage.id, List.copyOf(all)) : news;
   }

@@ -2,7 +2,6 @@ package dev.daybreak.scheduler.lineage;
 
 import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.plan.stage.Stage;
-import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.StageId;
 import dev.daybreak.protocol.ToWorker;
@@ -19,7 +18,6 @@ import dev.daybreak.scheduler.replication.StageCopies;
 import dev.daybreak.scheduler.reporting.StageStats;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -41,8 +39,6 @@ public final class StageState {
     /** The stage's {@link #version} when the worker last gained a run. */
     int version;
   }
-
-  private record News(int from, int to, ToWorker.Holders message) {}
 
   final NavigableMap<Range, Run> mutableRuns = new TreeMap<>();
   final Map<Worker, Holding> mutableHolders = new LinkedHashMap<>();
@@ -85,10 +81,7 @@ public final class StageState {
   /** The workers that have its program. */
   public final Set<Worker> defined = Collections.unmodifiableSet(mutableDefined);
 
-  /** The {@link #version} up to which each worker knows its holders. */
-  final Map<Worker, Integer> told = new HashMap<>();
-
-  private @Nullable News lastNews;
+  final HolderNews news = new HolderNews(this);
 
   /** Consumers that lack some of it. */
   final MissingInputs.Complaints complaints = new MissingInputs.Complaints();
@@ -223,22 +216,6 @@ public final class StageState {
       }
     }
     return found;
-  }
-
-  /**
-   * The workers that have gained a run since that version. Every consumer is sent this, and most of
-   * them the same, so they share one message.
-   */
-  ToWorker.Holders holdersSince(int known) {
-    if (lastNews == null || lastNews.from != known || lastNews.to != version) {
-      List<Peer> peers =
-          holders.entrySet().stream()
-              .filter(holder -> holder.getValue().version > known)
-              .map(holder -> holder.getKey().peer)
-              .toList();
-      lastNews = new News(known, version, new ToWorker.Holders(id, peers));
-    }
-    return lastNews.message;
   }
 
   /** Whether a task could have had this range. */

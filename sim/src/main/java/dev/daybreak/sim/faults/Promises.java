@@ -10,6 +10,7 @@ import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.Verdict;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.RunId;
 import dev.daybreak.protocol.StageId;
 import dev.daybreak.protocol.TaskKind;
@@ -240,12 +241,14 @@ final class Promises {
           define.stage());
     }
     boolean calm = world.faults.isEmpty() && world.tuning.lossesPerWorkerHour() == 0;
-    if (calm && message instanceof ToWorker.Holders(StageId stage, _)) {
-      require(
-          holdersSent.add(List.of(worker, lifeOf(stage))),
-          "%s was sent %s's holders again",
-          worker,
-          stage);
+    if (calm && message instanceof ToWorker.Holders(StageId stage, List<Peer> holders)) {
+      for (Peer holder : holders) {
+        require(
+            holdersSent.add(List.of(worker, lifeOf(stage), holder)),
+            "%s was sent %s's holders again",
+            worker,
+            stage);
+      }
     }
     require(
         !(message instanceof ToWorker.PeersLost) || !HARMLESS.containsAll(world.faults),
