@@ -112,7 +112,13 @@ public final class Distributor {
     }
     if (input.groups(keys)) {
       Node cooled = new HotGroups(cutter, input).apart(node, keys, move);
-      return cooled == null ? input.with(inPlace) : visit(cooled);
+      if (cooled != null) {
+        return visit(cooled);
+      }
+      return input.node() instanceof Node.Read read
+              && Relays.of(cutter, read) instanceof Node.Read relayed
+          ? Flow.waiting(Nodes.withInput(node, relayed))
+          : input.with(inPlace);
     }
     Node.Read stored = input.stored();
     boolean gathered = keys.isEmpty() && stored != null && !cutter.input(stored).shared();

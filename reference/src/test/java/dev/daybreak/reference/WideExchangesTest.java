@@ -1,0 +1,69 @@
+package dev.daybreak.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.plan.stage.Owners;
+import dev.daybreak.plan.stage.Sink;
+import dev.daybreak.plan.stage.Slice;
+import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.testkit.DuckDb;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+class WideExchangesTest extends StagedQueries {
+  private static final String TOTALS =
+      "SELECT id, count(*) AS n, max(v) AS most FROM facts GROUP BY id";
+
+  /** Seven is no divisor of the buckets. */
+  @Test
+  void eachOwnerReadsItsBucketsInAsManySplitsAsAnyOther() {
+    List<Stage> stages = run(TOTALS, 7);
+    Owners owners = stages.getFirst().program().owners();
+    assertThat(owners.count()).isEqualTo(7);
+    List<Slice> slices =
+        stages.get(1).splits().stream().map(split -> split.slices().getFirst()).toList();
+    assertThat(slices)
+        .allMatch(
+            slice ->
+                owners.of(slice.fromBucket(), slice.fromBucket() + 1)
+                    == owners.of(slice.toBucket() - 1, slice.toBucket()));
+    var each =
+        slices.stream()
+            .collect(
+                Collectors.groupingBy(
+                    slice -> owners.of(slice.fromBucket(), slice.toBucket()),
+                    Collectors.counting()));
+    assertThat(each.values())
+        .hasSize(7)
+        .containsOnly(each.get(0))
+        .allMatch(count -> count % 2 == 0);
+  }
+
+  @Test
+  void withTwoLevelsNoSplitReadsMoreThanAFewOfItsInputsSplits() {
+    System.setProperty("daybreak.relayBelow", "300000");
+    List<Stage> stages;
+    try {
+      stages = run(TOTALS + " ORDER BY most, id LIMIT 100", 64);
+    } finally {
+      System.clearProperty("daybreak.relayBelow");
+    }
+    assertThat(stages.get(1).program().sink()).isInstanceOf(Sink.Refine.class);
+    for (int reader = 1; reader <= 2; reader++) {
+      int producers = stages.get(reader - 1).splits().size();
+      assertThat(stages.get(reader).splits())
+          .flatMap(split -> split.slices())
+          .allMatch(slice -> 4 * (slice.toSplit() - slice.fromSplit()) <= producers);
+    }
+  }
+
+  private static List<Stage> run(String sql, int workers) {
+    List<Stage> stages = new ArrayList<>();
+    Path output = write(sql, "parquet", SMALL, workers, stages);
+    assertThat(duck.difference(sql, "FROM " + DuckDb.quote(output))).isEmpty();
+    return stages;
+  }
+}
