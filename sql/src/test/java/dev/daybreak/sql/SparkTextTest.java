@@ -66,11 +66,11 @@ class SparkTextTest {
 
   static Stream<String> refused() {
     return """
-      INSERT => WITH w AS (SELECT 1) INSERT OVERWRITE TABLE t PARTITION (day = 1, hub) SELECT * FROM w DISTRIBUTE BY 1
-      INSERT => FROM t INSERT INTO a SELECT x WHERE x > 1 INSERT INTO b (y) SELECT y
-      MERGE => MERGE INTO t USING (SELECT 1 k) s ON t.k = s.k WHEN MATCHED AND k > 1 THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT (k) VALUES (s.k) WHEN NOT MATCHED BY SOURCE THEN DELETE
-      UPDATE => UPDATE t r SET r.n = aggregate(a, 0, (x, y) -> x + y) WHERE n IS NULL
-      DELETE => SELECT 1; DELETE FROM t WHERE k IN (SELECT 1)
+      change of a table's rows => WITH w AS (SELECT 1) INSERT OVERWRITE TABLE t PARTITION (day = 1, hub) SELECT * FROM w DISTRIBUTE BY 1
+      change of a table's rows => FROM t INSERT INTO a SELECT x WHERE x > 1 INSERT INTO b (y) SELECT y
+      change of a table's rows => MERGE INTO t USING (SELECT 1 k) s ON t.k = s.k WHEN MATCHED AND k > 1 THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT (k) VALUES (s.k) WHEN NOT MATCHED BY SOURCE THEN DELETE
+      change of a table's rows => UPDATE t r SET r.n = aggregate(a, 0, (x, y) -> x + y) WHERE n IS NULL
+      change of a table's rows => SELECT 1; DELETE FROM t WHERE k IN (SELECT 1)
       Java => CREATE TEMPORARY FUNCTION f AS 'a.B'
       format csv => CREATE TABLE t (a INT) USING csv
       over files => CREATE EXTERNAL TABLE t (a INT) STORED AS PARQUET LOCATION '/a'
