@@ -1,8 +1,35 @@
 package dev.daybreak.script;
 
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.table.TableEdit;
+import dev.daybreak.sql.syntax.CatalogStatement.IfTaken;
+import dev.daybreak.storage.iceberg.Attempt;
+import dev.daybreak.storage.iceberg.CatalogWriter;
+import dev.daybreak.storage.iceberg.StoredSql;
+import dev.daybreak.storage.store.StoreException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
 /** Carries out changes of the catalog. */
 public final class CatalogChanges {
-  private CatalogChanges() {}
+  /** These may also come from the look that would have shown an earlier try's success. */
+  private static final Set<ErrorCode> OF_LOOKS =
+      Set.of(ErrorCode.ACCESS_DENIED, ErrorCode.BAD_DATA, ErrorCode.LIMIT_EXCEEDED);
+
+  private final Resources resources;
+  private final Attempt attempt;
+  private final CatalogWriter writer;
+
+  private CatalogChanges(Resources resources, Attempt attempt) {
+    this.resources = resources;
+    this.attempt = attempt;
+    writer =
+        new CatalogWriter(resources.catalog(), resources.store(), resources::checkWrite, attempt);
+  }
 
   /**
    * Returns once the change has been made. It may be called again for the same job, also by two
@@ -15,8 +42,117 @@ public final class CatalogChanges {
    * @param again whether an earlier call for this job may have reached the catalog
    */
   public static void apply(CatalogIntent intent, String job, boolean again, Resources resources) {
-    switch (intent) {
-      case CatalogIntent.Nothing() -> {}
+    var changes = new CatalogChanges(resources, new Attempt(job, again));
+    try {
+      changes.apply(intent);
+    } catch (StoreException e) {
+      throw changes.judged(e.asJobException(), intent);
+    } catch (JobException e) {
+      throw changes.judged(e, intent);
     }
+  }
+
+  private JobException judged(JobException failure, CatalogIntent intent) {
+    return attempt.mayHaveActed() && OF_LOOKS.contains(failure.code())
+        ? new JobException(
+            ErrorCode.OUTCOME_UNKNOWN,
+            "The statement may have changed %s. %s".formatted(intent.name(), failure.getMessage()),
+            failure)
+        : failure;
+  }
+
+  private void apply(CatalogIntent intent) {
+    switch (intent) {
+      case CatalogIntent.CreateTable(var name, var url, var ifTaken, var definition) -> {
+        if (!writer.createTable(url, definition) && ifTaken != IfTaken.KEEP) {
+          throw ifTaken == IfTaken.FAIL
+              ? taken("table", name)
+              : new JobException(
+                  ErrorCode.WRITE_CONFLICT, "Another writer has created %s.".formatted(name));
+        }
+      }
+      case CatalogIntent.AlterTable(
+              var _,
+              var url,
+              var uuid,
+              var receipt,
+              var replaces,
+              var edits) ->
+          writer.alterTable(url, uuid, receipt, replaces, edits);
+      case CatalogIntent.DropTable(var name, var url, var uuid) ->
+          writer.dropTable(name, url, uuid);
+      case CatalogIntent.RenameTable(var name, var uuid, var to) ->
+          writer.renameTable(name, to, uuid);
+      case CatalogIntent.Store store ->
+          writer.store(
+              store.kind(),
+              store.name(),
+              store.folder(),
+              store.receipt(),
+              old -> stored(store, old));
+      case CatalogIntent.DropStored(var kind, var name, var uuid, var receipt) ->
+          writer.dropStored(kind, name, uuid, receipt);
+      case CatalogIntent.CreateSchema(var name, var ifTaken, var properties) ->
+          writer.changeSchema(
+              name,
+              null,
+              old -> {
+                if (old.isPresent() && ifTaken == IfTaken.FAIL) {
+                  throw taken("schema", name);
+                }
+                return old.or(() -> Optional.of(properties));
+              });
+      case CatalogIntent.AlterSchema(var name, var receipt, var edits) ->
+          writer.changeSchema(
+              name,
+              receipt,
+              old -> Optional.of(edited(old.orElseThrow(() -> attempt.overtaken(name)), edits)));
+      case CatalogIntent.DropSchema(var name, var receipt, var drops) -> {
+        drops.forEach(this::apply);
+        writer.changeSchema(name, receipt, old -> old.filter(_ -> requireEmpty(name)));
+      }
+    }
+  }
+
+  private Optional<StoredSql> stored(CatalogIntent.Store store, Optional<StoredSql> old) {
+    if (old.isPresent() && store.ifTaken() == IfTaken.FAIL) {
+      throw taken(store.kind().word(), store.name());
+    }
+    if (store.kind() == StoredSql.Kind.VIEW
+        && CatalogNames.forWriting(resources).table(store.name()).isPresent()) {
+      throw taken("table", store.name());
+    }
+    return old.isPresent() && store.ifTaken() == IfTaken.KEEP ? old : Optional.of(store.sql());
+  }
+
+  private boolean requireEmpty(String schema) {
+    if (!CatalogNames.forWriting(resources).contents(schema, false).isEmpty()) {
+      throw new JobException(
+          ErrorCode.OUTPUT_EXISTS,
+          "Cannot drop the schema %s: another writer has created something in it."
+              .formatted(schema));
+    }
+    return false;
+  }
+
+  /** The properties of a view or a schema, which have nothing else to edit. */
+  static Map<String, String> edited(Map<String, String> properties, List<TableEdit> edits) {
+    Map<String, String> next = new TreeMap<>(properties);
+    for (TableEdit edit : edits) {
+      switch (edit) {
+        case TableEdit.SetProperties(var values) -> next.putAll(values);
+        case TableEdit.UnsetProperties(var keys) -> keys.forEach(next::remove);
+        default ->
+            throw new JobException(
+                ErrorCode.NOT_SUPPORTED,
+                "Only the properties of a view or a schema can be altered so.");
+      }
+    }
+    return next;
+  }
+
+  static JobException taken(String kind, String name) {
+    return new JobException(
+        ErrorCode.OUTPUT_EXISTS, "There already is a %s %s.".formatted(kind, name));
   }
 }

@@ -1,10 +1,59 @@
 package dev.daybreak.script;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.daybreak.plan.table.TableEdit;
+import dev.daybreak.sql.syntax.CatalogStatement.IfTaken;
+import dev.daybreak.storage.iceberg.StoredSql;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** A change of the catalog. It is logged as JSON before it is carried out. */
+/**
+ * A change of the catalog. It is logged as JSON before it is carried out. A UUID says which table
+ * or view the statement saw, and a receipt how far that one's changes had got.
+ */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface CatalogIntent {
-  /** Changes nothing. */
-  record Nothing() implements CatalogIntent {}
+  /** As the catalog spells it. */
+  String name();
+
+  record CreateTable(String name, String url, IfTaken ifTaken, List<TableEdit> definition)
+      implements CatalogIntent {}
+
+  /** If it replaces the table, its edits are a whole new definition. */
+  record AlterTable(
+      String name,
+      String url,
+      String uuid,
+      @Nullable String receipt,
+      boolean replaces,
+      List<TableEdit> edits)
+      implements CatalogIntent {}
+
+  record DropTable(String name, String url, String uuid) implements CatalogIntent {}
+
+  record RenameTable(String name, String uuid, String to) implements CatalogIntent {}
+
+  /** Creates or replaces a view or a function. */
+  record Store(
+      StoredSql.Kind kind,
+      String name,
+      String folder,
+      @Nullable String receipt,
+      IfTaken ifTaken,
+      StoredSql sql)
+      implements CatalogIntent {}
+
+  record DropStored(StoredSql.Kind kind, String name, String uuid, @Nullable String receipt)
+      implements CatalogIntent {}
+
+  record CreateSchema(String name, IfTaken ifTaken, Map<String, String> properties)
+      implements CatalogIntent {}
+
+  record AlterSchema(String name, @Nullable String receipt, List<TableEdit> edits)
+      implements CatalogIntent {}
+
+  /** What it held is dropped first, one at a time. */
+  record DropSchema(String name, @Nullable String receipt, List<CatalogIntent> drops)
+      implements CatalogIntent {}
 }

@@ -163,7 +163,7 @@ record RowChanges(Binding binding) {
     var creation =
         new TableCreation(
             create.partitioning().stream().map(RowChanges::spelled).toList(),
-            create.properties(),
+            CatalogStatements.allowed(create.properties()),
             existing);
     Script script = binding.scriptOf(query);
     return Bound.Writes.of(url, binding.plan(script, binding.pin(script), creation::queryOf));

@@ -2,7 +2,10 @@ package dev.daybreak.script;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.bind.BuiltIns;
+import dev.daybreak.sql.scalar.Dialect;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Language;
@@ -13,11 +16,16 @@ import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.Syntax;
 import dev.daybreak.sql.syntax.SyntaxTrees;
 import dev.daybreak.sql.syntax.TableNames;
+import dev.daybreak.storage.iceberg.StoredSql;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the views and functions that a statement uses, each after those that it uses itself. The
@@ -26,19 +34,31 @@ import java.util.Set;
 final class UsedDefinitions {
   private static final int MAX_DEPTH = 100;
 
+  /** A stored definition's name is qualified. */
+  private record Key(SessionState.Kind kind, String name, boolean stored) {}
+
   private final SessionState session;
   private final Environment environment;
+  private final @Nullable Resources resources;
   private final List<Script.Definition> inOrder = new ArrayList<>();
-  private final Set<SessionState.Definition> done = new HashSet<>();
-  private final Set<SessionState.Definition> open = new HashSet<>();
+  private final Set<Key> done = new HashSet<>();
+  private final Set<Key> open = new HashSet<>();
 
   UsedDefinitions(SessionState session, Environment environment) {
-    this.session = session;
-    this.environment = environment;
+    this(session, environment, null);
   }
 
+  UsedDefinitions(SessionState session, Environment environment, @Nullable Resources resources) {
+    this.session = session;
+    this.environment = environment;
+    this.resources = resources;
+  }
+
+  /** Stored definitions come first, so that none sees a temporary one. */
   List<Script.Definition> inOrder() {
-    return List.copyOf(inOrder);
+    return inOrder.stream()
+        .sorted(Comparator.comparing(each -> each.origin().outside() == null))
+        .toList();
   }
 
   void add(Script.Definition definition) {
@@ -48,40 +68,73 @@ final class UsedDefinitions {
 
   void addThoseOf(Syntax user, Origin origin) {
     for (Name name : TableNames.within(user, origin.text())) {
-      session
-          .find(SessionState.Kind.VIEW, name.toString())
-          .ifPresent(view -> use(view, name, origin));
+      if (!useTemporary(SessionState.Kind.VIEW, name.toString(), name, origin)
+          && resources != null
+          && !TableNames.isOutside(name, resources.tableNames(), origin)) {
+        useStored(SessionState.Kind.VIEW, TableNames.qualified(name, origin), name, origin);
+      }
     }
+    Dialect dialect = BuiltIns.dialectOf(origin);
     for (Invocation call : SyntaxTrees.find(user, Invocation.class).toList()) {
-      session
-          .find(SessionState.Kind.FUNCTION, call.name())
-          .ifPresent(function -> use(function, call, origin));
+      if (!useTemporary(SessionState.Kind.FUNCTION, call.name(), call, origin)) {
+        for (Invocation stored : BuiltIns.inCatalog(call, origin, dialect)) {
+          useStored(SessionState.Kind.FUNCTION, stored.name(), call, origin);
+        }
+      }
     }
   }
 
-  private void use(SessionState.Definition definition, Syntax use, Origin user) {
-    if (done.contains(definition)) {
+  /** Returns whether the session has one of this name, and its user may see that. */
+  private boolean useTemporary(SessionState.Kind kind, String name, Syntax use, Origin user) {
+    Optional<SessionState.Definition> found =
+        session.find(kind, name).filter(_ -> user.outside() == null);
+    found.ifPresent(
+        definition ->
+            use(new Key(kind, definition.name(), false), use, user, () -> found.map(this::read)));
+    return found.isPresent();
+  }
+
+  private void useStored(SessionState.Kind kind, String name, Syntax use, Origin user) {
+    if (resources != null && resources.catalog().exists()) {
+      StoredSql.Kind stored =
+          kind == SessionState.Kind.VIEW ? StoredSql.Kind.VIEW : StoredSql.Kind.FUNCTION;
+      use(
+          new Key(kind, NameCase.fold(name), true),
+          use,
+          user,
+          () ->
+              CatalogNames.forReading(resources)
+                  .stored(stored, name)
+                  .map(found -> StoredDefinitions.read(stored, found)));
+    }
+  }
+
+  private void use(
+      Key key, Syntax use, Origin user, Supplier<Optional<Script.Definition>> definition) {
+    if (done.contains(key)) {
       return;
     }
-    if (!open.add(definition)) {
-      throw user.text()
-          .error(ErrorCode.INVALID_ARGUMENT, use, definition.name() + " would use itself.");
+    if (!open.add(key)) {
+      throw user.text().error(ErrorCode.INVALID_ARGUMENT, use, key.name + " would use itself.");
     }
     if (open.size() > MAX_DEPTH) {
       throw new JobException(
           ErrorCode.LIMIT_EXCEEDED,
           "Views and functions use each other more than %d deep.".formatted(MAX_DEPTH));
     }
+    definition.get().ifPresent(this::add);
+    open.remove(key);
+    done.add(key);
+  }
+
+  private Script.Definition read(SessionState.Definition definition) {
     Language language = environment.language();
     SparkSettings spark =
         language == Language.SPARK
             ? new SparkSettings(definition.ansi(), ZoneId.of(definition.zone()))
             : null;
-    add(
-        new Script.Definition(
-            new Origin(definition.source().placed(), spark, definition.namespace()),
-            (Statement.Temporary) definition.source().parse(language, environment.parameters())));
-    open.remove(definition);
-    done.add(definition);
+    return new Script.Definition(
+        new Origin(definition.source().placed(), spark, definition.namespace()),
+        (Statement.Temporary) definition.source().parse(language, environment.parameters()));
   }
 }

@@ -1,11 +1,13 @@
 package dev.daybreak.plan.table;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.daybreak.plan.Type;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One change to a table's definition. A path names a column, or a field of a struct in one. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface TableEdit {
   record AddColumn(List<String> path, Type type, boolean required, boolean ifAbsent)
       implements TableEdit {}

@@ -19,7 +19,6 @@ import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Nested;
 import dev.daybreak.sql.scalar.TimeFunctions;
 import dev.daybreak.sql.scalar.Unrounded;
-import dev.daybreak.sql.scalar.spark.SparkDialect;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Limits;
 import dev.daybreak.sql.syntax.Origin;
@@ -43,14 +42,14 @@ final class Context {
   /** The values of the variables that earlier statements of the script have set. */
   final Map<String, Literal> variables;
 
-  /** Of the statement, or of the view or function that is being bound. So are the next two. */
+  /** Of the statement, or of the view or function that is being bound. So are the next three. */
   Origin origin;
 
   SqlText text;
   Dialect dialect;
 
   /** Whether names and clauses follow Spark's rules. Those of values are the dialect's. */
-  final boolean spark;
+  boolean spark;
 
   final Ids ids = new Ids(0);
   final Subqueries subqueries = new Subqueries(this);
@@ -85,7 +84,6 @@ final class Context {
     this.valuelessTypes = valuelessTypes;
     this.tables = tables;
     this.variables = script.variables();
-    this.spark = script.origin().spark() != null;
     this.now = now;
     enter(script.origin());
   }
@@ -105,8 +103,8 @@ final class Context {
     SparkSettings settings = other.spark();
     origin = other;
     text = other.text();
-    dialect =
-        settings == null ? Dialect.DUCKDB : new SparkDialect(settings.ansi(), settings.zone());
+    spark = settings != null;
+    dialect = BuiltIns.dialectOf(other);
     now = settings == null ? now : now.withZoneSameInstant(settings.zone());
   }
 

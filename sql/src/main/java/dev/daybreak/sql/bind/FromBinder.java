@@ -162,6 +162,9 @@ final class FromBinder {
 
   private Table table(Name name, Scope scope) {
     WithQuery named = scope.withQueries().get(Names.fold(name.toString()));
+    if (named == null && !TableNames.isOutside(name, context.tables.keySet(), context.origin)) {
+      named = scope.withQueries().get(Names.fold(TableNames.qualified(name, context.origin)));
+    }
     if (named != null) {
       return text.at(name, named::use);
     }

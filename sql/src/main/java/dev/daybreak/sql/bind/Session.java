@@ -148,8 +148,19 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
         : Optional.ofNullable(context.variables.get(name));
   }
 
+  /** A stored function is defined under its qualified name. */
+  private Invocation resolved(Invocation call, Context context) {
+    return functions.isEmpty() || functions.containsKey(call.name())
+        ? call
+        : BuiltIns.inCatalog(call, context.origin, context.dialect).stream()
+            .filter(stored -> functions.containsKey(stored.name()))
+            .findFirst()
+            .orElse(call);
+  }
+
   /** The call's value, if the script defines its function. */
-  Optional<Expr> call(Invocation call, ExprBinder exprs, Context context) {
+  Optional<Expr> call(Invocation written, ExprBinder exprs, Context context) {
+    Invocation call = resolved(written, context);
     if (!(functions.get(call.name())
         instanceof Defined(Statement.ValueFunction function, var _, var before, var origin))) {
       return Optional.empty();
@@ -163,7 +174,8 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
   }
 
   /** The call's rows, if the script defines its function. */
-  Optional<Table> table(Invocation call, ExprBinder exprs, Context context) {
+  Optional<Table> table(Invocation written, ExprBinder exprs, Context context) {
+    Invocation call = resolved(written, context);
     if (!(functions.get(call.name())
         instanceof Defined(Statement.TableFunction function, var _, var before, var origin))) {
       return Optional.empty();

@@ -142,8 +142,16 @@ final class CallReader {
     };
   }
 
-  /** What stands before the function's name is its first argument. */
+  /** What stands before the function's name is its first argument, or in Spark its schema. */
   Invocation method(Expression first, MemberContext rule) {
+    if (terminals.spark() && first instanceof Name schema) {
+      return call(
+          first.at(),
+          schema + "." + terminals.word(rule.anyName()),
+          List.of(),
+          rule.callArguments(),
+          rule.callOptions());
+    }
     terminals.require(Language.DUCKDB, rule, "a function's name after a dot");
     return call(
         first.at(),

@@ -1,5 +1,6 @@
 package dev.daybreak.sql.syntax;
 
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,5 +9,15 @@ import org.jspecify.annotations.Nullable;
  * @param text with its variables filled in
  * @param spark null in DuckDB's dialect
  * @param namespace where a table with a bare name is looked for in the catalog, if anywhere
+ * @param outside for a stored definition, the only names that mean tables outside the catalog,
+ *     folded. Null for a statement of a script, where any name may
  */
-public record Origin(SqlText text, @Nullable SparkSettings spark, @Nullable String namespace) {}
+public record Origin(
+    SqlText text,
+    @Nullable SparkSettings spark,
+    @Nullable String namespace,
+    @Nullable Set<String> outside) {
+  public Origin(SqlText text, @Nullable SparkSettings spark, @Nullable String namespace) {
+    this(text, spark, namespace, null);
+  }
+}

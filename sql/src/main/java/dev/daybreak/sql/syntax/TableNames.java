@@ -15,6 +15,8 @@ import java.util.stream.Stream;
 
 /** Finds the tables that a query reads. */
 public final class TableNames {
+  public static final String CATALOG = "spark_catalog";
+
   private final Set<String> known;
   private final boolean hasCatalog;
   private Origin origin;
@@ -50,7 +52,7 @@ public final class TableNames {
 
   /** The known table that a name means. A match in the same case wins. */
   public static String resolve(Name name, Set<String> known, Set<String> withNames, Origin origin) {
-    return Stream.of(name.toString(), qualified(name, origin))
+    return Stream.of(isOutside(name, known, origin) ? name.toString() : qualified(name, origin))
         .flatMap(
             wanted ->
                 known.contains(wanted)
@@ -68,11 +70,39 @@ public final class TableNames {
   public static String qualified(Name name, Origin origin) {
     return name.isSimple() && origin.namespace() != null
         ? origin.namespace() + "." + name
+        : withoutCatalog(name, 2);
+  }
+
+  public static String schema(Name name) {
+    return withoutCatalog(name, 1);
+  }
+
+  /** A pool has one catalog, which answers to the name of Spark's own. */
+  private static String withoutCatalog(Name name, int leastParts) {
+    List<String> parts = name.parts();
+    return parts.size() > leastParts && NameCase.same(parts.getFirst(), CATALOG)
+        ? String.join(".", parts.subList(1, parts.size()))
         : name.toString();
   }
 
+  /** Whether a name means one of the job's own tables, which hides any in the catalog. */
+  public static boolean isOutside(Name name, Set<String> known, Origin origin) {
+    return origin.outside() == null
+        ? known.stream().anyMatch(NameCase.sameAs(name.toString()))
+        : origin.outside().contains(Names.fold(name.toString()));
+  }
+
   private void visit(Syntax root, Set<String> views) {
-    visit(root, views, origin.text(), (name, withNames) -> used.add(tableOf(name, withNames)));
+    visit(
+        root,
+        views,
+        origin.text(),
+        (name, withNames) -> {
+          if (isOutside(name, known, origin)
+              || !views.contains(Names.fold(qualified(name, origin)))) {
+            used.add(tableOf(name, withNames));
+          }
+        });
   }
 
   /** It recurses only for a WITH, since a chain is as deep as it is long. */
@@ -99,11 +129,10 @@ public final class TableNames {
   }
 
   private String tableOf(Name name, Set<String> withNames) {
-    String wanted = name.toString();
     boolean inCatalog =
         hasCatalog
             && (!name.isSimple() || origin.namespace() != null)
-            && known.stream().noneMatch(NameCase.sameAs(wanted));
+            && !isOutside(name, known, origin);
     return inCatalog ? qualified(name, origin) : resolve(name, known, withNames, origin);
   }
 

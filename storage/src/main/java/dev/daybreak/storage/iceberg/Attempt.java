@@ -6,19 +6,38 @@ import dev.daybreak.storage.store.StoreException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One try of a statement to change the catalog.
- *
- * @param again whether an earlier try may have had an effect
- * @param receipt the newest that its object had when the statement was bound
+ * One try of a statement to change the catalog, and whether the statement may have had an effect.
  */
-public record Attempt(String job, boolean again, @Nullable String receipt) {
-  Attempt repeated() {
-    return new Attempt(job, true, receipt);
+public final class Attempt {
+  private final String job;
+  private boolean mayHaveActed;
+
+  /** Takes whether an earlier try may have had an effect. */
+  public Attempt(String job, boolean again) {
+    this.job = job;
+    mayHaveActed = again;
   }
 
-  /** Fails if an earlier try's receipt may have been pushed out of these. */
-  void requireTraceable(Receipts receipts, String name) {
-    if (again && !receipts.goBackTo(receipt)) {
+  String job() {
+    return job;
+  }
+
+  public boolean mayHaveActed() {
+    return mayHaveActed;
+  }
+
+  /** Notes a request that was not declined. */
+  void accepted() {
+    mayHaveActed = true;
+  }
+
+  /**
+   * Fails if the statement's receipt may have been pushed out of these.
+   *
+   * @param base the newest receipt when the statement was bound
+   */
+  void requireTraceable(Receipts receipts, @Nullable String base, String name) {
+    if (mayHaveActed && !receipts.goBackTo(base)) {
       throw unknown(name);
     }
   }
@@ -30,12 +49,12 @@ public record Attempt(String job, boolean again, @Nullable String receipt) {
             .formatted(name));
   }
 
-  /** For a statement that finds its object replaced, and so must be bound again. */
-  JobException overtaken(String name) {
-    return again
+  /** For a statement that finds its object gone or replaced, and so must be bound again. */
+  public JobException overtaken(String name) {
+    return mayHaveActed
         ? unknown(name)
         : new JobException(
-            ErrorCode.OUTPUT_EXISTS, "Another writer has dropped or replaced %s.".formatted(name));
+            ErrorCode.WRITE_CONFLICT, "Another writer has dropped or replaced %s.".formatted(name));
   }
 
   static StoreException contended(String name) {

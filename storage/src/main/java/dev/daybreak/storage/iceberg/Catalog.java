@@ -109,6 +109,11 @@ public final class Catalog {
     return directory(name).newFolder(name);
   }
 
+  /** The folder whose grants cover a new schema; null if only the catalog can choose one. */
+  public @Nullable String newSchemaFolder(String schema, @Nullable String location) {
+    return directory(schema + ".any").newSchemaFolder(schema, location);
+  }
+
   private Optional<String> urlOf(String name) {
     Directory directory = directory(name);
     return directory.spellings(name).flatMap(spelt -> directory.urlOf(spelt).stream()).findFirst();
@@ -120,6 +125,11 @@ public final class Catalog {
       return url;
     }
     return Room.OF_PROCESS.briefly(name, () -> urlOf(name)).orElseThrow(() -> noTable(name));
+  }
+
+  /** Whether a LOCATION names this folder. */
+  public static boolean isSameFolder(String folder, String location) {
+    return StoreIo.plain(location).replaceFirst("/+$", "").equals(StoreIo.plain(folder));
   }
 
   public static JobException noTable(String name) {

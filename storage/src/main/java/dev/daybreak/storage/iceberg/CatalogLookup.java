@@ -11,10 +11,15 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.iceberg.FileContent;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.view.ViewMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +45,13 @@ public final class CatalogLookup {
       Map<String, String> properties) {}
 
   /** What a schema holds, in the order of the names. */
-  public record Contents(List<TableInfo> tables, List<Stored> views, List<Stored> functions) {}
+  public record Contents(List<TableInfo> tables, List<Stored> views, List<Stored> functions) {
+    public static final Contents NONE = new Contents(List.of(), List.of(), List.of());
+
+    public boolean isEmpty() {
+      return equals(NONE);
+    }
+  }
 
   private final Catalog catalog;
   private final ObjectStore store;
@@ -58,27 +69,20 @@ public final class CatalogLookup {
   }
 
   public Optional<TableInfo> table(String name) {
-    return first(name, this::tableSpelt);
-  }
-
-  public Optional<Stored> stored(StoredSql.Kind kind, String name) {
-    return first(name, spelt -> storedSpelt(kind, spelt));
-  }
-
-  /** The same with no listing: the name is tried as it is, and in lower case. */
-  public Optional<Stored> storedQuickly(StoredSql.Kind kind, String name) {
-    return Stream.of(name, NameCase.fold(name))
-        .distinct()
-        .filter(IcebergUrl::isName)
-        .flatMap(spelt -> storedSpelt(kind, spelt).stream())
-        .findFirst();
-  }
-
-  private <T> Optional<T> first(String name, Function<String, Optional<T>> look) {
     return catalog
         .directory(name)
         .spellings(name)
-        .flatMap(spelt -> look.apply(spelt).stream())
+        .flatMap(spelt -> tableSpelt(spelt).stream())
+        .findFirst();
+  }
+
+  /** It takes no listing: the name is tried as it is, and with either part in lower case. */
+  public Optional<Stored> stored(StoredSql.Kind kind, String name) {
+    String last = NameCase.fold("." + Directory.lastOf(name));
+    return Stream.of(name, Directory.schemaOf(name) + last, NameCase.fold(name))
+        .distinct()
+        .filter(IcebergUrl::isName)
+        .flatMap(spelt -> storedSpelt(kind, spelt).stream())
         .findFirst();
   }
 
@@ -126,6 +130,37 @@ public final class CatalogLookup {
               check.accept(folder + "/metadata");
               return folder;
             });
+  }
+
+  /** The partitions that have live files, as {@code day=2026-01-31/hub=Oslo}, in order. */
+  public List<String> partitions(TableInfo table) {
+    if (table.partitioning().isEmpty()) {
+      throw new JobException(ErrorCode.INVALID_ARGUMENT, table.name() + " is not partitioned.");
+    }
+    var io = new StoreIo(store, check);
+    return io.briefly(
+        table.name(),
+        () -> {
+          TableMetadata now =
+              catalog
+                  .homeOf(table.url(), io)
+                  .current()
+                  .orElseThrow(() -> Catalog.noTable(table.name()))
+                  .metadata();
+          Set<String> paths = new TreeSet<>();
+          for (ManifestFile manifest : Manifests.of(now, now.currentSnapshot(), io)) {
+            var _ =
+                Manifests.liveFiles(
+                    manifest,
+                    now,
+                    io,
+                    file ->
+                        file.content() == FileContent.DATA
+                            && paths.add(
+                                now.spec(file.specId()).partitionToPath(file.partition())));
+          }
+          return List.copyOf(paths);
+        });
   }
 
   /** It needs no grant, so only a caller that has one may show its properties. */

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.apache.iceberg.view.ViewMetadata;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes one statement's changes to the catalog. Each call returns once a look has shown its change,
@@ -27,21 +28,28 @@ public record CatalogWriter(
     return new DefinitionCommit(catalog, below(url), url, attempt).create(definition);
   }
 
-  /** In one commit. It keeps its history and its properties, as in Spark. */
-  public void replaceTable(String url, String uuid, List<TableEdit> definition) {
+  /**
+   * Makes all the edits in one commit.
+   *
+   * @param receipt the table's newest when the statement was bound
+   * @param replaces whether they define it anew, with no rows. It keeps its history and its
+   *     properties, as in Spark
+   */
+  public void alterTable(
+      String url, String uuid, @Nullable String receipt, boolean replaces, List<TableEdit> edits) {
     StoreIo io = below(url);
     new DefinitionCommit(catalog, io, url, attempt)
-        .change(uuid, base -> TableEdits.define(definition, base, base.location(), io));
-  }
-
-  public void alterTable(String url, String uuid, List<TableEdit> edits) {
-    StoreIo io = below(url);
-    new DefinitionCommit(catalog, io, url, attempt)
-        .change(uuid, base -> TableEdits.apply(edits, base, io));
+        .change(
+            uuid,
+            receipt,
+            base ->
+                replaces
+                    ? TableEdits.define(edits, base, base.location(), io)
+                    : TableEdits.apply(edits, base, io));
   }
 
   public void dropTable(String name, String url, String uuid) {
-    catalog.directory(name).drop(url, uuid, below(url), attempt.job());
+    catalog.directory(name).drop(url, uuid, below(url), attempt);
   }
 
   public void renameTable(String from, String to, String uuid) {
@@ -50,11 +58,16 @@ public record CatalogWriter(
 
   /** The edit is given what has the name, if anything does, and may give the same back. */
   public void store(
-      StoredSql.Kind kind, String name, String folder, UnaryOperator<Optional<StoredSql>> edit) {
+      StoredSql.Kind kind,
+      String name,
+      String folder,
+      @Nullable String receipt,
+      UnaryOperator<Optional<StoredSql>> edit) {
     slot(kind, name)
         .change(
             name,
             attempt,
+            receipt,
             view -> {
               Optional<StoredSql> old = view.map(each -> StoredSql.of(each, name));
               Optional<StoredSql> next = edit.apply(old);
@@ -66,8 +79,9 @@ public record CatalogWriter(
             });
   }
 
-  public void dropStored(StoredSql.Kind kind, String name, String uuid) {
-    slot(kind, name).change(name, attempt, view -> view.filter(each -> !each.uuid().equals(uuid)));
+  public void dropStored(StoredSql.Kind kind, String name, String uuid, @Nullable String receipt) {
+    slot(kind, name)
+        .change(name, attempt, receipt, view -> view.filter(each -> !each.uuid().equals(uuid)));
   }
 
   private Slot<ViewMetadata> slot(StoredSql.Kind kind, String name) {
@@ -75,10 +89,11 @@ public record CatalogWriter(
   }
 
   /** The edit is given the schema's properties, if it exists. */
-  public void changeSchema(String name, UnaryOperator<Optional<Map<String, String>>> edit) {
+  public void changeSchema(
+      String name, @Nullable String receipt, UnaryOperator<Optional<Map<String, String>>> edit) {
     catalog
         .directory(name + ".any")
         .schema(name, new StoreIo(store, check))
-        .change(name, attempt, edit);
+        .change(name, attempt, receipt, edit);
   }
 }

@@ -30,7 +30,7 @@ final class DefinitionCommit {
   private final String job;
   private final TableHome home;
   private final JobTrace trace;
-  private Attempt attempt;
+  private final Attempt attempt;
 
   DefinitionCommit(Catalog catalog, StoreIo io, String url, Attempt attempt) {
     this.io = io;
@@ -44,7 +44,7 @@ final class DefinitionCommit {
   }
 
   /** Edits the table of this UUID. */
-  void change(String uuid, UnaryOperator<TableMetadata> edit) {
+  void change(String uuid, @Nullable String receipt, UnaryOperator<TableMetadata> edit) {
     until(
         current -> {
           if (current == null || !uuid.equals(String.valueOf(current.metadata().uuid()))) {
@@ -53,9 +53,8 @@ final class DefinitionCommit {
           if (Targets.obstacle(current, root) instanceof JobException obstacle) {
             throw obstacle;
           }
-          attempt.requireTraceable(Receipts.of(current.metadata()), name);
-          send(current, next(current.metadata(), edit));
-          return false;
+          attempt.requireTraceable(Receipts.of(current.metadata()), receipt, name);
+          return send(current, next(current.metadata(), edit));
         });
   }
 
@@ -70,7 +69,7 @@ final class DefinitionCommit {
           if (home instanceof TableFolder folder && folder.hasDropped(uuid)) {
             return true;
           }
-          if (attempt.again() && home.showsCreationBy(trace)) {
+          if (attempt.mayHaveActed() && home.showsCreationBy(trace)) {
             // The rename may have landed since the look.
             if (home.current().filter(now -> trace.isNamedIn(now.metadata())).isPresent()) {
               return true;
@@ -88,8 +87,7 @@ final class DefinitionCommit {
                   .setProperties(Map.of(NextVersion.CREATOR_KEY, job, Receipts.KEY, job));
           TableMetadata made =
               (IcebergUrl.isInCatalog(url) ? first : first.assignUUID(uuid)).build();
-          send(null, new TableHome.Next(made, made.changes()));
-          return false;
+          return send(null, new TableHome.Next(made, made.changes()));
         });
     return !taken.get();
   }
@@ -124,11 +122,12 @@ final class DefinitionCommit {
     return step.test(current);
   }
 
-  private void send(TableHome.@Nullable Version base, TableHome.Next next) {
+  /** Returns whether the reply proves it. */
+  private boolean send(TableHome.@Nullable Version base, TableHome.Next next) {
     home.prepare(base, next, trace, NextVersion.uuidOf(job));
-    // Even a refusal may answer a proxy's second copy of a request that worked.
-    attempt = attempt.repeated();
-    var _ = home.commit(base, next);
+    boolean proven = home.commit(base, next);
+    attempt.accepted();
+    return proven;
   }
 
   private TableHome.Next next(TableMetadata base, UnaryOperator<TableMetadata> edit) {

@@ -41,10 +41,13 @@ sealed interface Directory permits Warehouse, RestDirectory {
   /** The folder whose grants cover a schema; null if only the catalog can choose one. */
   @Nullable String folderOf(String schema);
 
+  /** The same for a schema that does not exist, and is asked to have this location. */
+  @Nullable String newSchemaFolder(String schema, @Nullable String location);
+
   Slot<ViewMetadata> stored(StoredSql.Kind kind, String name, StoreIo io);
 
   /** Returns once the table of this UUID no longer has the name. */
-  void drop(String url, String uuid, StoreIo io, String job);
+  void drop(String url, String uuid, StoreIo io, Attempt attempt);
 
   /** Returns once the table of this UUID has the new name. */
   void rename(String from, String to, String uuid, Attempt attempt);

@@ -16,10 +16,10 @@ import org.apache.iceberg.TableMetadata;
  * deleted last, so whoever finds it can finish the work. See {@link DropMarks} for late requests.
  */
 record FolderDrop(StoreIo io, String root, String uuid) {
-  void run(String job) {
+  void run(Attempt attempt) {
     for (int races = 0; races <= Slot.MAX_RACES; races++) {
       try {
-        if (io.briefly(root, () -> isGone(job))) {
+        if (io.briefly(root, () -> isGone(attempt))) {
           return;
         }
       } catch (StoreException e) {
@@ -36,7 +36,7 @@ record FolderDrop(StoreIo io, String root, String uuid) {
     throw Attempt.contended(root);
   }
 
-  private boolean isGone(String job) {
+  private boolean isGone(Attempt attempt) {
     var home = new TableFolder(io, root);
     TableHome.Version current = home.settled().orElse(null);
     if (current != null && uuid.equals(String.valueOf(current.metadata().uuid()))) {
@@ -45,9 +45,10 @@ record FolderDrop(StoreIo io, String root, String uuid) {
       }
       TableMetadata last =
           TableMetadata.buildFrom(current.metadata())
-              .setProperties(Map.of(DropMarks.TOMBSTONE_KEY, job))
+              .setProperties(Map.of(DropMarks.TOMBSTONE_KEY, attempt.job()))
               .build();
       var _ = home.commit(current, new TableHome.Next(last, last.changes()));
+      attempt.accepted();
       return false;
     }
     if (home.tombstone() instanceof TableHome.Version tombstone

@@ -135,10 +135,16 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
   }
 
   @Override
+  public @Nullable String newSchemaFolder(String schema, @Nullable String location) {
+    return null;
+  }
+
+  @Override
   public @Nullable String folderOf(String schema) {
     return new RestSchema(client.get(), namespaceOf(schema))
         .get()
         .map(properties -> properties.get("location"))
+        .map(StoreIo::withoutFileScheme)
         .orElse(null);
   }
 
@@ -161,13 +167,14 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
   }
 
   @Override
-  public void drop(String url, String uuid, StoreIo io, String job) {
+  public void drop(String url, String uuid, StoreIo io, Attempt attempt) {
     String name = requireNonNull(IcebergUrl.catalogName(url));
     if (has(name, uuid)) {
       client
           .get()
           .delete(
               paths -> paths.table(TableIdentifier.parse(name)), Map.of("purgeRequested", "false"));
+      attempt.accepted();
       if (has(name, uuid)) {
         throw unheeded(name);
       }
@@ -190,6 +197,7 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
         throw e.kind() == StoreException.Kind.CONDITION_FAILED ? e.asJobException() : e;
       }
     }
+    attempt.accepted();
     if (!has(to, uuid)) {
       throw unheeded(from);
     }

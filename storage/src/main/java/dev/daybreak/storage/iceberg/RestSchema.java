@@ -1,5 +1,8 @@
 package dev.daybreak.storage.iceberg;
 
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.storage.store.StoreException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -37,7 +40,7 @@ final class RestSchema implements Slot<Map<String, String>> {
   @Override
   public void send(Content<Map<String, String>> next) {
     if (next.value().isEmpty()) {
-      client.delete(paths -> paths.namespace(name), Map.of());
+      drop();
       return;
     }
     Map<String, String> properties = new HashMap<>(next.value().get());
@@ -57,5 +60,18 @@ final class RestSchema implements Slot<Map<String, String>> {
             paths -> paths.namespaceProperties(name),
             request.updateAll(properties).build(),
             UpdateNamespacePropertiesResponse.class);
+  }
+
+  private void drop() {
+    try {
+      client.delete(paths -> paths.namespace(name), Map.of());
+    } catch (StoreException e) {
+      if (e.kind() != StoreException.Kind.CONDITION_FAILED) {
+        throw e;
+      }
+      throw new JobException(
+          ErrorCode.OUTPUT_EXISTS,
+          "Cannot drop the schema %s, which is not empty. %s".formatted(name, e.getMessage()));
+    }
   }
 }

@@ -3,6 +3,7 @@ package dev.daybreak.storage.iceberg;
 import dev.daybreak.storage.store.StoreException;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** A place in a {@link Directory} for one view, function or schema. */
 interface Slot<T> {
@@ -28,7 +29,8 @@ interface Slot<T> {
   /**
    * Applies an edit, unless the receipts show that to have been done, or it would change nothing.
    */
-  default void change(String name, Attempt attempt, UnaryOperator<Optional<T>> edit) {
+  default void change(
+      String name, Attempt attempt, @Nullable String base, UnaryOperator<Optional<T>> edit) {
     for (int races = 0; races <= MAX_RACES; races++) {
       Content<T> found = look();
       if (found.receipts().has(attempt.job())) {
@@ -39,10 +41,11 @@ interface Slot<T> {
         return;
       }
       if (found.value().isPresent()) {
-        attempt.requireTraceable(found.receipts(), name);
+        attempt.requireTraceable(found.receipts(), base, name);
       }
       try {
         send(new Content<>(next, found.receipts().and(attempt.job())));
+        attempt.accepted();
       } catch (StoreException e) {
         if (e.kind() != StoreException.Kind.CONDITION_FAILED) {
           throw e;

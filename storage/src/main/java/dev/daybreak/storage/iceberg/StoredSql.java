@@ -55,6 +55,10 @@ public record StoredSql(
     }
   }
 
+  public StoredSql with(Map<String, String> newProperties) {
+    return new StoredSql(sql, dialect, namespace, settings, columns, sources, newProperties);
+  }
+
   static StoredSql of(ViewMetadata view, String name) {
     ViewVersion version = view.currentVersion();
     SQLViewRepresentation text =

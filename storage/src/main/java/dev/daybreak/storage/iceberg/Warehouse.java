@@ -65,13 +65,27 @@ record Warehouse(ObjectStore store, String url) implements Directory {
     if (stored(StoredSql.Kind.VIEW, table, unchecked()).get().isPresent()) {
       throw Directory.isView(table);
     }
-    if (location != null
-        && !StoreIo.plain(location).replaceFirst("/+$", "").equals(StoreIo.plain(folder))) {
+    requireAt(table, location);
+    return IcebergUrl.of(folder);
+  }
+
+  private void requireAt(String name, @Nullable String location) {
+    if (location != null && !Catalog.isSameFolder(folderOf(name), location)) {
       throw new JobException(
           ErrorCode.NOT_SUPPORTED,
-          "In a warehouse, %s can only lie at %s. Leave LOCATION out.".formatted(table, folder));
+          "In a warehouse, %s can only lie at %s. Leave LOCATION out."
+              .formatted(name, folderOf(name)));
     }
-    return IcebergUrl.of(folder);
+  }
+
+  @Override
+  public String newSchemaFolder(String schema, @Nullable String location) {
+    if (schema.contains(".")) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED, "In a warehouse, a schema's name has no dot.");
+    }
+    requireAt(schema, location);
+    return folderOf(schema);
   }
 
   @Override
@@ -139,8 +153,8 @@ record Warehouse(ObjectStore store, String url) implements Directory {
   }
 
   @Override
-  public void drop(String url, String uuid, StoreIo io, String job) {
-    new FolderDrop(io, IcebergUrl.place(url), uuid).run(job);
+  public void drop(String url, String uuid, StoreIo io, Attempt attempt) {
+    new FolderDrop(io, IcebergUrl.place(url), uuid).run(attempt);
   }
 
   @Override

@@ -1,0 +1,422 @@
+package dev.daybreak.script;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.TableEdit;
+import dev.daybreak.plan.table.TableWrite;
+import dev.daybreak.sql.bind.BuiltIns;
+import dev.daybreak.sql.syntax.CatalogStatement;
+import dev.daybreak.sql.syntax.CatalogStatement.Edit;
+import dev.daybreak.sql.syntax.CatalogStatement.IfTaken;
+import dev.daybreak.sql.syntax.CatalogStatement.Kind;
+import dev.daybreak.sql.syntax.Expression.Name;
+import dev.daybreak.sql.syntax.TableNames;
+import dev.daybreak.sql.syntax.TypeName;
+import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.iceberg.CatalogLookup;
+import dev.daybreak.storage.iceberg.StoredSql;
+import dev.daybreak.storage.iceberg.TableInfo;
+import dev.daybreak.storage.iceberg.Targets;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the statements that change the catalog to what they intend, under their grants. */
+final class CatalogStatements {
+  private final Binding binding;
+  private final Resources resources;
+  private final CatalogLookup lookup;
+
+  private CatalogStatements(Binding binding) {
+    this.binding = binding;
+    resources = binding.resources();
+    lookup = CatalogNames.forWriting(resources);
+  }
+
+  static Bound bind(CatalogStatement statement, Binding binding) {
+    var statements = new CatalogStatements(binding);
+    return switch (statement) {
+      case CatalogStatement.CreateTable create -> statements.bound(statements.create(create));
+      case CatalogStatement.CreateView create -> statements.bound(statements.create(create));
+      case CatalogStatement.CreateFunction create -> statements.bound(statements.create(create));
+      case CatalogStatement.CreateSchema create -> statements.bound(statements.create(create));
+      case CatalogStatement.Drop drop -> statements.drop(drop);
+      case CatalogStatement.Alter alter -> statements.bound(statements.alter(alter));
+      case CatalogStatement.Rename rename -> statements.bound(statements.rename(rename));
+      case CatalogStatement.Show show -> new Listings(binding).show(show);
+      case CatalogStatement.Describe describe -> new Descriptions(binding).describe(describe);
+      case CatalogStatement.DescribeQuery describe ->
+          new Descriptions(binding).describe(describe.query());
+      case CatalogStatement.Call call -> throw binding.text().unsupported(call, "CALL");
+    };
+  }
+
+  private Bound bound(@Nullable CatalogIntent intent) {
+    return intent == null
+        ? new Bound.SessionChange(binding.session())
+        : new Bound.CatalogChange(intent);
+  }
+
+  private @Nullable CatalogIntent create(CatalogStatement.CreateTable create) {
+    String name = binding.tableName(create.name());
+    TableInfo old = lookup.table(name).orElse(null);
+    if (old == null) {
+      String url = newTable(name, create.location());
+      return new CatalogIntent.CreateTable(name, url, create.ifTaken(), definitionOf(create));
+    }
+    return switch (create.ifTaken()) {
+      case FAIL -> throw CatalogChanges.taken("table", old.name());
+      case KEEP -> null;
+      case REPLACE -> {
+        if (create.location() != null && !Catalog.isSameFolder(old.folder(), create.location())) {
+          throw binding.text().unsupported(create, "A new LOCATION for a table that exists");
+        }
+        yield new CatalogIntent.AlterTable(
+            old.name(), old.url(), old.uuid(), old.receipt(), true, definitionOf(create));
+      }
+    };
+  }
+
+  private String newTable(String name, @Nullable String location) {
+    String located = resources.catalog().locate(IcebergUrl.inCatalog(name), location);
+    requireWritable(located);
+    if (location != null) {
+      // A folder of its own must not give a team a name in another's schema.
+      requireWritable(resources.catalog().locate(IcebergUrl.inCatalog(name)));
+    }
+    var _ =
+        Targets.look(
+            resources.store(),
+            resources.catalog(),
+            located,
+            new TableWrite(TableWrite.Mode.APPEND, List.of()),
+            resources::checkWrite);
+    return located;
+  }
+
+  private void requireWritable(String url) {
+    var _ =
+        Catalog.checkFolder(
+            url,
+            "write",
+            () -> {
+              resources.checkWrite(IcebergUrl.place(url));
+              return url;
+            });
+  }
+
+  private List<TableEdit> definitionOf(CatalogStatement.CreateTable create) {
+    List<TableInfo.Column> columns = new ArrayList<>();
+    List<TableInfo.PartitionField> partitioning = new ArrayList<>();
+    if (create.like() instanceof Name like
+        && !CatalogNames.isTemporary(like, binding)
+        && CatalogNames.forReading(resources).table(binding.tableName(like)).orElse(null)
+            instanceof TableInfo model) {
+      columns.addAll(model.columns());
+      partitioning.addAll(create.partitioning().isEmpty() ? model.partitioning() : List.of());
+    } else if (create.like() instanceof Name like) {
+      CatalogNames.columnsOf(like, binding)
+          .forEach(
+              field -> columns.add(new TableInfo.Column(field.name(), field.type(), false, null)));
+    }
+    for (CatalogStatement.ColumnDefinition column : create.columns()) {
+      if (!column.name().isSimple()) {
+        throw binding.text().unsupported(column.name(), "A dot in a column's name");
+      }
+      columns.add(
+          new TableInfo.Column(
+              column.name().last(),
+              typeOf(column.name(), column.type()),
+              column.required(),
+              column.comment()));
+    }
+    create
+        .partitioning()
+        .forEach(
+            field ->
+                partitioning.add(
+                    new TableInfo.PartitionField(field.column().last(), field.transform())));
+    List<TableEdit> edits = new ArrayList<>();
+    for (TableInfo.Column column : columns) {
+      List<String> path = List.of(column.name());
+      edits.add(
+          new TableEdit.AddColumn(path, known(column.type(), create), column.required(), false));
+      if (column.comment() != null) {
+        edits.add(new TableEdit.CommentColumn(path, column.comment()));
+      }
+    }
+    partitioning.forEach(
+        field ->
+            edits.add(
+                new TableEdit.AddPartitionField(
+                    field.column(), known(field.transform(), create), null)));
+    edits.add(new TableEdit.SetProperties(allowed(create.properties())));
+    return edits;
+  }
+
+  private <T> T known(@Nullable T part, CatalogStatement statement) {
+    if (part == null) {
+      throw binding.text().unsupported(statement, "A type or a partition transform of that table");
+    }
+    return part;
+  }
+
+  private Type typeOf(Name column, TypeName type) {
+    return binding.text().at(column, () -> BuiltIns.dialectOf(binding.origin()).type(type));
+  }
+
+  /** Refuses a property that would undo Daybreak's own records, or that it could not honour. */
+  static Map<String, String> allowed(Map<String, String> properties) {
+    requireAllowed(properties.keySet());
+    return properties;
+  }
+
+  private static void requireAllowed(Collection<String> keys) {
+    for (String key : keys) {
+      if (TableInfo.isOwn(key) || key.startsWith("encryption.")) {
+        throw new JobException(
+            ErrorCode.NOT_SUPPORTED, "The property %s cannot be set or unset.".formatted(key));
+      }
+    }
+  }
+
+  private @Nullable CatalogIntent create(CatalogStatement.CreateView create) {
+    String name = binding.tableName(create.name());
+    CatalogLookup.Stored old = lookup.stored(StoredSql.Kind.VIEW, name).orElse(null);
+    if (lookup.table(name).isPresent()) {
+      if (create.ifTaken() == IfTaken.KEEP) {
+        return null;
+      }
+      throw CatalogChanges.taken("table", name);
+    }
+    if (create.alters() && old == null) {
+      throw CatalogNames.missing("view", name);
+    }
+    Map<String, String> properties =
+        create.alters() && old != null ? old.sql().properties() : allowed(create.properties());
+    return store(
+        StoredSql.Kind.VIEW,
+        name,
+        old,
+        create.ifTaken(),
+        () -> StoredDefinitions.view(create, properties, binding));
+  }
+
+  private @Nullable CatalogIntent create(CatalogStatement.CreateFunction create) {
+    String name = binding.tableName(create.name());
+    CatalogLookup.Stored old = lookup.stored(StoredSql.Kind.FUNCTION, name).orElse(null);
+    return store(
+        StoredSql.Kind.FUNCTION,
+        name,
+        old,
+        create.ifTaken(),
+        () -> StoredDefinitions.function(create, binding));
+  }
+
+  private @Nullable CatalogIntent store(
+      StoredSql.Kind kind,
+      String name,
+      CatalogLookup.@Nullable Stored old,
+      IfTaken ifTaken,
+      Supplier<StoredSql> sql) {
+    if (old == null) {
+      // In lower case, so that a query can find it in any case with no listing.
+      int dot = name.lastIndexOf('.');
+      String spelt =
+          resources.catalog().spelt(name.substring(0, dot) + NameCase.fold(name.substring(dot)));
+      String folder = resources.catalog().folderFor(spelt);
+      requireWritable(IcebergUrl.inCatalog(spelt, folder));
+      return new CatalogIntent.Store(kind, spelt, folder, null, ifTaken, sql.get());
+    }
+    return switch (ifTaken) {
+      case FAIL -> throw CatalogChanges.taken(kind.word(), old.name());
+      case KEEP -> null;
+      case REPLACE ->
+          new CatalogIntent.Store(
+              kind, old.name(), old.folder(), old.receipt(), ifTaken, sql.get());
+    };
+  }
+
+  private @Nullable CatalogIntent create(CatalogStatement.CreateSchema create) {
+    String name = TableNames.schema(create.name());
+    if (lookup.schema(name).orElse(null) instanceof CatalogLookup.Schema old) {
+      if (create.ifTaken() == IfTaken.KEEP) {
+        return null;
+      }
+      throw CatalogChanges.taken("schema", old.name());
+    }
+    requireSchemaWritable(
+        name, resources.catalog().newSchemaFolder(name, create.properties().get("location")));
+    return new CatalogIntent.CreateSchema(name, create.ifTaken(), allowed(create.properties()));
+  }
+
+  private void requireSchemaWritable(String name, @Nullable String folder) {
+    if (folder != null) {
+      requireWritable(IcebergUrl.of(folder));
+    } else {
+      throw new JobException(
+          ErrorCode.ACCESS_DENIED,
+          "Only an operator may create or change the schema %s: the catalog gives it no folder that a grant could cover."
+              .formatted(name));
+    }
+  }
+
+  private Bound drop(CatalogStatement.Drop drop) {
+    var temporary =
+        drop.kind() == Kind.FUNCTION ? SessionState.Kind.FUNCTION : SessionState.Kind.VIEW;
+    String written = drop.name().toString();
+    if (drop.kind() != Kind.SCHEMA && binding.session().find(temporary, written).isPresent()) {
+      return new Bound.SessionChange(binding.session().without(temporary, written));
+    }
+    if (drop.ifExists()
+        && !resources.catalog().exists()
+        && !CatalogNames.isTemporary(drop.name(), binding)) {
+      return bound(null);
+    }
+    String name =
+        drop.kind() == Kind.SCHEMA
+            ? TableNames.schema(drop.name())
+            : drop.kind() == Kind.FUNCTION
+                ? binding.tableName(drop.name())
+                : inCatalog(drop.name());
+    Optional<CatalogIntent> intent =
+        switch (drop.kind()) {
+          case SCHEMA -> lookup.schema(name).map(schema -> dropOf(schema, drop.cascade()));
+          case TABLE -> lookup.table(name).map(CatalogStatements::dropOf);
+          case VIEW ->
+              lookup
+                  .stored(StoredSql.Kind.VIEW, name)
+                  .map(view -> dropOf(StoredSql.Kind.VIEW, view));
+          case FUNCTION ->
+              lookup
+                  .stored(StoredSql.Kind.FUNCTION, name)
+                  .map(function -> dropOf(StoredSql.Kind.FUNCTION, function));
+        };
+    if (intent.isEmpty() && !drop.ifExists()) {
+      throw missing(drop.kind(), name);
+    }
+    return bound(intent.orElse(null));
+  }
+
+  /** A query would read the other table of this name, so the statement must not act on this one. */
+  private String inCatalog(Name name) {
+    if (CatalogNames.isTemporary(name, binding)) {
+      throw binding
+          .text()
+          .unsupported(name, "A change of a temporary view, or of a table outside the catalog,");
+    }
+    return binding.tableName(name);
+  }
+
+  private JobException missing(Kind kind, String name) {
+    boolean other =
+        (kind == Kind.TABLE && lookup.stored(StoredSql.Kind.VIEW, name).isPresent())
+            || (kind == Kind.VIEW && lookup.table(name).isPresent());
+    return other
+        ? new JobException(
+            ErrorCode.INVALID_ARGUMENT,
+            "%s is a %s."
+                .formatted(name, kind == Kind.TABLE ? "view. Write VIEW" : "table. Write TABLE"))
+        : CatalogNames.missing(NameCase.fold(kind.name()), name);
+  }
+
+  private static CatalogIntent dropOf(TableInfo table) {
+    return new CatalogIntent.DropTable(table.name(), table.url(), table.uuid());
+  }
+
+  private static CatalogIntent dropOf(StoredSql.Kind kind, CatalogLookup.Stored stored) {
+    return new CatalogIntent.DropStored(kind, stored.name(), stored.uuid(), stored.receipt());
+  }
+
+  private CatalogIntent dropOf(CatalogLookup.Schema schema, boolean cascade) {
+    if (schema.name().equals(SessionState.INITIAL.namespace())) {
+      throw new JobException(ErrorCode.INVALID_ARGUMENT, "The schema default cannot be dropped.");
+    }
+    requireSchemaWritable(schema.name(), schema.folder());
+    CatalogLookup.Contents held = lookup.contents(schema.name(), false);
+    if (!cascade && !held.isEmpty()) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The schema %s is not empty. Add CASCADE to drop all that it holds."
+              .formatted(schema.name()));
+    }
+    List<CatalogIntent> drops = new ArrayList<>();
+    held.views().forEach(view -> drops.add(dropOf(StoredSql.Kind.VIEW, view)));
+    held.functions().forEach(function -> drops.add(dropOf(StoredSql.Kind.FUNCTION, function)));
+    held.tables().forEach(table -> drops.add(dropOf(table)));
+    return new CatalogIntent.DropSchema(schema.name(), schema.receipt(), drops);
+  }
+
+  private CatalogIntent alter(CatalogStatement.Alter alter) {
+    List<TableEdit> edits = alter.edits().stream().map(this::editOf).toList();
+    if (alter.kind() == Kind.SCHEMA) {
+      CatalogLookup.Schema schema = CatalogNames.schema(alter.name(), binding);
+      requireSchemaWritable(schema.name(), schema.folder());
+      Map<String, String> next = CatalogChanges.edited(schema.properties(), edits);
+      if (!Objects.equals(next.get("location"), schema.properties().get("location"))) {
+        throw binding.text().unsupported(alter, "A change of a schema's place");
+      }
+      return new CatalogIntent.AlterSchema(schema.name(), schema.receipt(), edits);
+    }
+    String name = inCatalog(alter.name());
+    if (alter.kind() == Kind.TABLE && lookup.table(name).orElse(null) instanceof TableInfo table) {
+      return new CatalogIntent.AlterTable(
+          table.name(), table.url(), table.uuid(), table.receipt(), false, edits);
+    }
+    CatalogLookup.Stored view =
+        lookup.stored(StoredSql.Kind.VIEW, name).orElseThrow(() -> missing(alter.kind(), name));
+    StoredSql next = view.sql().with(CatalogChanges.edited(view.sql().properties(), edits));
+    return new CatalogIntent.Store(
+        StoredSql.Kind.VIEW, view.name(), view.folder(), view.receipt(), IfTaken.REPLACE, next);
+  }
+
+  private TableEdit editOf(Edit written) {
+    TableEdit edit =
+        switch (written) {
+          case Edit.Plain(var plain) -> plain;
+          case Edit.AddColumn(var column, var type, var required, var ifAbsent) ->
+              new TableEdit.AddColumn(column.parts(), typeOf(column, type), required, ifAbsent);
+          case Edit.ChangeType(var column, var type) ->
+              new TableEdit.ChangeType(column.parts(), typeOf(column, type));
+        };
+    requireAllowed(
+        switch (edit) {
+          case TableEdit.SetProperties(var values) -> values.keySet();
+          case TableEdit.UnsetProperties(var keys) -> keys;
+          default -> List.of();
+        });
+    return edit;
+  }
+
+  private CatalogIntent rename(CatalogStatement.Rename rename) {
+    String name = inCatalog(rename.name());
+    TableInfo table = lookup.table(name).orElse(null);
+    if (table == null) {
+      throw lookup.stored(StoredSql.Kind.VIEW, name).isPresent()
+          ? binding
+              .text()
+              .unsupported(rename, "Renaming a view (create the new one, and drop the old)")
+          : CatalogNames.missing("table", name);
+    }
+    String to =
+        resources
+            .catalog()
+            .spelt(
+                rename.to().isSimple()
+                    ? table.name().substring(0, table.name().lastIndexOf('.') + 1) + rename.to()
+                    : binding.tableName(rename.to()));
+    if (lookup.table(to).isPresent()) {
+      throw CatalogChanges.taken("table", to);
+    }
+    requireWritable(resources.catalog().locate(IcebergUrl.inCatalog(to)));
+    return new CatalogIntent.RenameTable(table.name(), table.uuid(), to);
+  }
+}

@@ -1,0 +1,204 @@
+package dev.daybreak.script;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Joiner;
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.sql.syntax.CatalogStatement;
+import dev.daybreak.sql.syntax.Expression.Name;
+import dev.daybreak.sql.syntax.Query;
+import dev.daybreak.storage.iceberg.CatalogLookup;
+import dev.daybreak.storage.iceberg.StoredSql;
+import dev.daybreak.storage.iceberg.TableInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Answers DESCRIBE, with the columns that each dialect's own engine gives. */
+final class Descriptions {
+  /** What is shown of a table, a view or a query. */
+  record Subject(
+      List<TableInfo.Column> columns,
+      List<TableInfo.PartitionField> partitioning,
+      Map<String, String> properties,
+      List<Map.Entry<String, String>> details) {
+    static Subject of(List<Field> fields) {
+      return new Subject(
+          fields.stream()
+              .map(field -> new TableInfo.Column(field.name(), field.type(), false, null))
+              .toList(),
+          List.of(),
+          Map.of(),
+          List.of());
+    }
+  }
+
+  private static final String COMMENT = "comment";
+
+  private final Binding binding;
+  private final CatalogLookup lookup;
+  private final Spelling spelling;
+
+  Descriptions(Binding binding) {
+    this.binding = binding;
+    lookup = CatalogNames.forShowing(binding.resources());
+    spelling = Spelling.of(binding);
+  }
+
+  Bound describe(Query query) {
+    return rowsOf(Subject.of(binding.check(binding.scriptOf(query)).fields()), false).done();
+  }
+
+  Bound describe(CatalogStatement.Describe describe) {
+    Name name = describe.name();
+    return (switch (describe.kind()) {
+          case SCHEMA -> schema(name, describe.extended());
+          case FUNCTION -> function(name);
+          case TABLE, VIEW ->
+              describe.column() instanceof Name column
+                  ? column(subject(name), column)
+                  : rowsOf(subject(name), describe.extended());
+        })
+        .done();
+  }
+
+  Subject subject(Name name) {
+    if (CatalogNames.isTemporary(name, binding)) {
+      return Subject.of(CatalogNames.columnsOf(name, binding));
+    }
+    String wanted = binding.tableName(name);
+    if (lookup.table(wanted).orElse(null) instanceof TableInfo table) {
+      Map<String, String> properties = new TreeMap<>(table.properties());
+      properties.put("current-snapshot-id", Objects.toString(table.currentSnapshot(), "none"));
+      properties.put("format-version", String.valueOf(table.formatVersion()));
+      return new Subject(
+          table.columns(),
+          table.partitioning(),
+          properties,
+          List.of(
+              Map.entry("Name", table.name()),
+              Map.entry("Type", "MANAGED"),
+              Map.entry("Location", table.folder()),
+              Map.entry("Provider", "iceberg")));
+    }
+    CatalogLookup.Stored view =
+        lookup
+            .stored(StoredSql.Kind.VIEW, wanted)
+            .orElseThrow(() -> CatalogNames.missing("table or view", wanted));
+    return new Subject(
+        view.sql().columns(),
+        List.of(),
+        view.sql().properties(),
+        List.of(
+            Map.entry("Name", view.name()),
+            Map.entry("Type", "VIEW"),
+            Map.entry("View Text", view.sql().sql())));
+  }
+
+  private TextRows rowsOf(Subject subject, boolean extended) {
+    if (!spelling.spark()) {
+      TextRows rows = TextRows.of("column_name", "column_type", "null", "key", "default", "extra");
+      subject
+          .columns()
+          .forEach(
+              column ->
+                  rows.add(
+                      column.name(),
+                      spelling.type(column.type()),
+                      column.required() ? "NO" : "YES",
+                      null,
+                      null,
+                      null));
+      return rows;
+    }
+    TextRows rows = TextRows.of("col_name", "data_type", COMMENT);
+    subject
+        .columns()
+        .forEach(column -> rows.add(column.name(), spelling.type(column.type()), column.comment()));
+    if (!subject.partitioning().isEmpty()) {
+      // Spark has another heading for transforms, at which PyHive does not stop reading columns.
+      rows.add("# Partition Information", "", "").add("# col_name", "data_type", COMMENT);
+      for (TableInfo.PartitionField field : subject.partitioning()) {
+        TableInfo.Column column =
+            find(subject, field.column()).orElse(new TableInfo.Column("", null, false, null));
+        rows.add(
+            Spelling.partition(field.transform(), field.column()),
+            spelling.type(column.type()),
+            column.comment());
+      }
+    }
+    if (extended && !subject.details().isEmpty()) {
+      rows.add("", "", "").add("# Detailed Table Information", "", "");
+      subject.details().forEach(detail -> rows.add(detail.getKey(), detail.getValue(), ""));
+      Map<String, String> properties = new TreeMap<>(subject.properties());
+      if (properties.remove(COMMENT) instanceof String comment) {
+        rows.add("Comment", comment, "");
+      }
+      rows.add(
+          "Table Properties",
+          "[" + Joiner.on(',').withKeyValueSeparator('=').join(properties) + "]",
+          "");
+    }
+    return rows;
+  }
+
+  private static Optional<TableInfo.Column> find(Subject subject, String name) {
+    return subject.columns().stream()
+        .filter(column -> NameCase.same(column.name(), name))
+        .findFirst();
+  }
+
+  private TextRows column(Subject subject, Name name) {
+    TableInfo.Column column =
+        find(subject, name.toString())
+            .orElseThrow(
+                () ->
+                    binding
+                        .text()
+                        .unknown(
+                            name,
+                            "column",
+                            name.toString(),
+                            subject.columns().stream().map(TableInfo.Column::name).toList()));
+    return TextRows.of("info_name", "info_value")
+        .add("col_name", column.name())
+        .add("data_type", spelling.type(column.type()))
+        .add(COMMENT, requireNonNullElse(column.comment(), "NULL"));
+  }
+
+  private TextRows schema(Name name, boolean extended) {
+    CatalogLookup.Schema schema = CatalogNames.schema(name, binding);
+    TextRows rows = TextRows.of("info_name", "info_value").add("Namespace Name", schema.name());
+    if (schema.folder() instanceof String folder) {
+      CatalogNames.checkEither(binding.resources(), IcebergUrl.place(IcebergUrl.of(folder)));
+      rows.add("Location", folder);
+    }
+    Map<String, String> properties = new TreeMap<>(schema.properties());
+    properties.remove("location");
+    if (properties.remove(COMMENT) instanceof String comment) {
+      rows.add("Comment", comment);
+    }
+    return extended
+        ? rows.add("Properties", Joiner.on(',').withKeyValueSeparator('=').join(properties))
+        : rows;
+  }
+
+  private TextRows function(Name name) {
+    TextRows rows = TextRows.of("function_desc");
+    if (binding.session().find(SessionState.Kind.FUNCTION, name.toString()).orElse(null)
+        instanceof SessionState.Definition own) {
+      return rows.add("Function: " + own.name()).add(own.source().sql());
+    }
+    String wanted = binding.tableName(name);
+    CatalogLookup.Stored stored =
+        lookup
+            .stored(StoredSql.Kind.FUNCTION, wanted)
+            .orElseThrow(() -> CatalogNames.missing("stored function", wanted));
+    return rows.add("Function: " + stored.name())
+        .add("CREATE FUNCTION " + stored.name() + stored.sql().sql());
+  }
+}

@@ -1,0 +1,232 @@
+package dev.daybreak.script;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.Type;
+import dev.daybreak.sql.syntax.CatalogStatement;
+import dev.daybreak.sql.syntax.Expression.Name;
+import dev.daybreak.sql.syntax.TableNames;
+import dev.daybreak.storage.iceberg.CatalogLookup;
+import dev.daybreak.storage.iceberg.StoredSql;
+import dev.daybreak.storage.iceberg.TableInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers SHOW, with Spark's columns. A list has what its team may read or write, whole or not at
+ * all.
+ */
+final class Listings {
+  /** A session's setting that puts the name first, where clients that were made for Hive look. */
+  static final String NAMES_FIRST = "daybreak.show.namesFirst";
+
+  private static final String CATALOG = TableNames.CATALOG;
+
+  private final Binding binding;
+  private final CatalogLookup lookup;
+  private final Spelling spelling;
+
+  Listings(Binding binding) {
+    this.binding = binding;
+    lookup = CatalogNames.forShowing(binding.resources());
+    spelling = Spelling.of(binding);
+  }
+
+  Bound show(CatalogStatement.Show show) {
+    Predicate<String> wanted = matcher(show.pattern());
+    return (switch (show.what()) {
+          case CATALOGS -> column("catalog", Stream.of(CATALOG).filter(wanted));
+          case CURRENT_SCHEMA ->
+              TextRows.of("catalog", "namespace").add(CATALOG, binding.session().namespace());
+          case SCHEMAS -> column("namespace", schemas(show.in()).stream().filter(wanted));
+          case TABLES -> names(show.in(), wanted, true);
+          case VIEWS -> names(show.in(), wanted, false);
+          case TABLES_EXTENDED -> extended(CatalogNames.schema(show.in(), binding).name(), wanted);
+          case FUNCTIONS ->
+              column(
+                  "function",
+                  Stream.concat(
+                      contents(show.in()).functions().stream()
+                          .map(CatalogLookup.Stored::name)
+                          .filter(name -> wanted.test(last(name))),
+                      temporary(SessionState.Kind.FUNCTION).filter(wanted)));
+          case COLUMNS ->
+              column(
+                  "col_name",
+                  new Descriptions(binding)
+                      .subject(requireNonNull(show.in())).columns().stream()
+                          .map(TableInfo.Column::name));
+          case PROPERTIES -> properties(requireNonNull(show.in()), show.pattern());
+          case PARTITIONS ->
+              column(
+                  "partition",
+                  CatalogNames.forReading(binding.resources())
+                      .partitions(table(requireNonNull(show.in())))
+                      .stream());
+          case CREATE_TABLE ->
+              column("createtab_stmt", Stream.of(creation(requireNonNull(show.in()))));
+        })
+        .done();
+  }
+
+  /** A star stands for any text, and a bar between alternatives. Case is ignored. */
+  private static Predicate<String> matcher(@Nullable String pattern) {
+    if (pattern == null) {
+      return _ -> true;
+    }
+    List<String> alternatives = List.of(NameCase.fold(pattern.strip()).split("\\|", -1));
+    return name ->
+        alternatives.stream().anyMatch(each -> matches(each.split("\\*", -1), NameCase.fold(name)));
+  }
+
+  private static boolean matches(String[] pieces, String name) {
+    if (pieces.length == 1 || !name.startsWith(pieces[0])) {
+      return name.equals(pieces[0]);
+    }
+    int at = pieces[0].length();
+    for (int i = 1; i < pieces.length - 1; i++) {
+      at = name.indexOf(pieces[i], at);
+      if (at < 0) {
+        return false;
+      }
+      at += pieces[i].length();
+    }
+    return name.substring(at).endsWith(pieces[pieces.length - 1]);
+  }
+
+  private static TextRows column(String name, Stream<String> values) {
+    TextRows rows = TextRows.of(name);
+    values.forEach(rows::add);
+    return rows;
+  }
+
+  private List<String> schemas(@Nullable Name parent) {
+    if (!binding.resources().catalog().exists()) {
+      return List.of(SessionState.INITIAL.namespace());
+    }
+    return lookup.schemas(
+        parent == null || NameCase.same(parent.toString(), CATALOG)
+            ? null
+            : CatalogNames.schema(parent, binding).name());
+  }
+
+  /** A session starts in {@code default}, which a REST catalog need not have. */
+  private CatalogLookup.Contents contents(@Nullable Name schema) {
+    String name = schema == null ? binding.session().namespace() : TableNames.schema(schema);
+    boolean none =
+        name.equals(SessionState.INITIAL.namespace())
+            && (!binding.resources().catalog().exists() || lookup.schema(name).isEmpty());
+    return none
+        ? CatalogLookup.Contents.NONE
+        : lookup.contents(CatalogNames.schema(schema, binding).name(), true);
+  }
+
+  private Stream<String> temporary(SessionState.Kind kind) {
+    return binding.session().definitions().stream()
+        .filter(each -> each.kind() == kind)
+        .map(SessionState.Definition::name)
+        .sorted();
+  }
+
+  private TextRows names(@Nullable Name schema, Predicate<String> wanted, boolean withTables) {
+    CatalogLookup.Contents held = contents(schema);
+    Stream<String> stored =
+        Stream.concat(
+            withTables ? held.tables().stream().map(TableInfo::name) : Stream.empty(),
+            held.views().stream().map(CatalogLookup.Stored::name));
+    Stream<String> temporary =
+        Stream.concat(
+            withTables ? binding.resources().tableNames().stream().sorted() : Stream.empty(),
+            temporary(SessionState.Kind.VIEW));
+    List<String> names =
+        Stream.concat(stored.sorted(), temporary).filter(name -> wanted.test(last(name))).toList();
+    if (!spelling.spark()) {
+      return column("name", names.stream().map(Listings::last));
+    }
+    boolean namesFirst = binding.setting(NAMES_FIRST).filter("true"::equals).isPresent();
+    var name = new Field(withTables ? "tableName" : "viewName", Type.VARCHAR);
+    var namespace = new Field("namespace", Type.VARCHAR);
+    var rows =
+        new TextRows(
+            List.of(
+                namesFirst ? name : namespace,
+                namesFirst ? namespace : name,
+                new Field("isTemporary", Type.BOOLEAN)));
+    for (String each : names) {
+      String in = each.substring(0, Math.max(0, each.lastIndexOf('.')));
+      rows.add(namesFirst ? last(each) : in, namesFirst ? in : last(each), in.isEmpty());
+    }
+    return rows;
+  }
+
+  private static String last(String name) {
+    return name.substring(name.lastIndexOf('.') + 1);
+  }
+
+  /** dbt searches the last column for what it needs, so no comment or query is in it. */
+  private TextRows extended(String schema, Predicate<String> wanted) {
+    CatalogLookup.Contents held = lookup.contents(schema, true);
+    Map<String, String> information = new TreeMap<>();
+    for (TableInfo table : held.tables()) {
+      information.put(
+          last(table.name()),
+          "Type: MANAGED\nProvider: iceberg\nLocation: %s\n%s"
+              .formatted(table.folder(), tree(table.columns())));
+    }
+    for (CatalogLookup.Stored view : held.views()) {
+      information.putIfAbsent(last(view.name()), "Type: VIEW\n" + tree(view.sql().columns()));
+    }
+    var rows =
+        new TextRows(
+            List.of(
+                new Field("namespace", Type.VARCHAR),
+                new Field("tableName", Type.VARCHAR),
+                new Field("isTemporary", Type.BOOLEAN),
+                new Field("information", Type.VARCHAR)));
+    information.keySet().removeIf(wanted.negate());
+    information.forEach(
+        (name, rest) ->
+            rows.add(
+                schema, name, false, "Database: %s\nTable: %s\n%s".formatted(schema, name, rest)));
+    return rows;
+  }
+
+  private String tree(List<TableInfo.Column> columns) {
+    return columns.stream()
+        .map(
+            column ->
+                " |-- %s: %s (nullable = %b)\n"
+                    .formatted(column.name(), spelling.type(column.type()), !column.required()))
+        .collect(Collectors.joining("", "Schema: root\n", ""));
+  }
+
+  private TableInfo table(Name name) {
+    String wanted = binding.tableName(name);
+    return lookup.table(wanted).orElseThrow(() -> CatalogNames.missing("table", wanted));
+  }
+
+  private TextRows properties(Name name, @Nullable String key) {
+    Map<String, String> all = new Descriptions(binding).subject(name).properties();
+    TextRows rows = TextRows.of("key", "value");
+    if (key != null) {
+      return rows.add(
+          key, all.getOrDefault(key, "Table %s does not have property: %s".formatted(name, key)));
+    }
+    all.forEach(rows::add);
+    return rows;
+  }
+
+  private String creation(Name name) {
+    return lookup.stored(StoredSql.Kind.VIEW, binding.tableName(name)).orElse(null)
+            instanceof CatalogLookup.Stored view
+        ? spelling.creation(view)
+        : spelling.creation(table(name));
+  }
+}

@@ -1,0 +1,256 @@
+package dev.daybreak.script;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.NameCase;
+import dev.daybreak.sql.bind.BuiltIns;
+import dev.daybreak.sql.syntax.CatalogStatement;
+import dev.daybreak.sql.syntax.Expression;
+import dev.daybreak.sql.syntax.Expression.Name;
+import dev.daybreak.sql.syntax.Invocation;
+import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.sql.syntax.Names;
+import dev.daybreak.sql.syntax.Origin;
+import dev.daybreak.sql.syntax.Position;
+import dev.daybreak.sql.syntax.Query;
+import dev.daybreak.sql.syntax.Script;
+import dev.daybreak.sql.syntax.Source;
+import dev.daybreak.sql.syntax.SparkSettings;
+import dev.daybreak.sql.syntax.Statement;
+import dev.daybreak.sql.syntax.StatementText;
+import dev.daybreak.sql.syntax.Syntax;
+import dev.daybreak.sql.syntax.SyntaxTrees;
+import dev.daybreak.sql.syntax.TableNames;
+import dev.daybreak.storage.iceberg.CatalogLookup;
+import dev.daybreak.storage.iceberg.StoredSql;
+import dev.daybreak.storage.iceberg.TableInfo;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns views and functions into what the catalog keeps, and back.
+ *
+ * <p>Invariant: a stored definition means the same in every session. It keeps its own dialect,
+ * settings and namespace, and sees nothing temporary. Its tables are read under its user's grants.
+ */
+final class StoredDefinitions {
+  private static final String ANSI = "ansi";
+  private static final String ZONE = "zone";
+
+  /**
+   * The names in it that were those of tables outside the catalog, which its user must have too.
+   */
+  private static final String TABLES = "tables";
+
+  /** The name under which a function is checked. */
+  private static final String CHECKED = "the function";
+
+  private static final Position START = new Position(0);
+
+  private StoredDefinitions() {}
+
+  static StoredSql view(
+      CatalogStatement.CreateView create, Map<String, String> properties, Binding binding) {
+    StoredSql bare = bare(create.sql(), create.query(), binding);
+    Binding alone = alone(binding);
+    String name = binding.tableName(create.name());
+    Script script = alone.scriptOf(create.query());
+    requireNoUseOf(name, Statement.View.class, script, create, binding);
+    List<Field> fields = alone.check(script).fields();
+    List<CatalogStatement.ViewColumn> named = create.columns();
+    if (!named.isEmpty() && named.size() != fields.size()) {
+      throw binding
+          .text()
+          .error(
+              ErrorCode.TYPE_MISMATCH,
+              create.query(),
+              "This query must give %d column(s).".formatted(named.size()));
+    }
+    List<TableInfo.Column> columns = new ArrayList<>();
+    for (int i = 0; i < fields.size(); i++) {
+      columns.add(
+          new TableInfo.Column(
+              named.isEmpty() ? fields.get(i).name() : named.get(i).name().last(),
+              fields.get(i).type(),
+              false,
+              named.isEmpty() ? null : named.get(i).comment()));
+    }
+    if (!areDistinct(columns.stream().map(TableInfo.Column::name).toList())) {
+      throw binding
+          .text()
+          .error(
+              ErrorCode.INVALID_ARGUMENT, create.query(), "A view's columns need different names.");
+    }
+    List<String> sources = fields.stream().map(Field::name).toList();
+    boolean byName =
+        areDistinct(sources) && sources.stream().noneMatch(source -> source.contains(","));
+    return new StoredSql(
+        bare.sql(),
+        bare.dialect(),
+        bare.namespace(),
+        bare.settings(),
+        columns,
+        byName ? sources : List.of(),
+        properties);
+  }
+
+  private static boolean areDistinct(List<String> names) {
+    return Names.distinct(names).equals(names);
+  }
+
+  static StoredSql function(CatalogStatement.CreateFunction create, Binding binding) {
+    Statement.Temporary definition = create.definition();
+    if (BuiltIns.has(Names.fold(definition.name()), BuiltIns.dialectOf(binding.origin()))) {
+      throw binding.text().unsupported(create, "A function with the name of a built-in one");
+    }
+    StoredSql sql = bare(create.sql(), definition, binding);
+    Binding alone = alone(binding);
+    // A call with nulls checks its body.
+    List<Statement.Slot> parameters =
+        definition instanceof Statement.TableFunction rows
+            ? rows.parameters()
+            : ((Statement.ValueFunction) definition).parameters();
+    var call =
+        Invocation.function(
+            create.at(),
+            CHECKED,
+            parameters.stream().<Expression>map(_ -> new Expression.Null(create.at())).toList());
+    Query query =
+        definition instanceof Statement.TableFunction
+            ? select(List.of(), new Source.Generated(create.at(), call))
+            : select(List.of(call), null);
+    Script script = alone.scriptOf(List.of(named(definition, CHECKED)), query);
+    requireNoUseOf(
+        binding.tableName(create.name()), definition.getClass(), script, create, binding);
+    var _ = alone.check(script);
+    return sql;
+  }
+
+  /** It would use itself once it has replaced its namesake. */
+  private static void requireNoUseOf(
+      String name, Class<?> kind, Script script, CatalogStatement create, Binding binding) {
+    if (script.definitions().stream()
+        .anyMatch(used -> kind.isInstance(used) && NameCase.same(used.name(), name))) {
+      throw binding.text().error(ErrorCode.INVALID_ARGUMENT, create, name + " would use itself.");
+    }
+  }
+
+  /** The same session, with nothing temporary in it. */
+  private static Binding alone(Binding binding) {
+    SessionState session = binding.session();
+    return binding.in(
+        new SessionState(session.settings(), session.namespace(), List.of(), Map.of()));
+  }
+
+  private static StoredSql bare(String sql, Syntax body, Binding binding) {
+    Set<String> outside = new TreeSet<>();
+    for (Name name : TableNames.within(body, binding.text())) {
+      if (binding.session().find(SessionState.Kind.VIEW, name.toString()).isPresent()) {
+        throw binding.text().unsupported(name, "A temporary view in a stored definition");
+      }
+      if (CatalogNames.isTemporary(name, binding)) {
+        outside.add(Names.fold(name.toString()));
+      }
+    }
+    for (Invocation call : SyntaxTrees.find(body, Invocation.class).toList()) {
+      if (binding.session().find(SessionState.Kind.FUNCTION, call.name()).isPresent()) {
+        throw binding.text().unsupported(call, "A temporary function in a stored definition");
+      }
+    }
+    Map<String, String> settings = new TreeMap<>();
+    if (!outside.isEmpty()) {
+      settings.put(TABLES, String.join(",", outside));
+    }
+    if (binding.origin().spark() instanceof SparkSettings spark) {
+      settings.put(ANSI, String.valueOf(spark.ansi()));
+      settings.put(ZONE, spark.zone().getId());
+    }
+    String dialect = Names.fold(binding.environment().language().name());
+    return new StoredSql(
+        sql, dialect, binding.session().namespace(), settings, List.of(), List.of(), Map.of());
+  }
+
+  /** The definition under its qualified name, as a query uses it. */
+  static Script.Definition read(StoredSql.Kind kind, CatalogLookup.Stored stored) {
+    StoredSql sql = stored.sql();
+    String name = Names.fold(stored.name());
+    if (!sql.dialect().matches("spark|duckdb")) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          "%s is written in the dialect %s, which is not supported."
+              .formatted(stored.name(), sql.dialect()));
+    }
+    Language language = Language.named(sql.dialect());
+    Map<String, String> settings = sql.settings();
+    SparkSettings spark =
+        language == Language.SPARK
+            ? new SparkSettings(!"false".equals(settings.get(ANSI)), ZoneOffset.UTC)
+                .with("spark.sql.session.timeZone", settings.getOrDefault(ZONE, "UTC"))
+            : null;
+    var source =
+        new StatementText(
+            kind == StoredSql.Kind.VIEW ? sql.sql() : "CREATE TEMPORARY FUNCTION f" + sql.sql(),
+            1,
+            1);
+    var origin =
+        new Origin(
+            source.placed(),
+            spark,
+            sql.namespace(),
+            Set.copyOf(List.of(settings.getOrDefault(TABLES, "").split(",", -1))));
+    return new Script.Definition(
+        origin,
+        switch (source.parse(language, Map.of())) {
+          case Query query -> viewOf(name, query, sql);
+          case Statement.Temporary function when kind == StoredSql.Kind.FUNCTION ->
+              named(function, name);
+          default -> throw new JobException(ErrorCode.BAD_DATA, stored.name() + " is no query.");
+        });
+  }
+
+  /** It keeps its columns, although a table behind a star in it may have gained some. */
+  private static Statement.View viewOf(String name, Query query, StoredSql sql) {
+    List<Expression> items =
+        sql.sources().stream().<Expression>map(source -> new Name(START, source)).toList();
+    return new Statement.View(
+        START,
+        name,
+        sql.columns().stream().map(column -> new Name(START, column.name())).toList(),
+        items.isEmpty() ? query : select(items, new Source.Derived(START, query)));
+  }
+
+  private static Statement.Temporary named(Statement.Temporary function, String name) {
+    return switch (function) {
+      case Statement.ValueFunction value ->
+          new Statement.ValueFunction(
+              value.at(), name, value.parameters(), value.result(), value.body());
+      case Statement.TableFunction rows ->
+          new Statement.TableFunction(
+              rows.at(), name, rows.parameters(), rows.columns(), rows.body());
+      default -> throw new IllegalArgumentException(name + " is no function");
+    };
+  }
+
+  /** With no items, it has every column. */
+  static Query select(List<Expression> items, @Nullable Source from) {
+    Position at = from == null ? items.getFirst().at() : from.at();
+    return new Query.Block(
+        at,
+        false,
+        List.of(),
+        items.isEmpty() ? List.of(new Expression.Star(at, null, List.of(), List.of())) : items,
+        from,
+        null,
+        null,
+        null,
+        List.of(),
+        null);
+  }
+}
