@@ -6,12 +6,14 @@ import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.planner.AdaptiveStager;
+import dev.daybreak.planner.stage.Sizing;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.testkit.DuckDb;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,6 +99,26 @@ class FewerMovesTest extends StagedQueries {
     assertThat(stages)
         .flatMap(stage -> Nodes.find(stage.program().root(), Node.KeyFilter.class))
         .hasSize(filters);
+  }
+
+  /** No lane has enough rows for many of its groups to repeat. */
+  @Test
+  void groupsBelowASmallJoinAreCombinedAcrossLanes() {
+    table(
+        "legs",
+        "SELECT i AS id, i // 4 AS k, (hash(i) % 20)::INTEGER AS tag, (hash(i, 1) % 2500)::INTEGER AS day FROM range(2000000) t(i)");
+    String sql =
+        """
+        SELECT label, day, max(most) AS most
+        FROM (SELECT tag, day, max(gap) AS most
+              FROM (SELECT tag, day, id - lag(id) OVER (PARTITION BY k ORDER BY id) AS gap FROM legs)
+              GROUP BY tag, day)
+        JOIN tags USING (tag) GROUP BY label, day""";
+    Run run = runRecorded(sql, new Sizing(1 << 15), 1, false);
+
+    Stage combining = run.labelled("window").getFirst();
+    assertThat(Nodes.find(combining.program().root(), Node.Aggregate.class)).hasSize(2);
+    assertThat(run.rowsOf(combining)).isLessThanOrEqualTo(50_000L * combining.splits().size());
   }
 
   private static boolean finishesGroups(List<Stage> stages) {

@@ -2,9 +2,16 @@ package dev.daybreak.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.daybreak.plan.Query;
+import dev.daybreak.plan.stage.PoolShape;
+import dev.daybreak.plan.stage.Remainder;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.plan.stage.Stager;
+import dev.daybreak.plan.stage.Step;
 import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.planner.AdaptiveStager;
 import dev.daybreak.planner.stage.Sizing;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.testkit.DuckDb;
@@ -86,6 +93,48 @@ abstract class StagedQueries {
     Path output = write(sql, "parquet", sizing, stages);
     assertThat(duck.difference(sql, "FROM " + DuckDb.quote(output))).isEmpty();
     return stages;
+  }
+
+  /** A query's stages, and the summaries of all but the last. */
+  record Run(List<Stage> stages, Map<Integer, StageSummary> summaries) {
+    List<Stage> labelled(String word) {
+      return stages.stream().filter(stage -> stage.label().contains(word)).toList();
+    }
+
+    long rowsOf(Stage stage) {
+      return summaries.get(stage.id()).rows();
+    }
+  }
+
+  /** Runs a query and checks its answer, with every scan shared or with none. */
+  static Run runRecorded(String sql, Sizing sizing, int workers, boolean shared) {
+    var run = new Run(new ArrayList<>(), new HashMap<>());
+    Stager real =
+        shared ? new SharingStager(new AdaptiveStager(sizing)) : new AdaptiveStager(sizing);
+    Stager recording =
+        new Stager() {
+          @Override
+          public Remainder start(Query query) {
+            return real.start(query);
+          }
+
+          @Override
+          public Step advance(
+              Query query, Remainder rest, Map<Integer, StageSummary> complete, PoolShape pool) {
+            run.summaries.putAll(complete);
+            return real.advance(query, rest, complete, pool);
+          }
+        };
+    Path output = dir.resolve("output" + outputs++ + ".parquet");
+    Reference.Options options =
+        Reference.Options.defaults()
+            .withPool(workers, 2, 256 << 20)
+            .withSizing(sizing)
+            .withOnStage(run.stages::add);
+    Reference.run(
+        sql, TABLES, output.toString(), ObjectStores.fromEnvironment(), options, recording);
+    assertThat(duck.difference(sql, "FROM " + DuckDb.quote(output))).isEmpty();
+    return run;
   }
 
   static Path write(String sql, String format, Sizing sizing, List<Stage> stages) {

@@ -36,6 +36,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -65,28 +66,52 @@ final class Pipelines {
   }
 
   BatchStream open() {
-    Node root = task.program().root();
-    return combines(root)
-        ? unary((Node.Unary) root, inLanes(((Node.Unary) root).input()))
-        : inLanes(root);
+    List<Lane> lanes = Lane.of(task.splits());
+    return new StreamSequence(
+        1,
+        _ -> acrossLanes(task.program().root(), lanes),
+        () -> loans.values().forEach(BroadcastTables.Loan::close));
+  }
+
+  /**
+   * Builds the operators down to the lowest one that combines just once. One that began afresh in
+   * each lane would find few repeats, and would hide them from the next.
+   */
+  private BatchStream acrossLanes(Node node, List<Lane> lanes) {
+    if (!combines(node) && !isOverCombining(node)) {
+      return new StreamSequence(lanes.size(), index -> open(node, lanes.get(index)), () -> {});
+    }
+    BatchStream input = acrossLanes(Nodes.inputs(node).getFirst(), lanes);
+    return inFittingBatches(
+        node.outputs(),
+        node instanceof Node.Join join
+            ? join(join, () -> input, lanes.getFirst())
+            : unary((Node.Unary) node, input));
   }
 
   /** An encoder's lanes are ranges of the order, so each is sorted by itself. */
-  private boolean combines(Node root) {
-    return switch (root) {
+  private boolean combines(Node node) {
+    return switch (node) {
       case Node.Aggregate aggregate -> aggregate.partial();
       case Node.TopPerGroup top -> top.partial();
-      case Node.Sort _ -> !(task.program().sink() instanceof Sink.Encode);
+      case Node.Sort _ ->
+          node.equals(task.program().root()) && !(task.program().sink() instanceof Sink.Encode);
       default -> false;
     };
   }
 
-  private BatchStream inLanes(Node node) {
-    List<Lane> lanes = Lane.of(task.splits());
-    return new StreamSequence(
-        lanes.size(),
-        index -> open(node, lanes.get(index)),
-        () -> loans.values().forEach(BroadcastTables.Loan::close));
+  /** Whether it treats each row by itself, as does all between it and a partial aggregate. */
+  private static boolean isOverCombining(Node node) {
+    Node input =
+        switch (node) {
+          case Node.Project n -> n.input();
+          case Node.Filter n -> n.input();
+          case Node.Join n when copyOf(n) != null && n.kind().mayCopyRight() -> n.left();
+          default -> null;
+        };
+    return input instanceof Node.Aggregate aggregate
+        ? aggregate.partial()
+        : input != null && isOverCombining(input);
   }
 
   private BatchStream open(Node node, Lane lane) {
@@ -109,7 +134,7 @@ final class Pipelines {
           overSomeColumns(project, window, lane);
       case Node.Values values -> new ValuesOperator(values);
       case Node.Unary unary -> unary(unary, open(unary.input(), lane));
-      case Node.Join join -> join(join, lane);
+      case Node.Join join -> join(join, () -> open(join.left(), lane), lane);
       case Node.KeyFilter filter -> keyFilter(filter, lane);
       case Node.Union union -> {
         List<Node> branches = union.inputs().stream().filter(lane::runs).toList();
@@ -182,12 +207,17 @@ final class Pipelines {
         input, Columns.positions(keys, node.input().outputs()), STRETCH_ROWS, operator);
   }
 
-  private BatchStream join(Node.Join join, Lane lane) {
+  /** The copied rows that a join's right side is a projection of, if it is. */
+  private static Node.@Nullable Read copyOf(Node.Join join) {
     Node right = join.right();
     while (right instanceof Node.Project project) {
       right = project.input();
     }
-    if (right instanceof Node.Read read && read.whole()) {
+    return right instanceof Node.Read read && read.whole() ? read : null;
+  }
+
+  private BatchStream join(Node.Join join, Supplier<BatchStream> left, Lane lane) {
+    if (copyOf(join) instanceof Node.Read read) {
       JoinTable table =
           borrow(
               read,
@@ -198,10 +228,10 @@ final class Pipelines {
                 }
               });
       if (table != null) {
-        return Joins.probe(join, open(join.left(), lane), table, context);
+        return Joins.probe(join, left.get(), table, context);
       }
     }
-    return Joins.open(join, open(join.left(), lane), open(join.right(), lane), context);
+    return Joins.open(join, left.get(), open(join.right(), lane), context);
   }
 
   private BatchStream scan(Node.Scan scan, List<Sieve> keyFilters, Lane lane) {
