@@ -14,7 +14,7 @@ from airflow.triggers.base import BaseTrigger, TriggerEvent
 from asgiref.sync import sync_to_async
 
 from .airflow_plugin import JOB_ENDED
-from .airflow_tries import OUTPUT_AS_WRITTEN, Tries
+from .airflow_tries import OUTPUT_AS_WRITTEN, Tries, stopped_halfway
 from .client import Client, Dialect, Parameter, WriteMode
 from .model import Job, JobFailed, Refused, Table, Unreachable
 
@@ -28,6 +28,9 @@ class DaybreakOperator(BaseOperator):
     it starts a new one, but never after a job that may have published. Clearing the task starts a
     new job. Killing the task through Airflow cancels its job.
 
+    A script has no `output_url`. One that fails after it has changed a table is not retried, unless it is
+    `repeatable`: then a retry runs all of it again.
+
     The SQL is not a template, so that no value is ever pasted into it: use `parameters`.
     """
 
@@ -37,7 +40,7 @@ class DaybreakOperator(BaseOperator):
         self,
         *,
         sql: str,
-        output_url: str,
+        output_url: str | None = None,
         tables: Mapping[str, str | Table] | None = None,
         parameters: Mapping[str, Parameter] | None = None,
         team: str | None = None,
@@ -47,6 +50,7 @@ class DaybreakOperator(BaseOperator):
         mode: WriteMode | None = None,
         partition_by: Sequence[str] = (),
         dialect: Dialect | None = None,
+        repeatable: bool = False,
         cluster_file: str | None = None,
         deferrable: bool = False,
         **kwargs: Any,
@@ -63,6 +67,7 @@ class DaybreakOperator(BaseOperator):
         self.mode = mode
         self.partition_by = partition_by
         self.dialect = dialect
+        self.repeatable = repeatable
         self.cluster_file = cluster_file
         self.deferrable = deferrable
         self._tries: Tries | None = None
@@ -86,7 +91,7 @@ class DaybreakOperator(BaseOperator):
         elif self.deferrable and not job.state.ended:
             trigger = JobEnded(job.id, self.cluster_file)
             self.defer(trigger=trigger, method_name="execute_complete", timeout=self._time_left(context))
-        return _result(client.wait(job.id))
+        return self._result(client, job.id)
 
     def resume_execution(self, next_method: str, next_kwargs: dict[str, Any] | None, context: Context) -> Any:
         try:
@@ -98,7 +103,7 @@ class DaybreakOperator(BaseOperator):
             raise
 
     def execute_complete(self, context: Context, event: Mapping[str, str]) -> str:
-        return _result(Client.from_file(self.cluster_file).wait(event["job_id"]))
+        return self._result(Client.from_file(self.cluster_file), event["job_id"])
 
     def on_kill(self) -> None:
         self._killed = True
@@ -113,6 +118,12 @@ class DaybreakOperator(BaseOperator):
             job = self._tries.latest()
         if job:
             client.cancel(job.id)
+
+    def _result(self, client: Client, job_id: str) -> str:
+        job = client.wait(job_id)
+        if job.outcome_unknown or (not self.repeatable and stopped_halfway(client, job)):
+            raise AirflowFailException(str(JobFailed(job)))  # Airflow does not retry this one.
+        return job.check().id
 
     def _time_left(self, context: Context) -> timedelta | None:
         """Airflow applies `execution_timeout` only while a task has a process."""
@@ -155,12 +166,6 @@ class DaybreakOperator(BaseOperator):
             "partition_by": self.partition_by,
             "dialect": self.dialect,
         }
-
-
-def _result(job: Job) -> str:
-    if job.outcome_unknown:
-        raise AirflowFailException(str(JobFailed(job)))  # Airflow does not retry this one.
-    return job.check().id
 
 
 class JobEnded(BaseTrigger):

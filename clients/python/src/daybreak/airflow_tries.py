@@ -55,7 +55,7 @@ class Tries:
                 return earlier
             if not earlier.state.ended:
                 earlier = self._client.wait(self._client.cancel(earlier.id).id)
-            if _may_publish(earlier):
+            if self._may_publish(earlier):
                 raise _in_doubt(earlier, why)
             number = self._latest()[0]
         # A deferred task that is cleared or deleted has no process to cancel its job.
@@ -67,14 +67,19 @@ class Tries:
     def _of_earlier_try(self, number: int, job: Job | None) -> Job | None:
         """The job that may publish, or has, for this task since it was last known to be cleared."""
         may_be_cleared = number <= self._cleared_after()
-        if job and _may_publish(job) and not (may_be_cleared and job.state.ended and self._was_cleared(job)):
+        if job and self._may_publish(job) and not (may_be_cleared and job.state.ended and self._was_cleared(job)):
             return job
-        if not job and (job := self._before_new_start()) and _may_publish(job):
+        if not job and (job := self._before_new_start()) and self._may_publish(job):
             # It may be of this start after all, if its submission arrived just now.
             if job.state is State.SUCCEEDED and not self._latest()[1]:
                 raise _in_doubt(job, "Its run has a new start, so it is not known whether the run was made again.")
             return job
         return None
+
+    def _may_publish(self, job: Job) -> bool:
+        if job.outcome_unknown or job.state not in (State.FAILED, State.CANCELLED):
+            return True
+        return not self._operator.repeatable and stopped_halfway(self._client, job)
 
     def _key(self, number: int) -> str:
         """No key is the start of another."""
@@ -89,13 +94,15 @@ class Tries:
         return (job for job in jobs if self._has_our_output(job))
 
     def _has_our_output(self, job: Job) -> bool:
+        if self._operator.output_url is None or not job.output:
+            return self._operator.output_url is None and not job.output
         ours, its = _plain(str(self._operator.output_url)), _plain(job.output)
         # The second holds only for a relative path.
         if its == ours or its.endswith(f"/{ours}"):
             return True
         written = self._client._parameters_of(job.id).get(OUTPUT_AS_WRITTEN)
         # The history may have dropped an ended job's parameters. To pass over it could publish twice.
-        return _may_publish(job) if written is None else written == str(self._operator.output_url)
+        return self._may_publish(job) if written is None else written == str(self._operator.output_url)
 
     def _latest(self) -> tuple[int, Job | None]:
         for number in range(self._task.try_number, 0, -1):
@@ -125,8 +132,12 @@ def _plain(output: str) -> str:
     return re.sub(r"^(s3[an]?:|file:|(\.\./)+)", "", posixpath.normpath(output.removeprefix("iceberg:")))
 
 
-def _may_publish(job: Job) -> bool:
-    return job.outcome_unknown or job.state not in (State.FAILED, State.CANCELLED)
+def stopped_halfway(client: Client, job: Job) -> bool:
+    """Whether it is a script that has ended early, and may have changed something. The history may not tell."""
+    if job.output or job.state not in (State.FAILED, State.CANCELLED):
+        return False
+    statements = client.statements(job.id)
+    return not statements or any(statement.changed for statement in statements)
 
 
 def _why_stale(job: Job, changes: Callable[[Job], list[str]]) -> str:

@@ -17,7 +17,7 @@ from typing import Any, Literal, Self
 from urllib.parse import quote, urlencode
 
 from .connection import LeaderConnection, read_cluster_file
-from .model import Job, Pool, State, Table, Unreachable
+from .model import Job, Pool, State, Statement, Table, Unreachable
 from .rows import Rows
 
 Parameter = str | int | float | bool | Decimal | date
@@ -59,7 +59,7 @@ class Client:
         self,
         sql: str,
         *,
-        output: Location,
+        output: Location | None = None,
         tables: Mapping[str, Location | Table] | None = None,
         parameters: Mapping[str, Parameter] | None = None,
         team: str | None = None,
@@ -74,7 +74,7 @@ class Client:
     ) -> Job:
         """Return the job once it is durable. The same `key` from the same team gives the same job.
 
-        `mode` and `partition_by` are for an output that is a table: `iceberg:FOLDER` or `NAMESPACE.TABLE`.
+        A script has no `output`. `mode` and `partition_by` are for a table: `iceberg:FOLDER` or `NAMESPACE.TABLE`.
         """
         submission = _request(sql, output, tables, parameters, after, mode, partition_by, dialect) | {
             "team": team,
@@ -91,7 +91,10 @@ class Client:
             raise Unreachable(f"{error}\n{advice}") from error
 
     def query(self, sql: str, **options: Any) -> Rows:
-        """Run a query, with the options of `submit`, and return its rows. Raise `JobFailed` if it fails."""
+        """Run a query or a script, with the options of `submit`, and return its last statement's rows.
+
+        Raise `JobFailed` if it fails.
+        """
         return self.rows(self._run(sql, ROWS, options))
 
     def query_arrow(self, sql: str, **options: Any) -> Any:
@@ -103,6 +106,12 @@ class Client:
     def rows(self, job_id: str) -> Rows:
         """Return the rows of a job that has succeeded with the output "rows:"."""
         return Rows(self._pages(job_id, "rows"))
+
+    def statements(self, job_id: str) -> list[Statement]:
+        """Return how far each statement of a script has got."""
+        return [
+            Statement.from_json(each) for each in self._leader.send("GET", f"{_route(job_id)}/detail")["statements"]
+        ]
 
     def _run(self, sql: str, output: str, options: Mapping[str, Any]) -> str:
         job = self.submit(sql, output=output, **options)
@@ -124,7 +133,7 @@ class Client:
         job_id: str,
         sql: str,
         *,
-        output: Location,
+        output: Location | None = None,
         tables: Mapping[str, Location | Table] | None = None,
         parameters: Mapping[str, Parameter] | None = None,
         after: Sequence[str] = (),
@@ -185,7 +194,7 @@ class Client:
 
 def _request(
     sql: str,
-    output: Location,
+    output: Location | None,
     tables: Mapping[str, Location | Table] | None,
     parameters: Mapping[str, Parameter] | None,
     after: Sequence[str],
@@ -196,7 +205,7 @@ def _request(
     """The parts of a submission that decide what it publishes."""
     request: dict[str, Any] = {
         "sql": sql,
-        "output": output if output in (ROWS, PARQUET_ROWS) or _names_table(output) else _absolute(output),
+        "output": output if output is None or _is_no_path(output) else _absolute(output),
         "tables": {table: _definition(source) for table, source in (tables or {}).items()},
         "parameters": {parameter: _text(parameter, value) for parameter, value in (parameters or {}).items()},
         "after": [after] if isinstance(after, str) else list(after),
@@ -224,6 +233,10 @@ def _text(name: str, value: Parameter) -> str:
         if isinstance(plain, kind):
             return text(plain)
     raise TypeError(f"Parameter {name} must be a string, number, boolean or date, not {type(value).__name__}.")
+
+
+def _is_no_path(output: Location) -> bool:
+    return output in (ROWS, PARQUET_ROWS) or _names_table(output)
 
 
 def _names_table(output: Location) -> bool:

@@ -100,6 +100,23 @@ class Unreachable(DaybreakError):
     """No leader answered. A submission may still have been taken: repeat it with the same key."""
 
 
+@dataclass(frozen=True)
+class Statement:
+    """One statement of a script. Its `state` is None if the script has not come to it."""
+
+    number: int
+    line: int
+    sql: str
+    state: State | None
+    changed: bool
+    """Whether it has changed a table or the catalog."""
+
+    @classmethod
+    def from_json(cls, json: Mapping[str, Any]) -> Self:
+        state = State(json["state"]) if json["state"] else None
+        return cls(json["number"], json["line"], json["sql"], state, json["changed"])
+
+
 class JobFailed(DaybreakError):
     def __init__(self, job: Job) -> None:
         super().__init__(f"Job {job.id} is {job.state}: {job.reason}")

@@ -41,6 +41,15 @@ public final class Api {
   /** POST {@link Submission} gives {@link Comparison}, and submits nothing. */
   public static final String JOB_COMPARE = "/v1/jobs/{id}/compare";
 
+  /**
+   * POST {@link Outcome.Request} gives {@link Outcome}; with {@code ?wait_ms=N}, once any job has
+   * ended.
+   */
+  public static final String STATEMENTS = "/v1/statements";
+
+  /** GET gives {@link Outcome}; with {@code ?wait_ms=N}, as soon as the job ends. */
+  public static final String JOB_OUTCOME = "/v1/jobs/{id}/outcome";
+
   /** POST {@link Watch} gives {@link JobList}. */
   public static final String WATCH = "/v1/watch";
 

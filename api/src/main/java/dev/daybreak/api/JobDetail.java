@@ -9,6 +9,7 @@ import java.util.List;
  *
  * @param after the jobs that it comes after, as far as the history has them
  * @param findings sentences that say what took most of its time
+ * @param statements empty unless it is a script
  */
 public record JobDetail(
     JobStatus status,
@@ -16,10 +17,15 @@ public record JobDetail(
     JobProfile profile,
     List<JobStatus> after,
     Time time,
-    List<String> findings) {
+    List<String> findings,
+    List<StatementStatus> statements) {
 
   public JobDetail withAfter(List<JobStatus> jobs) {
-    return new JobDetail(status, submission, profile, jobs, time, findings);
+    return new JobDetail(status, submission, profile, jobs, time, findings, statements);
+  }
+
+  public JobDetail withStatements(List<StatementStatus> all) {
+    return new JobDetail(status, submission, profile, after, time, findings, all);
   }
 
   /**

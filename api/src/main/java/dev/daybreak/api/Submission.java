@@ -5,6 +5,7 @@ import dev.daybreak.plan.table.TableWrite;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,13 +14,14 @@ import org.jspecify.annotations.Nullable;
  * @param tables by the names that the SQL uses; these hide the team's named tables
  * @param parameters the value of each {@code $name}, typed as a string literal would be
  * @param output an object, whose extension gives the format, or a table: {@code iceberg:FOLDER} or
- *     {@code NAMESPACE.TABLE}; or {@link Rows#OUTPUT}, for a result that is fetched from the pool
+ *     {@code NAMESPACE.TABLE}; or {@link Rows#OUTPUT}, for a result that is fetched from the pool.
+ *     A script has none, or returns the rows of its last statement
  * @param team by default the token's, or {@code default} for an operator
  * @param name a label for people
  * @param key the same key from the same team gives the same job, so always send one when retrying
  * @param after the ids of jobs that must succeed before this one's inputs are pinned
  * @param write how to write an output that is a table
- * @param dialect {@code duckdb}, which is the default, or {@code spark}
+ * @param dialect {@code duckdb} or {@code spark}; by default the team's, or else the first
  */
 public record Submission(
     String sql,
@@ -34,6 +36,13 @@ public record Submission(
     List<String> after,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TableWrite write,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String dialect) {
+  /** The output of a script that returns no rows. */
+  public static final String NO_OUTPUT = "";
+
+  public Submission {
+    output = Objects.requireNonNullElse(output, NO_OUTPUT);
+  }
+
   /** A job that says nothing of how to write a table. */
   public Submission(
       String sql,
@@ -73,6 +82,11 @@ public record Submission(
   public Submission writing(@Nullable TableWrite how) {
     return new Submission(
         sql, tables, parameters, output, overwrite, team, name, key, deadline, after, how, dialect);
+  }
+
+  public Submission inDialect(@Nullable String other) {
+    return new Submission(
+        sql, tables, parameters, output, overwrite, team, name, key, deadline, after, write, other);
   }
 
   /** The parts that decide its plan. */

@@ -19,8 +19,11 @@ import dev.daybreak.coordinator.raft.RaftDisk;
 import dev.daybreak.coordinator.results.Results;
 import dev.daybreak.coordinator.submit.LoggedAttempts;
 import dev.daybreak.coordinator.submit.PathGuard;
+import dev.daybreak.coordinator.submit.Places;
 import dev.daybreak.coordinator.submit.PlanningBudget;
+import dev.daybreak.coordinator.submit.Sessions;
 import dev.daybreak.coordinator.submit.SqlPlanning;
+import dev.daybreak.coordinator.submit.SqlScripts;
 import dev.daybreak.coordinator.submit.Submitter;
 import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.coordinator.witness.Witness;
@@ -174,6 +177,7 @@ public final class Coordinator implements AutoCloseable {
     disks.warnOfUnmarked();
     var calls =
         new BlockingCalls(store, state, planning, outputCheck.andThen(trial::requireFor), disks);
+    var scripts = new SqlScripts(store, planning, new Places(guard, disks), results);
     var transport = new Transport(credentials, self.name(), NETWORK_THREADS);
     closers.push(transport::close);
     var links = new WorkerLinks(transport, footers);
@@ -187,13 +191,13 @@ public final class Coordinator implements AutoCloseable {
             disk,
             credentials,
             witness,
-            calls,
+            calls.with(scripts),
             links,
             config.rates(),
             outage);
     started = supervisor;
     closers.push(supervisor::close);
-    var submitter = new Submitter(store, outage, guard, planning, calls, results);
+    var submitter = new Submitter(outage, calls, scripts, new Sessions(credentials::derive));
     var authentication =
         new Authentication(
             supervisor, new Peers(credentials.tls()), config.operatorToken(), credentials::derive);

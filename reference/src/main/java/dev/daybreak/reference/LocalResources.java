@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import dev.daybreak.plan.Query;
+import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.script.Resources;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.table.KeptFiles;
 import dev.daybreak.storage.table.Tables;
 import java.util.Collection;
@@ -40,6 +42,16 @@ record LocalResources(ObjectStore store, Catalog catalog, Map<String, TableSpec>
 
   @Override
   public void checkWrite(String url) {}
+
+  @Override
+  public boolean needsNoGrants() {
+    return true;
+  }
+
+  @Override
+  public String writable(String url) {
+    return IcebergUrl.moved(url, ObjectStores::absolute);
+  }
 
   @Override
   public <T> T withinBudget(Collection<PinnedTable> pinned, Supplier<T> work) {

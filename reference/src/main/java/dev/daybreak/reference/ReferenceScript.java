@@ -13,6 +13,7 @@ import dev.daybreak.planner.AdaptiveStager;
 import dev.daybreak.script.Bound;
 import dev.daybreak.script.CatalogChanges;
 import dev.daybreak.script.CatalogIntent;
+import dev.daybreak.script.Discarded;
 import dev.daybreak.script.Failed;
 import dev.daybreak.script.KnownRows;
 import dev.daybreak.script.SessionState;
@@ -55,7 +56,7 @@ public final class ReferenceScript {
       ObjectStore store,
       Reference.Options options) {
     List<StatementText> statements =
-        StatementBinder.check(sql, SessionState.INITIAL, options.environment());
+        StatementBinder.check(sql, SessionState.INITIAL, options.environment()).statements();
     try {
       Path scratch = Files.createTempDirectory(options.scratch(), "daybreak-script");
       try {
@@ -79,14 +80,14 @@ public final class ReferenceScript {
     for (int attempt = 1; ; attempt++) {
       try {
         OutputFormat format = output == null ? OutputFormat.PARQUET : OutputFormat.of(output);
-        carryOut(
-            StatementBinder.bind(statement, session, options.environment(), resources, format),
-            output);
+        Bound bound =
+            StatementBinder.bind(statement, session, options.environment(), resources, format);
+        carryOut(output == null ? Discarded.rowsOf(bound, session) : bound, output);
         return;
       } catch (JobException e) {
         if (!Failed.mayRunAgain(e.code(), attempt)) {
           throw new JobException(
-              e.code(), Failed.reason(number, count, statement.line(), e.getMessage()), e);
+              e.code(), Failed.reason(number, count, e.code(), e.getMessage()), e);
         }
       }
     }

@@ -115,13 +115,7 @@ public final class Binding {
   String locate(String url, @Nullable String location) {
     String located =
         IcebergUrl.moved(resources.catalog().locate(url, location), ObjectStores::absolute);
-    return Catalog.checkFolder(
-        located,
-        "write",
-        () -> {
-          resources.checkWrite(IcebergUrl.place(located));
-          return located;
-        });
+    return Catalog.checkFolder(located, "write", () -> resources.writable(located));
   }
 
   /** Looks at a located table. Call this before pinning any input, which may be that table. */

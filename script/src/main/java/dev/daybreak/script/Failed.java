@@ -24,17 +24,22 @@ public final class Failed {
   }
 
   /** Why a script has stopped, and what it had done. Statements count from 1. */
-  public static String reason(int number, int count, int line, @Nullable String cause) {
+  public static String reason(int number, int count, ErrorCode code, @Nullable String cause) {
     if (count == 1) {
       return String.valueOf(cause);
     }
+    String how =
+        switch (code) {
+          case CANCELLED -> "was cancelled";
+          case OUTCOME_UNKNOWN -> "may have run";
+          default -> "failed";
+        };
     String done =
         switch (number) {
-          case 1 -> "No other statement has run.";
+          case 1 -> "None came before it.";
           case 2 -> "Statement 1 has run, and is not undone.";
           default -> "Statements 1 to %d have run, and are not undone.".formatted(number - 1);
         };
-    return "Statement %d of %d, at line %d, failed. %s\n%s"
-        .formatted(number, count, line, done, cause);
+    return "Statement %d of %d %s. %s\n%s".formatted(number, count, how, done, cause);
   }
 }

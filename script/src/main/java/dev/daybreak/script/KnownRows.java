@@ -3,6 +3,8 @@ package dev.daybreak.script;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
+import dev.daybreak.engine.expr.Constants;
+import dev.daybreak.engine.text.TextWriter;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Ids;
@@ -20,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the rows of a query that the optimizer has reduced to one row of constants, or to none. */
 public final class KnownRows {
@@ -39,6 +42,19 @@ public final class KnownRows {
                                     .map(column -> requireNonNull(row.get(column)))
                                     .toList())
                         .toList()));
+  }
+
+  /** Each value as the text that a CSV output has for it. */
+  public static List<List<@Nullable String>> textOf(Bound.Listing listing) {
+    return listing.rows().stream()
+        .map(row -> row.stream().<@Nullable String>map(KnownRows::textOf).toList())
+        .toList();
+  }
+
+  private static @Nullable String textOf(Literal value) {
+    return value instanceof Literal.Null
+        ? null
+        : TextWriter.show(value.type(), Constants.column(value.type(), List.of(value)), 0);
   }
 
   /** A query that gives a listing's rows, in their order. */

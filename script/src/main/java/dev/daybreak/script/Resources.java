@@ -36,6 +36,12 @@ public interface Resources {
   /** Throws for a place in the store that may not be written. */
   void checkWrite(String url);
 
+  /** The one name of a table that may be written, whichever links lead there. */
+  String writable(String url);
+
+  /** Whether it is an operator's, who may also change what has no folder to check. */
+  boolean needsNoGrants();
+
   /** Runs work that only computes, and whose time and memory depend on the user's SQL. */
   <T> T withinBudget(Collection<PinnedTable> tables, Supplier<T> work);
 

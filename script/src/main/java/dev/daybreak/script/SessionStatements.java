@@ -2,8 +2,10 @@ package dev.daybreak.script;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.planner.QueryTarget;
+import dev.daybreak.sql.syntax.CatalogStatement;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.Query;
@@ -13,12 +15,21 @@ import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.StatementText;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Binds the statements that define something for the rest of their session. */
 final class SessionStatements {
   private SessionStatements() {}
 
   static Bound define(Statement.Temporary statement, Binding binding) {
+    if (isTaken(statement, binding.session())) {
+      throw binding
+          .text()
+          .error(
+              ErrorCode.INVALID_ARGUMENT,
+              statement,
+              "%s is already defined. Write OR REPLACE.".formatted(statement.name()));
+    }
     return switch (statement) {
       case Statement.Variable variable -> assign(variable, binding);
       case Statement.View view -> {
@@ -34,6 +45,43 @@ final class SessionStatements {
         yield new Bound.SessionChange(with(SessionState.Kind.FUNCTION, statement, binding));
       }
     };
+  }
+
+  private static boolean isTaken(Statement.Temporary statement, SessionState session) {
+    return switch (statement) {
+      case Statement.View view ->
+          !view.replaces() && session.find(SessionState.Kind.VIEW, view.name()).isPresent();
+      case Statement.Variable variable ->
+          !variable.replaces() && session.variables().containsKey(Names.fold(variable.name()));
+      case Statement.ValueFunction _, Statement.TableFunction _ -> false;
+    };
+  }
+
+  static Bound drop(Statement.DropTemporary drop, Binding binding) {
+    SessionState session = binding.session();
+    SessionState next =
+        drop.variable()
+            ? session.withVariable(drop.name(), null)
+            : session.without(SessionState.Kind.FUNCTION, drop.name());
+    if (next.equals(session) && !drop.ifExists()) {
+      throw binding
+          .text()
+          .unknown(
+              drop, drop.variable() ? "variable" : "temporary function", drop.name(), List.of());
+    }
+    return new Bound.SessionChange(next);
+  }
+
+  /** What a DROP comes to if it names a temporary view or function, which hides the catalog's. */
+  static Optional<Bound> drop(CatalogStatement.Drop drop, SessionState session) {
+    var kind =
+        drop.kind() == CatalogStatement.Kind.FUNCTION
+            ? SessionState.Kind.FUNCTION
+            : SessionState.Kind.VIEW;
+    return session
+        .find(kind, drop.name().toString())
+        .filter(_ -> drop.kind() != CatalogStatement.Kind.SCHEMA)
+        .map(found -> new Bound.SessionChange(session.without(kind, found.name())));
   }
 
   private static SessionState with(

@@ -36,6 +36,12 @@ final class Settings {
     return next;
   }
 
+  static SessionState after(Statement.Reset reset, SessionState session) {
+    return reset.name() instanceof String name
+        ? session.withSetting(Substitution.nameOf(name), null)
+        : session.withoutSettings();
+  }
+
   /** Null in DuckDB's dialect. */
   static @Nullable SparkSettings spark(SessionState session, Environment environment) {
     if (environment.language() != Language.SPARK) {

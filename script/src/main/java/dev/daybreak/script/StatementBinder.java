@@ -5,6 +5,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.CatalogStatement;
+import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.RowChange;
 import dev.daybreak.sql.syntax.SqlText;
@@ -17,14 +18,20 @@ import java.util.List;
 public final class StatementBinder {
   public static final int MAX_STATEMENTS = 1000;
 
+  /**
+   * A script whose syntax is right.
+   *
+   * @param writes whether any statement writes rows to a table
+   */
+  public record Checked(List<StatementText> statements, boolean writes) {}
+
   private StatementBinder() {}
 
   /**
    * A script's statements. It refuses all that can be told without a table, so that a mistyped last
    * statement does not stop a script whose first have had their effects.
    */
-  public static List<StatementText> check(
-      String script, SessionState start, Environment environment) {
+  public static Checked check(String script, SessionState start, Environment environment) {
     List<StatementText> statements = StatementText.split(script, environment.language());
     if (statements.size() > MAX_STATEMENTS) {
       throw new JobException(
@@ -33,6 +40,7 @@ public final class StatementBinder {
               .formatted(statements.size(), MAX_STATEMENTS));
     }
     SessionState session = start;
+    boolean writes = false;
     for (StatementText written : statements) {
       StatementText source = Settings.fill(written, session, environment);
       SqlText text = source.placed();
@@ -40,11 +48,14 @@ public final class StatementBinder {
       switch (source.parse(environment.language(), environment.parameters())) {
         case Statement.Setting setting ->
             session = text.at(setting, () -> Settings.after(setting, before, environment));
+        case Statement.Reset reset -> session = Settings.after(reset, before);
         case Statement.Command command -> throw text.unsupported(command, command.name());
+        case RowChange _ -> writes = true;
+        case CatalogStatement.CreateTable table -> writes |= table.query() != null;
         default -> {}
       }
     }
-    return statements;
+    return new Checked(statements, writes);
   }
 
   /**
@@ -80,8 +91,17 @@ public final class StatementBinder {
           new Bound.SessionChange(
               text.at(setting, () -> Settings.after(setting, session, binding.environment())));
       case Statement.Temporary definition -> SessionStatements.define(definition, binding);
-      case Statement.DropView drop ->
-          new Bound.SessionChange(session.without(SessionState.Kind.VIEW, drop.name()));
+      case Statement.Reset reset -> new Bound.SessionChange(Settings.after(reset, session));
+      case Statement.Use use -> new Bound.SessionChange(session.using(use.namespace().toString()));
+      case Statement.DropTemporary drop -> SessionStatements.drop(drop, binding);
+      case Statement.DropView(var at, var name, var ifExists) ->
+          bind(
+              new CatalogStatement.Drop(
+                  at, CatalogStatement.Kind.VIEW, new Expression.Name(at, name), ifExists, false),
+              binding);
+      case CatalogStatement.Drop drop
+          when SessionStatements.drop(drop, session).orElse(null) instanceof Bound dropped ->
+          dropped;
       case Statement.Tuning _ -> new Bound.SessionChange(session);
       case RowChange change -> new RowChanges(binding).bind(change);
       case CatalogStatement.CreateTable create when create.query() instanceof Query query ->

@@ -14,6 +14,7 @@ import dev.daybreak.api.JobList;
 import dev.daybreak.api.JobStatus;
 import dev.daybreak.api.NodeStatus;
 import dev.daybreak.api.OperatorToken;
+import dev.daybreak.api.Outcome;
 import dev.daybreak.api.Outlook;
 import dev.daybreak.api.PoolStatus;
 import dev.daybreak.api.Rows;
@@ -70,6 +71,32 @@ public final class Client {
     }
   }
 
+  /** Runs statements in a session, and waits so long for any job that they need. It acts once. */
+  public Outcome execute(Outcome.Request request, Duration wait) {
+    Submission submission = request.submission();
+    var keyed =
+        submission.key() == null
+            ? new Outcome.Request(
+                submission.withKey(UUID.randomUUID().toString()), request.session())
+            : request;
+    return outcome("POST", Api.STATEMENTS, keyed, wait);
+  }
+
+  /** What has come of such a job, as soon as it has ended or {@code wait} is over. */
+  public Outcome outcome(String id, Duration wait) {
+    return outcome("GET", route(Api.JOB_OUTCOME, id), null, wait);
+  }
+
+  private Outcome outcome(String method, String path, @Nullable Object body, Duration wait) {
+    JsonNode answer =
+        leader.send(
+            method, path + "?wait_ms=" + wait.toMillis(), body, wait, reply -> reply.has("job"));
+    return new Outcome(
+        answer.hasNonNull("job") ? Api.JSON.treeToValue(answer.get("job"), JobStatus.class) : null,
+        answer.hasNonNull("session") ? answer.get("session").asString() : null,
+        answer.hasNonNull("rows") ? rowsOf(answer.get("rows")) : null);
+  }
+
   /** The view of the first coordinator that answers, whether or not it leads. */
   public Health health() {
     return call("GET", Api.HEALTH, null, Health.class);
@@ -92,7 +119,11 @@ public final class Client {
   public Rows rows(String id, long from) {
     String path = route(Api.JOB_ROWS, id) + "?from=" + from;
     JsonNode page = leader.send("GET", path, null, Duration.ZERO, answer -> answer.has("rows"));
-    // The API's own mapper takes no null in a list.
+    return rowsOf(page);
+  }
+
+  /** The API's own mapper takes no null in a list. */
+  private static Rows rowsOf(JsonNode page) {
     return JsonMapper.shared().treeToValue(page, Rows.class);
   }
 

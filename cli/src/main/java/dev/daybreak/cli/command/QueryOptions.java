@@ -34,7 +34,10 @@ final class QueryOptions {
       description = "The value of the SQL's $$NAME, such as day=2026-01-31.")
   private Map<String, String> parameters = new LinkedHashMap<>();
 
-  @Option(names = "--dialect", paramLabel = "NAME", description = "duckdb, the default, or spark.")
+  @Option(
+      names = "--dialect",
+      paramLabel = "NAME",
+      description = "duckdb or spark. By default the team's, or else duckdb.")
   private @Nullable String dialect;
 
   @Nullable String dialect() {

@@ -24,11 +24,12 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "sql",
-    description = "Run a query, and print its rows: a table on a terminal, otherwise CSV.")
+    description =
+        "Run statements, and print the last one's rows: a table on a terminal, otherwise CSV.")
 public final class SqlCommand implements Callable<Integer> {
   private static final int MAX_SHOWN = 1000;
 
-  @Parameters(paramLabel = "TEXT", description = "One SELECT.")
+  @Parameters(paramLabel = "TEXT", description = "A query or a script.")
   String sql;
 
   @Mixin QueryOptions query;
@@ -60,7 +61,9 @@ public final class SqlCommand implements Callable<Integer> {
     if (job.state() != JobState.SUCCEEDED) {
       return Exit.of(job.state());
     }
-    if (json.isSet()) {
+    if (!returnsRows(client, job)) {
+      json.print(new Rows(List.of(), List.of(), null), () -> {});
+    } else if (json.isSet()) {
       Terminal.printJson(first(Integer.MAX_VALUE, client, job.id()));
     } else if (Terminal.showsResults()) {
       printTable(first(MAX_SHOWN + 1, client, job.id()));
@@ -68,6 +71,12 @@ public final class SqlCommand implements Callable<Integer> {
       printCsv(client, job.id());
     }
     return Exit.SUCCESS;
+  }
+
+  /** A script keeps the output that it was given, and a query gets its result's place. */
+  private static boolean returnsRows(Client client, JobStatus job) {
+    return !job.output().equals(Rows.OUTPUT)
+        || client.outcome(job.id(), Duration.ZERO).rows() != null;
   }
 
   /** Nobody is left to read the rows of a command that is interrupted, so that cancels its job. */

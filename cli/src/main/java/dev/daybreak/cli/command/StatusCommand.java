@@ -1,5 +1,6 @@
 package dev.daybreak.cli.command;
 
+import com.google.common.base.Ascii;
 import dev.daybreak.api.Account;
 import dev.daybreak.api.Api;
 import dev.daybreak.api.JobDetail;
@@ -8,6 +9,7 @@ import dev.daybreak.api.JobStatus;
 import dev.daybreak.api.Outlook;
 import dev.daybreak.api.PoolEvent;
 import dev.daybreak.api.StageProfile;
+import dev.daybreak.api.StatementStatus;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.WorkersNeeded;
 import dev.daybreak.api.client.Client;
@@ -33,6 +35,8 @@ import tools.jackson.databind.node.ObjectNode;
     description =
         "Show a job's state, stages, their accounts and hot keys. With no ID, say whether every job will be done in time.")
 public final class StatusCommand implements Runnable {
+  private static final int MAX_SHOWN_SQL = 60;
+
   @Parameters(paramLabel = "ID", arity = "0..1")
   @Nullable String id;
 
@@ -72,6 +76,7 @@ public final class StatusCommand implements Runnable {
     result.set("after", Api.JSON.valueToTree(job.after()));
     result.set("time", Api.JSON.valueToTree(job.time()));
     result.set("findings", Api.JSON.valueToTree(job.findings()));
+    result.set("statements", Api.JSON.valueToTree(job.statements()));
     json.print(result, () -> print(job));
   }
 
@@ -153,6 +158,10 @@ public final class StatusCommand implements Runnable {
   private static void print(JobDetail job) {
     JobProfile profile = job.profile();
     printFacts(job.status(), inputsOf(job));
+    if (!job.statements().isEmpty()) {
+      Terminal.print("");
+      printStatements(job.statements());
+    }
     if (!profile.stages().isEmpty()) {
       Terminal.print("");
       printStages(profile.stages());
@@ -168,6 +177,20 @@ public final class StatusCommand implements Runnable {
     for (JobProfile.Redo redo : profile.redone()) {
       Terminal.print(redo.text());
     }
+  }
+
+  private static void printStatements(List<StatementStatus> statements) {
+    Terminal.printTable(
+        List.of("STATEMENT", "LINE", "STATE", "TOOK", "JOB", "SQL"),
+        statements,
+        statement ->
+            List.of(
+                Integer.toString(statement.number()),
+                Integer.toString(statement.line()),
+                statement.state() == null ? "not run" : Words.lowerCase(statement.state()),
+                Words.between(statement.startedAt(), statement.finishedAt()),
+                statement.jobs().isEmpty() ? "" : statement.jobs().getLast().id(),
+                Ascii.truncate(statement.sql().replaceAll("\\s+", " "), MAX_SHOWN_SQL, "...")));
   }
 
   static void printStages(List<StageProfile> stages) {

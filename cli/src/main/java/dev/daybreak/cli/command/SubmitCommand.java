@@ -23,7 +23,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "submit", description = "Submit a job, and print its id once it is durable.")
+@Command(
+    name = "submit",
+    description = "Submit a query or a script, and print its id once it is durable.")
 public final class SubmitCommand implements Callable<Integer> {
   @Mixin JobOptions job;
   @Mixin QueryOptions query;
@@ -60,7 +62,7 @@ public final class SubmitCommand implements Callable<Integer> {
             job.sql(),
             query.tables(),
             query.parameters(),
-            requireNonNullElse(job.output(), ""),
+            requireNonNullElse(job.output(), Submission.NO_OUTPUT),
             write.overwrite,
             team,
             name == null ? job.fileStem() : name,

@@ -146,12 +146,21 @@ public final class TeamCommand {
         byTeam, () -> Terminal.printTable(List.of("TEAM", "MAY", "BELOW"), rows, row -> row));
   }
 
-  @Command(name = "set", description = "Set a team's weight, which is 1 until then.")
+  @Command(name = "set", description = "Set a team's weight or its dialect.")
   void set(
       @Parameters(paramLabel = "TEAM") String team,
-      @Option(names = "--weight", required = true, paramLabel = "W") double weight,
+      @Option(
+              names = "--weight",
+              paramLabel = "W",
+              description = "Its share of the pool; 1 until it is set.")
+          @Nullable Double weight,
+      @Option(
+              names = "--dialect",
+              paramLabel = "NAME",
+              description = "Of its jobs that name none: duckdb or spark.")
+          @Nullable String dialect,
       @Mixin ClusterOption cluster) {
-    cluster.connect().setTeam(team, new TeamSettings(weight));
+    cluster.connect().setTeam(team, new TeamSettings(weight, dialect));
   }
 
   @Command(name = "list", description = "List the teams and their use of the pool.")

@@ -25,11 +25,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -54,6 +56,9 @@ public final class NightRun {
   private final Map<String, TableDefinition> tables;
   private final Map<String, String> sqlByFile = new HashMap<>();
 
+  /** The names of the jobs that have no output. */
+  private final Set<String> scripts = new HashSet<>();
+
   /** By name, each job's id once it is acknowledged; empty if it never will be. */
   private final Map<String, CompletableFuture<Optional<String>>> ids = new HashMap<>();
 
@@ -73,11 +78,15 @@ public final class NightRun {
     this.night = NightFile.read(places.nightFile());
     this.tables = night.tablesBelow(places.dataUrl());
     for (NightFile.Job job : night.jobs()) {
-      var _ = TableWrite.of(outputOf(job), overwrites(job), job.write());
       var _ = Language.named(job.dialect());
       ids.put(job.name(), new CompletableFuture<>());
-      sqlByFile.computeIfAbsent(
-          job.sql(), file -> UserFiles.readText(places.nightFile().resolveSibling(file)));
+      String sql =
+          sqlByFile.computeIfAbsent(
+              job.sql(), file -> UserFiles.readText(places.nightFile().resolveSibling(file)));
+      if (ScriptTexts.isScript(sql, job.dialect(), job.params())) {
+        scripts.add(job.name());
+      }
+      var _ = TableWrite.of(outputOf(job), overwrites(job), job.write());
     }
   }
 
@@ -140,10 +149,15 @@ public final class NightRun {
   }
 
   private boolean overwrites(NightFile.Job job) {
-    return places.overwrite() && (job.write() == null || job.write().mode() == null);
+    return places.overwrite()
+        && !scripts.contains(job.name())
+        && (job.write() == null || job.write().mode() == null);
   }
 
   private String outputOf(NightFile.Job job) {
+    if (scripts.contains(job.name())) {
+      return Submission.NO_OUTPUT;
+    }
     if (IcebergUrl.isInCatalog(places.outputUrl())) {
       if (job.name().contains(".")) {
         throw UserFiles.invalid(

@@ -1,6 +1,7 @@
 package dev.daybreak.cli.night;
 
 import dev.daybreak.api.Account;
+import dev.daybreak.api.JobDetail;
 import dev.daybreak.api.StageProfile;
 import dev.daybreak.api.client.Client;
 import dev.daybreak.api.client.RefusedException;
@@ -39,10 +40,21 @@ final class NightStages {
 
   private static List<StageProfile> profile(NightReport.Job job, Client client) {
     try {
-      return job.id() == null ? List.of() : client.detail(job.id()).profile().stages();
+      return job.id() == null ? List.of() : stagesOf(job.id(), client);
     } catch (RefusedException forgotten) {
       return List.of();
     }
+  }
+
+  /** A script has those of its statements. */
+  private static List<StageProfile> stagesOf(String id, Client client) {
+    JobDetail job = client.detail(id);
+    List<StageProfile> stages = new ArrayList<>(job.profile().stages());
+    job.statements()
+        .forEach(
+            statement ->
+                statement.jobs().forEach(part -> stages.addAll(stagesOf(part.id(), client))));
+    return stages;
   }
 
   private static @Nullable Double tookS(StageProfile stage) {

@@ -1,10 +1,12 @@
 package dev.daybreak.coordinator.disks;
 
 import dev.daybreak.api.Grants;
+import dev.daybreak.api.TableDefinition;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.storage.source.Partitions;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
@@ -102,6 +104,19 @@ public final class SharedDisks {
             .distinct()
             .toList();
     var _ = using(folders, _ -> true);
+  }
+
+  /** The same for tables that have just been pinned, by their names. */
+  public void requireMounted(Map<String, TableDefinition> tables, Map<String, PinnedTable> pinned) {
+    tables.forEach(
+        (name, table) -> {
+          if (!table.columns().isEmpty()) {
+            requireMarkedIfMountPoint(table.path());
+          }
+          if (IcebergUrl.is(table.path()) && pinned.get(name) instanceof PinnedTable found) {
+            requireMounted(found.files());
+          }
+        });
   }
 
   /** For a table that may be empty, as which its bare mount point would be read. */

@@ -17,8 +17,6 @@ import org.slf4j.LoggerFactory;
 final class StrayPlans {
   private static final Logger LOG = LoggerFactory.getLogger(StrayPlans.class);
 
-  private static final String JOB_ID = "j[0-9a-f]{16}";
-
   private final BlockingCalls calls;
   private volatile List<String> listed = List.of();
 
@@ -35,7 +33,7 @@ final class StrayPlans {
     List<String> strays =
         listed.stream()
             // The folder that was given as the state may have had other plans in it.
-            .filter(job -> job.matches(JOB_ID))
+            .filter(job -> job.matches(LoggedJob.ID))
             .filter(job -> !(log.find(job) instanceof LoggedJob logged) || logged.cleaned())
             .toList();
     Thread.startVirtualThread(

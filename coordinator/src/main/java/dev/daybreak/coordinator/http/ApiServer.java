@@ -73,7 +73,7 @@ public final class ApiServer implements AutoCloseable {
     directory = new Directory(self, tls != null, supervisor);
     var jobs = new JobRoutes(supervisor, submitter);
     routes.addAll(jobs.routes());
-    routes.addAll(new ResultRoutes(jobs, results).routes());
+    routes.addAll(new ResultRoutes(jobs, results, submitter.sessions()).routes());
     routes.addAll(new PoolRoutes(supervisor, directory).routes());
     routes.addAll(new TeamRoutes(supervisor, submitter, authentication).routes());
     routes.addAll(new GrantRoutes(supervisor, guard).routes());

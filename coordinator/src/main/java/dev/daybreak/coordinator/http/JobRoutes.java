@@ -9,30 +9,40 @@ import dev.daybreak.api.JobDetail;
 import dev.daybreak.api.JobList;
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.JobStatus;
+import dev.daybreak.api.Outcome;
 import dev.daybreak.api.Outlook;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.Watch;
 import dev.daybreak.coordinator.host.Leadership;
 import dev.daybreak.coordinator.host.Supervisor;
 import dev.daybreak.coordinator.leader.Reports;
+import dev.daybreak.coordinator.leader.ScriptReports;
+import dev.daybreak.coordinator.log.Action;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.log.Verdict;
 import dev.daybreak.coordinator.submit.Submitter;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.sql.syntax.StatementText;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The routes about jobs. Any token sees every job's status, but only its own team's details. */
 final class JobRoutes {
   private static final int DEFAULT_PAGE = 100;
   private static final int MAX_JOBS_AT_ONCE = 10_000;
+
+  /** How long a cancellation waits for a script's current statement, which may be committing. */
+  private static final Duration STATEMENT_STOPS = Duration.ofSeconds(3);
 
   private final Supervisor supervisor;
   private final Submitter submitter;
@@ -49,7 +59,17 @@ final class JobRoutes {
             .gives(JobStatus.class)
             .by(this::submit),
         Route.of("GET", Api.JOBS, TOKEN, "Lists jobs, the newest first")
-            .query("team", "key", "key_prefix", "state", "name", "late", "since", "limit", "before")
+            .query(
+                "team",
+                "key",
+                "key_prefix",
+                "state",
+                "name",
+                "late",
+                "script",
+                "since",
+                "limit",
+                "before")
             .gives(JobList.class)
             .by(this::list),
         Route.of("GET", Api.JOB, TOKEN, "Gives a job's status, after waiting for its end if asked")
@@ -109,9 +129,23 @@ final class JobRoutes {
     }
   }
 
+  /** Runs statements in a session. */
+  Submitter.Taken execute(Request request) {
+    Outcome.Request body = request.body(Outcome.Request.class);
+    if (body.submission() == null) {
+      throw new JobException(ErrorCode.INVALID_ARGUMENT, "The request needs 'submission'.");
+    }
+    return submitter.execute(
+        supervisor.leadership(), request.sender(), request.team(body.submission().team()), body);
+  }
+
   private JobStatus status(Request request) {
+    return statusAfterWait(request, request.variable("id"));
+  }
+
+  JobStatus statusAfterWait(Request request, String id) {
     long waitMs = request.query("wait_ms", Long::valueOf, "a whole number").orElse(0L);
-    return watch(request, new Watch(List.of(request.variable("id")), waitMs)).getFirst();
+    return watch(request, new Watch(List.of(id), waitMs)).getFirst();
   }
 
   private List<JobStatus> watch(Request request, Watch watch) {
@@ -132,13 +166,20 @@ final class JobRoutes {
   }
 
   private JobDetail detail(Request request) {
-    return read(
-        reports -> {
-          LoggedJob job = job(reports, request.variable("id"));
-          var _ = request.team(job.team());
-          JobDetail detail = reports.detail(job);
-          return detail.withAfter(visible(request, detail.after()));
-        });
+    record Found(JobDetail detail, ScriptReports.@Nullable Snapshot script) {}
+    Found found =
+        read(
+            reports -> {
+              LoggedJob job = job(reports, request.variable("id"));
+              var _ = request.team(job.team());
+              return new Found(reports.detail(job), ScriptReports.snapshot(job, reports));
+            });
+    JobDetail detail = found.detail().withAfter(visible(request, found.detail().after()));
+    Submission asked = detail.submission();
+    return found.script() instanceof ScriptReports.Snapshot script
+        ? detail.withStatements(
+            script.describe(StatementText.split(asked.sql(), Language.named(asked.dialect()))))
+        : detail;
   }
 
   private Outlook outlook(Request request) {
@@ -159,6 +200,9 @@ final class JobRoutes {
         instanceof Verdict.Refused(ErrorCode code, String message)) {
       throw new JobException(code, message);
     }
+    if (read(reports -> job(reports, id).action()) instanceof Action.RunScript) {
+      supervisor.leadership().awaitEnd(Set.of(id), STATEMENT_STOPS);
+    }
     return read(reports -> reports.status(job(reports, id)));
   }
 
@@ -175,6 +219,7 @@ final class JobRoutes {
             "one of " + List.of(JobState.values()));
     Instant since = since(request).orElse(Instant.MIN);
     String name = request.query("name");
+    String script = request.query("script");
     Optional<Boolean> late = request.query("late", JobRoutes::truth, "true or false");
     long before = request.query("before", Long::valueOf, "a page's 'next'").orElse(Long.MAX_VALUE);
     int asked = request.query("limit", Integer::valueOf, "a whole number").orElse(DEFAULT_PAGE);
@@ -188,6 +233,7 @@ final class JobRoutes {
           List<LoggedJob> found =
               reports.log().jobs().headMap(before, false).descendingMap().values().stream()
                   .filter(job -> team == null || team.equals(job.team()))
+                  .filter(job -> Objects.equals(job.parent(), script))
                   .filter(job -> key == null || key.equals(job.submission().key()))
                   .filter(
                       job ->

@@ -92,6 +92,7 @@ final class Metrics {
     Instant since = pool.now().minus(RECENT);
     Stream<JobState> ends =
         reports.log().jobs().values().stream()
+            .filter(job -> job.parent() == null)
             .flatMap(job -> Stream.ofNullable(job.ending()))
             .filter(ending -> ending.at().isAfter(since))
             .map(Ending::state);

@@ -1,18 +1,30 @@
 package dev.daybreak.coordinator.http;
 
 import static dev.daybreak.coordinator.http.Route.Access.TOKEN;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.api.Api;
 import dev.daybreak.api.JobState;
+import dev.daybreak.api.JobStatus;
+import dev.daybreak.api.Outcome;
 import dev.daybreak.api.Rows;
+import dev.daybreak.coordinator.leader.Reports;
+import dev.daybreak.coordinator.leader.ScriptReports;
 import dev.daybreak.coordinator.log.Action;
+import dev.daybreak.coordinator.log.Blob;
+import dev.daybreak.coordinator.log.Cursor;
 import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.results.Results;
+import dev.daybreak.coordinator.submit.Sessions;
+import dev.daybreak.coordinator.submit.Submitter;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The routes that give a job's result, to its own team and to operators. */
 final class ResultRoutes {
@@ -21,15 +33,34 @@ final class ResultRoutes {
 
   private final JobRoutes jobs;
   private final Results results;
+  private final Sessions sessions;
   private final Semaphore reading = new Semaphore(READ_AT_ONCE, true);
 
-  ResultRoutes(JobRoutes jobs, Results results) {
+  ResultRoutes(JobRoutes jobs, Results results, Sessions sessions) {
+    this.sessions = sessions;
     this.jobs = jobs;
     this.results = results;
   }
 
   List<Route> routes() {
     return List.of(
+        Route.of(
+                "POST",
+                Api.STATEMENTS,
+                TOKEN,
+                "Runs statements in a session, with a job only if they need one")
+            .query("wait_ms")
+            .takes(Outcome.Request.class)
+            .gives(Outcome.class)
+            .by(this::execute),
+        Route.of(
+                "GET",
+                Api.JOB_OUTCOME,
+                TOKEN,
+                "Gives such a job's status, and then its session and first rows")
+            .query("wait_ms")
+            .gives(Outcome.class)
+            .by(request -> outcome(request, request.variable("id"))),
         Route.of("GET", Api.JOB_ROWS, TOKEN, "Gives a page of a job's result")
             .query("from")
             .gives(Rows.class)
@@ -40,13 +71,55 @@ final class ResultRoutes {
             .by(request -> page(request, results::piece)));
   }
 
+  private Route.Raw execute(Request request) {
+    Submitter.Taken taken = jobs.execute(request);
+    return taken.answer() instanceof Outcome answer
+        ? Route.Raw.json(200, answer)
+        : outcome(request, requireNonNull(taken.job()));
+  }
+
+  private Route.Raw outcome(Request request, String id) {
+    JobStatus status = jobs.statusAfterWait(request, id);
+    var _ = request.team(status.team());
+    if (status.state() != JobState.SUCCEEDED) {
+      return Route.Raw.json(200, new Outcome(status, null, null));
+    }
+    record Left(@Nullable Blob session, Action.@Nullable ReturnRows result) {}
+    Left left =
+        jobs.read(
+            reports -> {
+              LoggedJob job = JobRoutes.job(reports, id);
+              if (job.stripped() && job.action() instanceof Action.RunScript) {
+                throw new JobException(
+                    ErrorCode.JOB_NOT_FOUND,
+                    "The history has had no room to keep this script's session and rows.");
+              }
+              return new Left(
+                  job.cursor() instanceof Cursor cursor ? cursor.session() : null,
+                  resultOf(job, reports));
+            });
+    return bounded(
+        request,
+        () ->
+            new Outcome(
+                status,
+                left.session() instanceof Blob session
+                    ? sessions.seal(status.team(), session)
+                    : null,
+                left.result() instanceof Action.ReturnRows result ? results.first(result) : null));
+  }
+
   private Route.Raw page(Request request, BiFunction<Action.ReturnRows, Long, Object> read) {
     long from = request.query("from", Long::valueOf, "a page's 'next'").orElse(0L);
     Action.ReturnRows result = resultOf(request);
+    return bounded(request, () -> read.apply(result, from));
+  }
+
+  private Route.Raw bounded(Request request, Supplier<Object> read) {
     reading.acquireUninterruptibly();
     Route.Raw page;
     try {
-      page = Route.Raw.json(200, read.apply(result, from));
+      page = Route.Raw.json(200, read.get());
     } finally {
       reading.release();
     }
@@ -59,18 +132,25 @@ final class ResultRoutes {
         reports -> {
           LoggedJob job = JobRoutes.job(reports, request.variable("id"));
           var _ = request.team(job.team());
-          if (!(job.action() instanceof Action.ReturnRows result)) {
-            throw new JobException(
-                ErrorCode.INVALID_ARGUMENT,
-                "Job %s returns no rows. For that, submit it with the output '%s'."
-                    .formatted(job.id(), Rows.OUTPUT));
-          }
-          if (reports.state(job) != JobState.SUCCEEDED) {
+          boolean mayGiveRows =
+              job.action() instanceof Action.ReturnRows || job.action() instanceof Action.RunScript;
+          if (mayGiveRows && reports.state(job) != JobState.SUCCEEDED) {
             throw new JobException(
                 ErrorCode.INVALID_ARGUMENT,
                 "Job %s has no result: its state is %s.".formatted(job.id(), reports.state(job)));
           }
+          if (!(resultOf(job, reports) instanceof Action.ReturnRows result)) {
+            throw new JobException(
+                ErrorCode.INVALID_ARGUMENT,
+                "Job %s returns no rows. For that, submit it with the output '%s', and end it in a query."
+                    .formatted(job.id(), Rows.OUTPUT));
+          }
           return result;
         });
+  }
+
+  private static Action.@Nullable ReturnRows resultOf(LoggedJob job, Reports reports) {
+    LoggedJob source = requireNonNullElse(ScriptReports.resultOf(job, reports.log()), job);
+    return source.action() instanceof Action.ReturnRows result ? result : null;
   }
 }

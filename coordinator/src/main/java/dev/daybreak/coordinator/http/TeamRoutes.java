@@ -22,6 +22,7 @@ import dev.daybreak.coordinator.submit.Names;
 import dev.daybreak.coordinator.submit.Submitter;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.sql.syntax.Language;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -53,9 +54,9 @@ final class TeamRoutes {
         Route.of("GET", Api.ME, TOKEN, "Says whom the token stands for")
             .gives(Identity.class)
             .by(Request::caller),
-        Route.of("PUT", Api.TEAM, OPERATOR, "Sets a team's weight")
+        Route.of("PUT", Api.TEAM, OPERATOR, "Sets a team's weight or dialect")
             .takes(TeamSettings.class)
-            .by(this::setWeight),
+            .by(this::setTeam),
         Route.of("PUT", Api.TEAM_LIMITS, OPERATOR, "Sets what each of a team's jobs may use")
             .takes(JobLimits.class)
             .by(request -> log(request, new Change.LimitsSet(team(request), limits(request)))),
@@ -88,14 +89,19 @@ final class TeamRoutes {
         Route.of("DELETE", Api.TOKEN, OPERATOR, "Revokes a token").by(this::revoke));
   }
 
-  private Object setWeight(Request request) {
-    double weight = request.body(TeamSettings.class).weight();
-    if (!(weight >= MIN_WEIGHT && weight <= MAX_WEIGHT)) {
+  private Object setTeam(Request request) {
+    TeamSettings settings = request.body(TeamSettings.class);
+    if (settings.weight() == null && settings.dialect() == null) {
+      throw new JobException(ErrorCode.INVALID_ARGUMENT, "Give a weight, a dialect or both.");
+    }
+    var _ = Language.named(settings.dialect());
+    if (settings.weight() instanceof Double weight
+        && !(weight >= MIN_WEIGHT && weight <= MAX_WEIGHT)) {
       throw new JobException(
           ErrorCode.INVALID_ARGUMENT,
           "A weight must be from %s to %s.".formatted(MIN_WEIGHT, MAX_WEIGHT));
     }
-    return log(request, new Change.WeightSet(team(request), weight));
+    return log(request, new Change.TeamSet(team(request), settings));
   }
 
   private static JobLimits limits(Request request) {

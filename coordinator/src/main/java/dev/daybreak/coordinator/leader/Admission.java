@@ -93,7 +93,13 @@ final class Admission {
         node.awaited++;
       }
     }
-    if (!run.logged().steps().isEmpty()) {
+    if (unfinished.get(run.logged().parent()) instanceof Node script) {
+      // A script waits for its statement, and so lends it its deadline.
+      script.upstream.removeIf(earlier -> earlier.gone);
+      script.upstream.add(node);
+      node.deadlines.replace(Deadlines.Earliest.NONE, script.lent, true);
+    }
+    if (run.logged().startedAt() != null || !run.logged().steps().isEmpty()) {
       start(node);
     } else if (node.awaited == 0) {
       enqueue(node);
@@ -105,7 +111,7 @@ final class Admission {
     Node node = requireNonNull(unfinished.remove(run.id()));
     node.gone = true;
     dequeue(node);
-    node.team.running -= run.isAdmitted() ? 1 : 0;
+    node.team.running -= run.isAdmitted() && takesATurn(node) ? 1 : 0;
     toFill.add(node.team);
     toLend.remove(node);
     lend(node, Deadlines.Earliest.NONE);
@@ -184,11 +190,18 @@ final class Admission {
 
   private void enqueue(Node node) {
     dequeue(node);
-    if (!node.run.isAdmitted()) {
+    if (!node.run.isAdmitted() && !takesATurn(node)) {
+      start(node);
+    } else if (!node.run.isAdmitted()) {
       node.turn = new Turn(requireNonNullElse(node.lent.ofAll(), Instant.MAX), node.number, node);
       node.team.queue.add(node.turn);
       toFill.add(node.team);
     }
+  }
+
+  /** A statement runs in its script's turn. Otherwise a team's scripts could take all, and wait. */
+  private static boolean takesATurn(Node node) {
+    return node.run.logged().parent() == null;
   }
 
   private static void dequeue(Node node) {
@@ -200,7 +213,7 @@ final class Admission {
 
   private void start(Node node) {
     dequeue(node);
-    node.team.running++;
+    node.team.running += takesATurn(node) ? 1 : 0;
     node.run.admit();
     wake.accept(node.run);
   }

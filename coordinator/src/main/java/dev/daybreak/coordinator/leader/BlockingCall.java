@@ -4,8 +4,11 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.daybreak.api.Grants;
 import dev.daybreak.api.StageProfile;
 import dev.daybreak.api.Submission;
+import dev.daybreak.api.TableDefinition;
 import dev.daybreak.coordinator.log.Blob;
+import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.InputDigest;
+import dev.daybreak.coordinator.log.Turn;
 import dev.daybreak.coordinator.log.Upload;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
@@ -174,8 +177,65 @@ public sealed interface BlockingCall {
   /** Measures those of a waiting job's tables that already exist, for its forecast. */
   record Size(String job, Submission submission, @Nullable Grants grants) implements BlockingCall {}
 
+  /**
+   * Binds a script's statements from this one on, up to the first that needs more than its session.
+   *
+   * @param tables the team's named ones
+   * @param attempt from 1: how often this statement has been bound, with this time
+   * @param assigned the turn before, if its job has left the value of a variable
+   * @param look whether to look first for statements that a restore has forgotten
+   * @param mayBeRestored whether jobs that a restore has forgotten may have had the plain ids
+   */
+  record Bind(
+      Change.Submitted script,
+      Map<String, TableDefinition> tables,
+      @Nullable Grants grants,
+      @Nullable Blob session,
+      int statement,
+      int attempt,
+      @Nullable Turn assigned,
+      boolean look,
+      boolean mayBeRestored,
+      Instant now)
+      implements BlockingCall {
+    @Override
+    public String job() {
+      return script.job();
+    }
+  }
+
+  /**
+   * Makes the change of the catalog that a script's turn holds.
+   *
+   * @param again whether an earlier call, of any leader, may have made it
+   */
+  record ChangeCatalog(String job, String team, Blob intent, boolean again)
+      implements BlockingCall {}
+
   /** What came of a call. */
   sealed interface Result {}
+
+  /** What came of one of a script's calls. */
+  sealed interface OfScript extends Result {}
+
+  /**
+   * The statement to which a script has come, and what it does.
+   *
+   * @param session null if it has not changed
+   * @param jobs the submissions and plans of its jobs
+   */
+  record Bound(
+      int statement,
+      @Nullable Blob session,
+      List<Change> jobs,
+      @Nullable Blob assignment,
+      @Nullable Blob intent)
+      implements OfScript {}
+
+  /** The statements before this one have only changed the session, and this one cannot be run. */
+  record Unbound(int statement, Failed cause) implements OfScript {}
+
+  record CatalogChanged() implements OfScript {}
 
   record Pinned(Blob query, InputDigest input) implements Result {}
 

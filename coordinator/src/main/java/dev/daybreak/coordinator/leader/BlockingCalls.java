@@ -21,7 +21,6 @@ import dev.daybreak.plan.stage.Remainder;
 import dev.daybreak.plan.stage.SharedExchange;
 import dev.daybreak.plan.stage.Stager;
 import dev.daybreak.plan.stage.Step;
-import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.storage.iceberg.WrittenFiles;
 import dev.daybreak.storage.store.ObjectStore;
@@ -50,6 +49,7 @@ public final class BlockingCalls {
   private final Planning planning;
   private final Consumer<String> outputCheck;
   private final SharedDisks disks;
+  private @Nullable ScriptCalls scripts;
 
   /** Takes a check that throws {@link JobException} for an output that may no longer be written. */
   public BlockingCalls(
@@ -78,6 +78,16 @@ public final class BlockingCalls {
     this.planning = planning;
   }
 
+  /** Lets it run scripts. Call this before it is used. */
+  public BlockingCalls with(ScriptPlanning scriptPlanning) {
+    scripts = new ScriptCalls(scriptPlanning, plans);
+    return this;
+  }
+
+  public ScriptCalls scripts() {
+    return requireNonNull(scripts);
+  }
+
   /** Never throws: a failure is a result. */
   public BlockingCall.Result run(BlockingCall call) {
     return run(call, () -> true);
@@ -90,6 +100,8 @@ public final class BlockingCalls {
         case BlockingCall.Pin pin -> pin(pin);
         case BlockingCall.Size size ->
             new BlockingCall.Sized(planning.tableBytes(size.submission(), size.grants()));
+        case BlockingCall.Bind bind -> scripts().bind(bind, this::failed);
+        case BlockingCall.ChangeCatalog change -> scripts().change(change);
         case BlockingCall.Load load -> load(load);
         case BlockingCall.Advance advance -> advance(advance);
         case BlockingCall.SeeDisks see ->
@@ -156,6 +168,7 @@ public final class BlockingCalls {
     Consumer<String> unmoved = _ -> held.requireUnmoved();
     return switch (Action.of(url)) {
       case Action.WriteObject _, Action.ReturnRows _ -> objects;
+      case Action.RunScript _ -> throw new IllegalArgumentException("A script publishes nothing");
       case Action.WriteTable _ ->
           new TablePublisher(store, planning.catalog(), plans, unmoved.andThen(outputCheck));
     };
@@ -181,15 +194,7 @@ public final class BlockingCalls {
         onDisk(
             job.output(),
             _ -> disks.reading(tables, grants, () -> planning.compile(job, at, grants)));
-    job.tables().values().stream()
-        .filter(table -> !table.columns().isEmpty())
-        .forEach(table -> disks.requireMarkedIfMountPoint(table.path()));
-    job.tables()
-        .forEach(
-            (name, table) ->
-                Optional.ofNullable(query.tables().get(name))
-                    .filter(_ -> IcebergUrl.is(table.path()))
-                    .ifPresent(pinned -> disks.requireMounted(pinned.files())));
+    disks.requireMounted(job.tables(), query.tables());
     return query;
   }
 

@@ -188,6 +188,9 @@ final class Commit {
   }
 
   private static @Nullable String requestOf(LoggedJob logged, WrittenFiles files) {
+    if (logged.submitted().part() instanceof Change.Submitted.Part part) {
+      return part.request();
+    }
     Submission job = logged.submission();
     // A table that it reads may be its own, by another name.
     boolean accumulates =

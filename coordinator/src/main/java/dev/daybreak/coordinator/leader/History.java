@@ -104,7 +104,8 @@ final class History {
     long plans = Footprint.of(job.query());
     bare.add(new Kept(job.id(), job.team(), ++ends, BYTES_OF_INDEXES + kept - plans));
     if (!job.stripped()) {
-      long bytes = Footprint.of(job.submission()) + Footprint.of(job.ending());
+      long bytes =
+          Footprint.of(job.submission()) + Footprint.of(job.ending()) + Footprint.of(job.cursor());
       bulk.add(new Kept(job.id(), job.team(), ends, bytes));
     }
   }

@@ -1,39 +1,27 @@
 package dev.daybreak.coordinator.leader;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.api.Grants;
-import dev.daybreak.api.JobLimits;
 import dev.daybreak.api.JobProfile;
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.Rows;
-import dev.daybreak.api.StageProfile;
-import dev.daybreak.api.TableDefinition;
 import dev.daybreak.coordinator.log.Action;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Ending;
-import dev.daybreak.coordinator.log.InputDigest;
 import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.LoggedJob;
-import dev.daybreak.coordinator.log.Upload;
-import dev.daybreak.coordinator.log.Verdict;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.stage.PoolShape;
-import dev.daybreak.plan.stage.StageSummary;
-import dev.daybreak.plan.table.IcebergUrl;
-import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.scheduler.Event;
 import dev.daybreak.scheduler.JobView;
-import dev.daybreak.storage.iceberg.WrittenFiles;
-import dev.daybreak.storage.store.ObjectStores;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Drives one job, from its submission until nothing of it is left to clean up. */
-final class JobRun implements Commit.Context {
+/** Drives one job under one leader. This is what a query and a script have in common. */
+abstract sealed class JobRun permits QueryRun, ScriptRun {
   /** What a job needs of its leader. */
   interface Context {
     JobLog log();
@@ -50,6 +38,12 @@ final class JobRun implements Commit.Context {
 
     SharedExchanges exchanges();
 
+    /** Whether clients can be told of another job's end. */
+    boolean endStands(String job);
+
+    /** Cancels another job, unless it is committing. */
+    void cancel(String job, String reason);
+
     /** Has another job driven. */
     void drive(String job);
 
@@ -61,6 +55,9 @@ final class JobRun implements Commit.Context {
     void propose(Change change);
 
     void propose(Change change, Precondition precondition);
+
+    /** Has these logged in one batch. */
+    void propose(List<Change> changes, Precondition precondition);
 
     void run(BlockingCall call, long pauseMicros);
 
@@ -79,52 +76,51 @@ final class JobRun implements Commit.Context {
    *
    * @param outline of the stage whose failure it is; -1 if it is no stage's
    */
-  private record Failure(ErrorCode code, String message, int outline) {}
+  record Failure(ErrorCode code, String message, int outline) {}
 
-  private final String id;
-  private final Context leader;
-  private final JobCalls calls;
-  private final RestoreCheck restoreCheck;
-  private final HeldCancels held = new HeldCancels(this::log);
-  private final Commit commit;
-  private final Cleanup cleanup;
+  final String id;
+  final Context leader;
+  final JobCalls calls;
   private final JobFigures figures;
-  private final Usage usage;
-  private final boolean inheritedLocalTable;
-  private final long restoredUpTo;
-  private Phase phase;
   private boolean admitted;
   private Deadlines.Earliest deadlines = Deadlines.Earliest.NONE;
 
   /** One that has to wait until it is known that the output was not published. */
-  private @Nullable Failure failure;
-
-  /** The end that the job has come to by itself, unless the log has refused it. */
-  private @Nullable Change proposedEnd;
+  @Nullable Failure failure;
 
   /** Whether its end has been witnessed. The log may change the job after that, by stripping it. */
   private boolean endStood;
 
-  JobRun(LoggedJob job, boolean inherited, long restoredUpTo, Context leader) {
-    boolean mayBeRestored = job.number() <= restoredUpTo;
-    this.inheritedLocalTable =
-        job.upload().id() != null
-            && IcebergUrl.is(job.output())
-            && ObjectStores.isLocal(IcebergUrl.place(job.output()));
+  JobRun(LoggedJob job, Context leader) {
     this.id = job.id();
-    this.restoredUpTo = restoredUpTo;
     this.leader = leader;
-    this.phase = job.ending() == null ? new Phase.Waiting() : new Phase.Ended(null);
     this.calls = new JobCalls(leader);
-    this.usage = new Usage(leader.log().ledger().secondsRun(id));
-    if (job.startedAt() != null) {
-      usage.runsFrom(leader.now());
-    }
     this.figures = new JobFigures(id, leader.log().ledger());
-    this.cleanup = new Cleanup(job.upload(), inherited, mayBeRestored, calls, leader);
-    this.commit = new Commit(job, mayBeRestored, calls, this);
-    this.restoreCheck = new RestoreCheck(mayBeRestored);
   }
+
+  /** Does whatever the log and the job's own state now call for. It is safe at any time. */
+  abstract void drive();
+
+  /** One of this job's changes has been applied. */
+  abstract void applied(Change.OfJob change, boolean accepted);
+
+  abstract void callDone(BlockingCall call, BlockingCall.Result result);
+
+  /** Has a cancellation proposed, at once or after the store's next answer. */
+  abstract void cancel(Runnable propose);
+
+  abstract Change cancellation(String reason);
+
+  /** Whether the decision to commit can be told to clients. An old disk could undo it before. */
+  abstract boolean commitStands();
+
+  abstract double secondsRun();
+
+  /** What keeps holding it up, if anything does. */
+  abstract @Nullable String trouble();
+
+  /** Its stages, while it has any. */
+  abstract @Nullable Staging staging();
 
   LoggedJob logged() {
     return leader.log().get(id);
@@ -134,317 +130,40 @@ final class JobRun implements Commit.Context {
     admitted = true;
   }
 
-  /** Does whatever the log and the job's own state now call for. It is safe at any time. */
-  void drive() {
-    LoggedJob job = logged();
-    if (job.ending() != null) {
-      windUp(job);
-      return;
-    }
-    if (lostGrantToWrite(job)) {
-      fail(
-          ErrorCode.ACCESS_DENIED,
-          "The team's grant to write %s has been revoked.".formatted(job.output()));
-    }
-    if (restoreCheck.begin(job.upload())) {
-      calls.run(commit.recall(job));
-    }
-    if (failure != null && !job.upload().publishable() && proposedEnd == null) {
-      if (!awaitsLook()) {
-        end(JobState.FAILED, failure.code(), failure.message());
-      }
-    } else if (admitted && proposedEnd == null) {
-      work(job);
-    }
+  boolean isAdmitted() {
+    return admitted;
   }
 
-  private void work(LoggedJob job) {
-    Blob query = job.query();
-    if (query == null) {
-      if (phase instanceof Phase.Waiting && !awaitsLook()) {
-        phase = new Phase.Pinning();
-        calls.run(new BlockingCall.Pin(id, job.submission(), job.submitted().at(), grantsOf(job)));
-      }
-      return;
-    }
-    if (!leader.holdPlan(this, query)) {
-      return;
-    }
-    boolean witnessed = commit.uploadStands(leader.witnessed());
-    switch (phase) {
-      case Phase.Waiting _, Phase.Pinning _ -> {
-        phase = new Phase.Loading();
-        calls.run(new BlockingCall.Load(id, query, job.steps()));
-      }
-      case Phase.Running(Execution execution) -> execution.drive(job, witnessed);
-      case Phase.Loading _, Phase.Ended _, Phase.Cleaning _ -> {}
-    }
-    if (witnessed) {
-      commit.advance(job.upload());
-    } else if (job.upload().id() == null
-        || job.upload().publishable()
-        || (staging() instanceof Staging plan && plan.everHadLayout())) {
-      // Otherwise nothing needs the upload yet, and the witness catches up in its own time.
-      leader.awaitWitness(this);
-    }
+  String id() {
+    return id;
   }
 
-  /** Only a running job has steps and stages to hear of. */
-  private Execution execution() {
-    return ((Phase.Running) phase).execution();
+  @Nullable Instant deadline() {
+    return deadlines.ofTeam();
   }
 
-  private @Nullable Grants grantsOf(LoggedJob job) {
+  /** Null for an operator's job. */
+  @Nullable Grants grantsOf(LoggedJob job) {
     return job.submitted().confined() ? leader.log().settings().grantsOf(job.team()) : null;
   }
 
-  private boolean lostGrantToWrite(LoggedJob job) {
-    return grantsOf(job) instanceof Grants grants
-        && !(job.action() instanceof Action.ReturnRows)
-        && !job.upload().committing()
-        && !Grants.anyHolds(grants.write(), IcebergUrl.place(job.output()));
-  }
-
-  private boolean awaitsLook() {
-    return restoreCheck.holdsBack(logged().upload());
-  }
-
-  /** Has a cancellation proposed, at once or after the store's next answer. */
-  void cancel(Runnable propose) {
-    LoggedJob job = logged();
-    if (job.ending() == null && awaitsLook()) {
-      held.hold(propose);
-      long before = calls.successes();
-      leader.later(
-          RestoreCheck.PATIENCE_MICROS,
-          () -> {
-            long longer = calls.successes() > before ? RestoreCheck.PATIENCE_MICROS : 0;
-            leader.later(longer, () -> held.release(propose));
-          });
-    } else if (job.upload().publishable() && commit.isStuckWithoutDoubt()) {
-      held.hold(propose);
-    } else {
-      propose.run();
+  void dueBy(Deadlines.Earliest earliest) {
+    deadlines = earliest;
+    if (staging() != null) {
+      leader.schedule(new Event.DeadlineSet(id, dueMicros()));
     }
   }
 
-  /** A cancellation, which loses to a decision to commit. If that is stuck, the job fails. */
-  Change cancellation(String reason) {
-    boolean loses = logged().upload().committing() && !commit.isStuck();
-    if (awaitsLook() && !loses) {
-      return new Change.Ended(
-          id, leader.ending(this, JobState.FAILED, ErrorCode.OUTCOME_UNKNOWN, withoutLook(reason)));
-    }
-    if (!commit.isStuck()) {
-      return new Change.Ended(
-          id, leader.ending(this, JobState.CANCELLED, ErrorCode.CANCELLED, reason));
-    }
-    BlockingCall.Failed cause = commit.lastSetback();
-    String why = "Its commit was given up. %s %s".formatted(reason, cause.message());
-    return new Change.Ended(id, leader.ending(this, JobState.FAILED, cause.code(), why));
+  @Nullable Long dueMicros() {
+    return deadlines.ofAll() instanceof Instant due ? leader.now().microsAt(due) : null;
   }
 
-  private void windUp(LoggedJob job) {
-    if (phase instanceof Phase.Cleaning) {
-      return;
-    }
-    Staging plan = staging();
-    phase = new Phase.Ended(plan);
-    if (job.version() > leader.witnessed()) {
-      // Until the end is witnessed an old disk could undo it, and the job would need its plans.
-      leader.awaitWitness(this);
-    } else if (calls.areOver()) {
-      // A call that is still out could open an upload, or store a plan, after the sweep.
-      phase = new Phase.Cleaning();
-      cleanup.begin(job, plan);
-    }
+  public void fail(ErrorCode code, String message) {
+    failThrough(-1, code, message);
   }
 
-  /** One of this job's changes has been applied. */
-  void applied(Change.OfJob change, boolean accepted) {
-    if (!accepted) {
-      if (change instanceof Change.Pinned && phase instanceof Phase.Pinning) {
-        // A grant was revoked meanwhile, so it pins again under those that are left.
-        phase = new Phase.Waiting();
-      } else if (change.equals(proposedEnd)) {
-        proposedEnd = null;
-      }
-      return;
-    }
-    switch (change) {
-      case Change.Stepped _ -> {
-        execution().stepLogged();
-        usage.runsFrom(leader.now());
-      }
-      case Change.UploadOpened _ -> {
-        commit.uploadChanged(logged());
-        cleanup.openLogged();
-      }
-      case Change.CommitDecided _, Change.UploadDropped _ -> commit.uploadChanged(logged());
-      case Change.Pinned _, Change.Exposed _, Change.Ended _, Change.Cleaned _ -> {}
-    }
-  }
-
-  void callDone(BlockingCall call, BlockingCall.Result result) {
-    calls.returned(result);
-    if (call instanceof BlockingCall.Open) {
-      cleanup.openReturned(result);
-    }
-    LoggedJob job = logged();
-    if (call instanceof BlockingCall.Clean sweep) {
-      cleanup.swept(sweep, result);
-    } else if (job.ending() == null) {
-      take(job, call, result);
-    }
-    boolean answers =
-        call instanceof BlockingCall.Recall
-            ? !(result instanceof BlockingCall.Failed) && (!awaitsLook() || proposedEnd != null)
-            : Commit.settles(call) && !(result instanceof BlockingCall.MustAbort) && !awaitsLook();
-    if (answers) {
-      // They follow in the log whatever the result has led to.
-      held.releaseAll();
-    }
-  }
-
-  private void take(LoggedJob job, BlockingCall call, BlockingCall.Result result) {
-    Precondition granted =
-        call instanceof BlockingCall.Pin pin
-            ? Precondition.stillGranted(job.team(), pin.grants())
-            : Precondition.NONE;
-    if (granted.judge(leader.log(), leader.now().wall()) != null) {
-      // A failure too may tell of what is no longer granted.
-      phase = new Phase.Waiting();
-      return;
-    }
-    switch (result) {
-      case BlockingCall.Sized _ -> throw new IllegalArgumentException("Sizes go to the forecast");
-      case BlockingCall.Pinned(Blob query, InputDigest input) ->
-          leader.propose(new Change.Pinned(id, query, input), granted);
-      case BlockingCall.Loaded loaded -> start(job, loaded);
-      case BlockingCall.Advanced advanced -> execution().advanced(advanced.step());
-      case BlockingCall.DisksSeen() -> execution().disksSeen((BlockingCall.SeeDisks) call);
-      case BlockingCall.InputSeen(String url) ->
-          execution().inputSeen((BlockingCall.SeeDisks) call, url);
-      case BlockingCall.Opened(String uploadId) ->
-          commit.opened(job.upload(), uploadId, cleanup.inDoubt());
-      case BlockingCall.FilesListed list -> commit.listed(list);
-      case BlockingCall.Published() -> end(JobState.SUCCEEDED, null, null);
-      case BlockingCall.NoneRecalled(boolean provisional) ->
-          restoreCheck.foundNone(provisional && !held.hasDecision());
-      case BlockingCall.Unpublished unpublished -> unpublished(job.upload(), unpublished);
-      case BlockingCall.Unsettled unsettled ->
-          calls.retry(commit.afterUnsettled(job.upload(), call, unsettled), unsettled.cause());
-      case BlockingCall.MustAbort mustAbort -> commit.mustAbort(mustAbort);
-      case BlockingCall.BegunBy(String other)
-          when CreationRace.isLostTo(leader.log().find(other), job, restoredUpTo) ->
-          commit.lostRaceTo(other, job, call);
-      case BlockingCall.Vanished _, BlockingCall.BegunBy _
-          when call instanceof BlockingCall.Recall ->
-          commit.giveUpInDoubt();
-      case BlockingCall.Vanished _, BlockingCall.BegunBy _ -> commit.vanished(job.upload());
-      case BlockingCall.Failed failed -> callFailed(job, call, failed);
-      case BlockingCall.Cleaned() -> throw new IllegalStateException("Only an ended job is swept.");
-    }
-  }
-
-  private void unpublished(Upload upload, BlockingCall.Unpublished result) {
-    calls.heldUpBy(result.cause().message());
-    // The object in its way may have replaced one that an upload which is forgotten published.
-    boolean overtaken = result.etag() != null && !result.etag().equals(upload.replaces());
-    if (upload.publishable() && !overtaken) {
-      restoreCheck.foundNone(false);
-    }
-    commit.unpublished(upload, result, held.hasCancel());
-  }
-
-  /** Fails the job if it has yet to pin a table there. Links are judged only when it pins. */
-  void revoked(Grants some) {
-    LoggedJob job = logged();
-    if (job.submitted().confined() && job.query() == null) {
-      job.submission().tables().values().stream()
-          .map(TableDefinition::path)
-          .filter(path -> IcebergUrl.catalogName(path) == null)
-          .filter(path -> Grants.anyHolds(some.read(), IcebergUrl.place(path)))
-          .findFirst()
-          .ifPresent(
-              path ->
-                  fail(
-                      ErrorCode.ACCESS_DENIED,
-                      "The team's grant to read %s has been revoked.".formatted(path)));
-    }
-  }
-
-  private void start(LoggedJob job, BlockingCall.Loaded loaded) {
-    var staging = new Staging(id, requireNonNull(job.query()), loaded);
-    phase = new Phase.Running(new Execution(this, leader, calls, commit, staging));
-    if (inheritedLocalTable && loaded.steps().stream().allMatch(step -> step.logged().outdated())) {
-      // Workers need a folder, which 0.2.0 did not make as it opened an upload.
-      staging.spoilUpload();
-    }
-    leader.schedule(
-        new Event.JobAdded(
-            id, job.team(), dueMicros(), !loaded.steps().isEmpty(), staging.inherited().keySet()));
-  }
-
-  private void callFailed(LoggedJob job, BlockingCall call, BlockingCall.Failed failed) {
-    boolean passing = failed.code().fault() == ErrorCode.Fault.ENVIRONMENT;
-    if (call instanceof BlockingCall.SeeDisks) {
-      execution().diskMissed();
-    }
-    if (call instanceof BlockingCall.Recall && !passing) {
-      lookRefused(call, failed);
-    } else if (call instanceof BlockingCall.Publish) {
-      // The output may be in place, or may yet appear.
-      var doubt = new BlockingCall.Unsettled(failed, BlockingCall.Doubt.LIVE, false);
-      calls.retry(commit.afterUnsettled(job.upload(), call, doubt), failed);
-    } else if (Commit.settles(call)
-        || passing
-        || (job.state() == JobState.COMMITTING && commit.outlivesRefusal())) {
-      calls.retry(call, failed);
-    } else {
-      fail(failed.code(), failed.message());
-    }
-  }
-
-  /** It may not look there, which is often why the job fails. */
-  private void lookRefused(BlockingCall look, BlockingCall.Failed refusal) {
-    calls.heldUpBy(refusal.message());
-    int refusals = restoreCheck.refused();
-    boolean holdsJobUp =
-        failure != null || held.hasDecision() || (admitted && phase instanceof Phase.Waiting);
-    if (restoreCheck.isHopeless() && holdsJobUp) {
-      failInDoubt(withoutLook(failure == null ? "" : failure.message()));
-    } else {
-      calls.runAfterFailures(look, refusals);
-    }
-  }
-
-  private String withoutLook(String cause) {
-    return """
-        The pool may have been restored from a backup, and could not look whether the job had \
-        published at %s since. Find that out before you submit it again. %s %s"""
-        .formatted(logged().output(), cause, requireNonNullElse(calls.trouble(), ""))
-        .strip();
-  }
-
-  void stageComplete(int stage, StageSummary summary) {
-    Staging plan = execution().plan();
-    plan.completed(stage, summary);
-    Upload upload = logged().upload();
-    if (plan.uploadsTo(stage, upload)) {
-      long bytes = summary.results().stream().mapToLong(StageSummary.Result::bytes).sum();
-      usage.uploaded(bytes);
-      var _ = failsWithResultOf(bytes);
-      var _ = enforceLimits();
-    }
-    if (plan.uploadsTo(stage, upload) && failure == null) {
-      List<String> parts = summary.results().stream().map(StageSummary.Result::etag).toList();
-      if (plan.table() instanceof TableOutput table) {
-        commit.written(logged(), new WrittenFiles(table, parts));
-      } else {
-        commit.uploaded(upload, parts);
-      }
-    }
+  void failThrough(int outline, ErrorCode code, String message) {
+    failure = requireNonNullElse(failure, new Failure(code, message, outline));
   }
 
   /** Fails the job if it returns a result, and that would be too large. It says whether it did. */
@@ -460,100 +179,6 @@ final class JobRun implements Commit.Context {
     return tooLarge;
   }
 
-  /** Fails the job if it has used more than its team may, and says whether it did. */
-  boolean enforceLimits() {
-    LoggedJob job = logged();
-    JobLimits limits = leader.log().settings().limitsOf(job.team());
-    if (limits.equals(JobLimits.NONE)
-        || !(staging() instanceof Staging plan)
-        || job.state() != JobState.RUNNING) {
-      return false;
-    }
-    List<StageProfile> inherited =
-        plan.inherited().values().stream().filter(stage -> !plan.isOutdated(stage.id())).toList();
-    JobView view = leader.view(this);
-    String excess =
-        view == null
-            ? null
-            : usage.excess(
-                limits,
-                view,
-                figures.slotS(plan, view, false, leader.now()),
-                inherited,
-                leader.now());
-    if (excess != null) {
-      fail(ErrorCode.LIMIT_EXCEEDED, excess);
-    }
-    return excess != null;
-  }
-
-  /** The job's end stands. Its sweep may take long, and needs no plan. */
-  void dropPlan() {
-    if (phase instanceof Phase.Ended) {
-      phase = new Phase.Ended(null);
-    }
-  }
-
-  void stageFailed(int stage, ErrorCode code, String message) {
-    execution().stageFailed(stage, code, message);
-  }
-
-  void stopSharing() {
-    execution().stopSharing();
-  }
-
-  void dueBy(Deadlines.Earliest earliest) {
-    deadlines = earliest;
-    if (staging() != null) {
-      leader.schedule(new Event.DeadlineSet(id, dueMicros()));
-    }
-  }
-
-  @Nullable Long dueMicros() {
-    return deadlines.ofAll() instanceof Instant due ? leader.now().microsAt(due) : null;
-  }
-
-  @Override
-  public Moment now() {
-    return leader.now();
-  }
-
-  @Override
-  public void log(Change change) {
-    if (change instanceof Change.CommitDecided) {
-      restoreCheck.commitIsNear();
-    }
-    if (change instanceof Change.CommitDecided decision && (awaitsLook() || held.hasCancel())) {
-      held.hold(decision);
-    } else if (change instanceof Change.CommitDecided) {
-      // A revocation may be ahead of it, on the way to the log.
-      leader.propose(change, (_, _) -> lostGrantToWrite(logged()) ? Verdict.TOO_LATE : null);
-    } else {
-      leader.propose(change);
-    }
-  }
-
-  @Override
-  public void fail(ErrorCode code, String message) {
-    failThrough(-1, code, message);
-  }
-
-  void failThrough(int outline, ErrorCode code, String message) {
-    failure = requireNonNullElse(failure, new Failure(code, message, outline));
-  }
-
-  @Override
-  public void failInDoubt(String message) {
-    end(JobState.FAILED, ErrorCode.OUTCOME_UNKNOWN, message);
-  }
-
-  private void end(JobState state, @Nullable ErrorCode code, @Nullable String reason) {
-    // A pool that was restored may have forgotten its decision to publish what it has now found.
-    boolean found = state == JobState.SUCCEEDED && !logged().upload().committing();
-    proposedEnd = new Change.Ended(id, leader.ending(this, state, code, reason), found);
-    log(proposedEnd);
-  }
-
   /** Whether the job's end, if it has one, can be told to clients. */
   boolean endStands() {
     LoggedJob job = logged();
@@ -561,41 +186,6 @@ final class JobRun implements Commit.Context {
     // success would then publish again.
     endStood |= job.ending() != null && job.version() <= leader.witnessed();
     return endStood;
-  }
-
-  /** Whether the decision to commit can be told to clients. An old disk could undo it before. */
-  boolean commitStands() {
-    return commit.decisionStands(leader.witnessed());
-  }
-
-  double secondsRun() {
-    return usage.secondsRun(leader.now());
-  }
-
-  boolean isAdmitted() {
-    return admitted;
-  }
-
-  String id() {
-    return id;
-  }
-
-  @Nullable Instant deadline() {
-    return deadlines.ofTeam();
-  }
-
-  @Nullable String trouble() {
-    return commit.trouble() instanceof String lasting && !calls.areFailing()
-        ? lasting
-        : calls.trouble();
-  }
-
-  @Nullable Staging staging() {
-    return switch (phase) {
-      case Phase.Running(Execution execution) -> execution.plan();
-      case Phase.Ended ended -> ended.plan();
-      case Phase.Waiting _, Phase.Pinning _, Phase.Loading _, Phase.Cleaning _ -> null;
-    };
   }
 
   boolean failedThrough(int outline) {

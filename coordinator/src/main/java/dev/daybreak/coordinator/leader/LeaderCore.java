@@ -33,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SequencedSet;
@@ -226,7 +227,8 @@ public final class LeaderCore {
       case Input.FromPool(Event event) -> pool.hear(event);
       case Input.Proposed(long request, List<Change> changes, Precondition precondition) ->
           outbox.add(new Outbox.Proposal(changes, request, precondition));
-      case Input.CancelAsked cancel -> cancel(cancel);
+      case Input.CancelAsked(long request, String job, String reason, Precondition precondition) ->
+          cancel(job, reason, request, precondition);
       case Input.Appended() -> outbox.committed().forEach(this::apply);
       case Input.Witnessed(long version) -> witnessed(version);
       case Input.CallDone(BlockingCall.Size size, var result) ->
@@ -259,15 +261,16 @@ public final class LeaderCore {
         : room.take(proposal.changes());
   }
 
-  private void cancel(Input.CancelAsked cancel) {
-    JobRun run = runs.get(cancel.job());
+  private void cancel(
+      String job, String reason, @Nullable Long request, Precondition precondition) {
+    JobRun run = runs.get(job);
     Runnable propose =
         () -> {
           Change change =
               run == null || run.logged().ending() != null
                   ? new Change.Barrier()
-                  : run.cancellation(cancel.reason());
-          outbox.add(new Outbox.Proposal(List.of(change), cancel.request(), cancel.precondition()));
+                  : run.cancellation(reason);
+          outbox.add(new Outbox.Proposal(List.of(change), request, precondition));
         };
     if (run == null) {
       propose.run();
@@ -314,6 +317,8 @@ public final class LeaderCore {
       case Change.Requested(_, Change inner) when inner != null -> react(inner, accepted);
       case Change.WeightSet(String team, double weight) when accepted ->
           pool.tell(new Event.TeamWeighted(team, weight));
+      case Change.TeamSet(String team, _) when accepted ->
+          pool.tell(new Event.TeamWeighted(team, log.settings().weight(team)));
       case Change.Stripped _ -> forecasts.forget();
       case Change.Removed removed -> {
         history.applied(removed);
@@ -322,8 +327,8 @@ public final class LeaderCore {
       }
       case Change.GrantsRevoked(String team, Grants some) when accepted -> {
         for (JobRun run : runs.values()) {
-          if (run.logged().team().equals(team)) {
-            run.revoked(some);
+          if (run instanceof QueryRun query && run.logged().team().equals(team)) {
+            query.revoked(some);
             toDrive.add(run);
           }
         }
@@ -335,7 +340,10 @@ public final class LeaderCore {
   }
 
   private JobRun adopt(LoggedJob job, boolean inherited) {
-    var run = new JobRun(job, inherited, restoredUpTo, host);
+    JobRun run =
+        job.action() instanceof Action.RunScript
+            ? new ScriptRun(job, inherited, restoredUpTo, host)
+            : new QueryRun(job, inherited, restoredUpTo, host);
     runs.put(job.id(), run);
     if (job.ending() == null) {
       admission.add(run);
@@ -353,7 +361,9 @@ public final class LeaderCore {
       forecasts.stepped(run.id(), now);
     }
     if (accepted && change instanceof Change.Ended) {
-      pool.tell(new Event.JobEnded(run.id()));
+      if (run instanceof QueryRun) {
+        pool.tell(new Event.JobEnded(run.id()));
+      }
       forecasts.ended(run.logged());
       history.ended(run.logged());
       awaitingPool.remove(run);
@@ -383,7 +393,10 @@ public final class LeaderCore {
       if (ending != null && run.endStands() && finished.add(run)) {
         admission.remove(run);
         plans.release(run);
-        run.dropPlan();
+        if (run instanceof QueryRun query) {
+          query.dropPlan();
+        }
+        Optional.ofNullable(run.logged().parent()).map(runs::get).ifPresent(toDrive::add);
         effects.add(new Effect.Finished(run.id()));
         note(run, ending.state() + (ending.code() == null ? "." : " with " + ending.code() + "."));
       }
@@ -402,7 +415,7 @@ public final class LeaderCore {
           withUnfinished(job, run -> run.stageComplete(stage, summary));
       case Command.StageFailed(String job, int stage, ErrorCode code, String message) ->
           withUnfinished(job, run -> run.stageFailed(stage, code, message));
-      case Command.StopSharing(String job) -> withUnfinished(job, JobRun::stopSharing);
+      case Command.StopSharing(String job) -> withUnfinished(job, QueryRun::stopSharing);
       case Command.HandOver(String reason, int workers, boolean useless) ->
           effects.add(new Effect.HandOver(reason, workers, useless));
       case Command.Notice notice -> {
@@ -414,9 +427,8 @@ public final class LeaderCore {
     }
   }
 
-  private void withUnfinished(String job, Consumer<JobRun> action) {
-    JobRun run = runs.get(job);
-    if (run != null && run.logged().ending() == null) {
+  private void withUnfinished(String job, Consumer<QueryRun> action) {
+    if (runs.get(job) instanceof QueryRun run && run.logged().ending() == null) {
       action.accept(run);
       toDrive.add(run);
     }
@@ -429,7 +441,7 @@ public final class LeaderCore {
     if (now.micros() >= limitsAtMicros && !log.settings().limits().isEmpty()) {
       limitsAtMicros = now.micros() + LIMITS_EVERY_MICROS;
       for (JobRun run : runs.values()) {
-        if (run.enforceLimits()) {
+        if (run instanceof QueryRun query && query.enforceLimits()) {
           toDrive.add(run);
         }
       }
@@ -543,7 +555,22 @@ public final class LeaderCore {
 
     @Override
     public void propose(Change change, Precondition precondition) {
-      outbox.add(new Outbox.Proposal(List.of(change), null, precondition));
+      propose(List.of(change), precondition);
+    }
+
+    @Override
+    public void propose(List<Change> changes, Precondition precondition) {
+      outbox.add(new Outbox.Proposal(changes, null, precondition));
+    }
+
+    @Override
+    public boolean endStands(String job) {
+      return !(runs.get(job) instanceof JobRun run) || run.endStands();
+    }
+
+    @Override
+    public void cancel(String job, String reason) {
+      LeaderCore.this.cancel(job, reason, null, Precondition.NONE);
     }
 
     @Override

@@ -67,6 +67,7 @@ final class LogRoom {
     switch (change) {
       case Change.Submitted submitted -> countJob(submitted.job());
       case Change.Pinned pinned -> countJob(pinned.job());
+      case Change.Turned turned -> countJob(turned.job());
       case Change.Ended ended -> countJob(ended.job());
       case Change.TableSet set -> countTable(set.team(), set.name());
       case Change.Requested(_, Change inner) when inner != null -> applied(inner);
@@ -76,7 +77,10 @@ final class LogRoom {
 
   private void countJob(String id) {
     if (log.find(id) instanceof LoggedJob job && job.ending() == null) {
-      jobs.set(id, job.team(), Footprint.of(job.submitted()) + Footprint.of(job.query()));
+      jobs.set(
+          id,
+          job.team(),
+          Footprint.of(job.submitted()) + Footprint.of(job.query()) + Footprint.of(job.cursor()));
     } else {
       jobs.release(id);
     }

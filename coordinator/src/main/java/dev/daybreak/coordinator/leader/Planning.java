@@ -2,6 +2,7 @@ package dev.daybreak.coordinator.leader;
 
 import dev.daybreak.api.Grants;
 import dev.daybreak.api.Submission;
+import dev.daybreak.api.TableDefinition;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.plan.stage.Stager;
@@ -21,6 +22,17 @@ public interface Planning {
    * @param grants all that it may read; null for an operator's job
    */
   Query compile(Submission submission, Instant at, @Nullable Grants grants);
+
+  /** Lists tables for a statement of a script, within the grants if there are any. */
+  default Map<String, PinnedTable> pin(
+      String team, Map<String, TableDefinition> tables, @Nullable Grants grants) {
+    return Map.of();
+  }
+
+  /** Pins the files that a statement's filters keep. */
+  default Query finish(Query query, @Nullable Grants grants) {
+    return query;
+  }
 
   /** The sizes of those of a job's tables that could be pinned now. */
   default Map<String, Long> tableBytes(Submission submission, @Nullable Grants grants) {

@@ -15,6 +15,7 @@ import dev.daybreak.api.PoolStatus;
 import dev.daybreak.api.SlotSeconds;
 import dev.daybreak.api.StageProfile;
 import dev.daybreak.coordinator.log.Blob;
+import dev.daybreak.coordinator.log.Cursor;
 import dev.daybreak.coordinator.log.Ending;
 import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.LoggedJob;
@@ -93,7 +94,13 @@ public final class Reports {
   }
 
   public JobStatus status(LoggedJob job) {
-    return statuses.computeIfAbsent(job.id(), _ -> workOutStatus(job));
+    // A script's status asks for those of its jobs, which computeIfAbsent does not allow.
+    if (statuses.get(job.id()) instanceof JobStatus known) {
+      return known;
+    }
+    JobStatus status = workOutStatus(job);
+    statuses.put(job.id(), status);
+    return status;
   }
 
   private JobStatus workOutStatus(LoggedJob job) {
@@ -126,14 +133,14 @@ public final class Reports {
     }
     JobRun run = requireNonNull(runs.get(job.id()));
     JobView view = pool.job(job.id());
-    List<StageProfile> stages = needed(Profiles.of(run, view, pool, now));
+    JobTotals totals = totalsOf(run, view);
     Forecasts.End end = forecasts.endOf(run, view, now);
     return new JobStatus(
         job.id(),
         job.submission().name(),
         job.team(),
         state,
-        waitingFor(run, view),
+        totals.waitingFor(),
         null,
         admission.firstUnfinishedUpstream(run).orElse(null),
         job.output(),
@@ -144,11 +151,27 @@ public final class Reports {
         DeadlineState.ofUnfinished(run.deadline(), now.wall(), end.at(), end.known()),
         end.known() ? end.at() : null,
         view != null && view.overrunning(),
-        shown.of(job.id()).progress(),
+        totals.progress(),
+        totals.splits(),
+        totals.splitsDone(),
+        totals.tasksRunning(),
+        totals.slotS());
+  }
+
+  private JobTotals totalsOf(JobRun run, @Nullable JobView view) {
+    if (run.logged().cursor() instanceof Cursor cursor) {
+      boolean ownWait = !run.isAdmitted() || run.trouble() != null;
+      return ScriptReports.totals(
+          run.logged(), cursor, ownWait ? waitingFor(run, view) : null, this);
+    }
+    List<StageProfile> stages = needed(Profiles.of(run, view, pool, now));
+    return new JobTotals(
         stages.stream().mapToLong(StageProfile::splits).sum(),
         stages.stream().mapToLong(StageProfile::splitsDone).sum(),
         stages.stream().mapToInt(StageProfile::tasksRunning).sum(),
-        shown.of(job.id()).slotS());
+        shown.of(run.id()).slotS(),
+        shown.of(run.id()).progress(),
+        waitingFor(run, view));
   }
 
   private static List<StageProfile> needed(JobProfile profile) {
@@ -198,7 +221,7 @@ public final class Reports {
     List<JobStatus> after = upstreamOf(job).map(this::status).toList();
     JobDetail.Time time = timeOf(job, profile);
     List<String> findings = Findings.of(time, profile, status(job).slotS());
-    return new JobDetail(status(job), job.submission(), profile, after, time, findings);
+    return new JobDetail(status(job), job.submission(), profile, after, time, findings, List.of());
   }
 
   private static JobProfile profileOf(Ending ending) {
@@ -262,6 +285,16 @@ public final class Reports {
               new JobProfile(
                   "The plan was too large to keep.", List.of(), last.redone(), last.slotWaitS()));
     }
+    JobTotals totals =
+        run.logged().cursor() instanceof Cursor cursor
+            ? ScriptReports.totals(run.logged(), cursor, null, this)
+            : new JobTotals(
+                needed(last).stream().mapToLong(StageProfile::splits).sum(),
+                needed(last).stream().mapToLong(StageProfile::splitsDone).sum(),
+                0,
+                run.figures().slotS(run.staging(), pool.job(run.id()), true, now),
+                0,
+                null);
     return new Ending(
         state,
         code,
@@ -269,9 +302,9 @@ public final class Reports {
             ? reason
             : reason.substring(0, MAX_REASON_LENGTH) + "...",
         now.wall(),
-        needed(last).stream().mapToLong(StageProfile::splits).sum(),
-        needed(last).stream().mapToLong(StageProfile::splitsDone).sum(),
-        run.figures().slotS(run.staging(), pool.job(run.id()), true, now),
+        totals.splits(),
+        totals.splitsDone(),
+        totals.slotS(),
         profile,
         state == JobState.SUCCEEDED ? forecasts.conditionsOf(run) : null);
   }
@@ -339,6 +372,7 @@ public final class Reports {
     Instant since = requireNonNullElse(asked, now.wall().minus(Outlook.DEFAULT_SPAN));
     List<JobStatus> jobs =
         log.jobs().descendingMap().values().stream()
+            .filter(job -> job.parent() == null)
             .filter(job -> job.ending() == null || !job.ending().at().isBefore(since))
             .map(this::status)
             .toList();
@@ -357,7 +391,7 @@ public final class Reports {
   public List<JobStatus> unfinished() {
     return runs.values().stream()
         .map(JobRun::logged)
-        .filter(job -> !state(job).ended())
+        .filter(job -> job.parent() == null && !state(job).ended())
         .map(this::status)
         .toList();
   }

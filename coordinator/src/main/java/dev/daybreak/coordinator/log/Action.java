@@ -4,7 +4,7 @@ import dev.daybreak.api.Rows;
 import dev.daybreak.plan.table.IcebergUrl;
 import java.util.List;
 
-/** The one effect that a job has. */
+/** The one effect that a job has, or that it is a script, whose statements have the effects. */
 public sealed interface Action {
   /** What a store sees of it, to which a result is one more object. */
   static Action of(String output) {
@@ -26,4 +26,6 @@ public sealed interface Action {
 
   /** Publishes one object in the state store, which the job's team can fetch for a while. */
   record ReturnRows(String url, List<Rows.Column> columns) implements Action {}
+
+  record RunScript(int statements) implements Action {}
 }

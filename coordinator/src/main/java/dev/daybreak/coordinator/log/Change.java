@@ -9,6 +9,7 @@ import dev.daybreak.api.JobLimits;
 import dev.daybreak.api.Rows;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
+import dev.daybreak.api.TeamSettings;
 import dev.daybreak.api.Token;
 import dev.daybreak.plan.table.TargetTable;
 import java.time.Instant;
@@ -47,6 +48,8 @@ public sealed interface Change {
    *     granted
    * @param table how far the table that it writes had got, if the job waits for others
    * @param result the columns of its result, if it returns one
+   * @param script null unless it is one
+   * @param part null unless it is one of a script's statements
    */
   record Submitted(
       String job,
@@ -56,8 +59,33 @@ public sealed interface Change {
       Instant at,
       @JsonSetter(nulls = Nulls.AS_EMPTY) boolean confined,
       @JsonInclude(JsonInclude.Include.NON_NULL) TargetTable.@Nullable Version table,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Rows.Column> result)
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Rows.Column> result,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Script script,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Part part)
       implements Change {
+    /** What a script starts with. Its session is null if it is a new one. */
+    public record Script(int statements, @Nullable Blob session) {}
+
+    /**
+     * Whose statement a job is.
+     *
+     * @param request the same for this statement of any script that has the same team, key and text
+     */
+    public record Part(String script, @Nullable String request) {}
+
+    /** For a query that is a job of its own. */
+    public Submitted(
+        String job,
+        Submission submission,
+        String fingerprint,
+        @Nullable String replaces,
+        Instant at,
+        boolean confined,
+        TargetTable.@Nullable Version table,
+        @Nullable List<Rows.Column> result) {
+      this(job, submission, fingerprint, replaces, at, confined, table, result, null, null);
+    }
+
     /** For a job that is pinned as it is submitted, or that writes no table. */
     public Submitted(
         String job,
@@ -82,6 +110,16 @@ public sealed interface Change {
    * @param input null if a release before 0.4.0 pinned it
    */
   record Pinned(String job, Blob query, @Nullable InputDigest input) implements OfJob {}
+
+  /**
+   * A script's next turn, counting from 0. The jobs that it names are submitted right after it.
+   *
+   * @param session null if it has not changed
+   */
+  record Turned(String job, int number, @Nullable Blob session, Turn turn) implements OfJob {}
+
+  /** A script is to begin no further statement. It ends once the current one has. */
+  record Stopped(String job, String reason) implements OfJob {}
 
   /** The job's next step, counting from 0. */
   record Stepped(String job, int number, Blob step, Instant at) implements OfJob {}
@@ -157,6 +195,9 @@ public sealed interface Change {
   record Requested(Receipt receipt, @Nullable OfSettings change) implements Change {}
 
   record WeightSet(String team, double weight) implements OfSettings {}
+
+  /** Sets those of a team's settings that are not null. */
+  record TeamSet(String team, TeamSettings settings) implements OfSettings {}
 
   record Granted(String team, Grants grants) implements OfSettings {}
 

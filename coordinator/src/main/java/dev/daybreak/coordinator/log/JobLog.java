@@ -37,8 +37,7 @@ public final class JobLog {
   private final Map<String, String> owners = new HashMap<>();
 
   private final Map<String, Integer> unfinishedByTeam = new TreeMap<>();
-  private final Ledger ledger =
-      new Ledger(id -> jobs.get(id) instanceof LoggedJob job && job.ending() == null);
+  private final Ledger ledger = new Ledger(this::isUnfinished);
   private final Receipts receipts = new Receipts();
 
   /** By job, how many unfinished jobs come after it. */
@@ -80,7 +79,8 @@ public final class JobLog {
       }
       case Change.OfJob ofJob -> {
         LoggedJob job = jobs.get(ofJob.job());
-        LoggedJob changed = job == null ? null : job.after(ofJob, now);
+        LoggedJob changed =
+            job == null || passesAStatement(ofJob, job) ? null : job.after(ofJob, now);
         if (changed == null) {
           return Verdict.TOO_LATE;
         }
@@ -116,6 +116,25 @@ public final class JobLog {
     return Verdict.ACCEPTED;
   }
 
+  /** A script neither goes on nor ends while a job of its current statement is unfinished. */
+  private boolean passesAStatement(Change.OfJob change, LoggedJob job) {
+    return (change instanceof Change.Turned || change instanceof Change.Ended)
+        && currentJobsOf(job.id()).stream().anyMatch(this::isUnfinished);
+  }
+
+  private List<String> currentJobsOf(String script) {
+    return jobs.get(script) instanceof LoggedJob job
+            && job.ending() == null
+            && job.cursor() instanceof Cursor cursor
+            && cursor.turn() instanceof Turn turn
+        ? turn.jobs()
+        : List.of();
+  }
+
+  private boolean isUnfinished(@Nullable String id) {
+    return jobs.get(id) instanceof LoggedJob job && job.ending() == null;
+  }
+
   private Verdict applyOnce(Change.Requested requested, long now) {
     if (receipts.find(requested.receipt().request()) instanceof Receipt first) {
       return requireNonNullElse(first.refusal(), Verdict.TOO_LATE);
@@ -136,7 +155,10 @@ public final class JobLog {
 
   /** Whether the job is swept, and no unfinished job has yet to learn how it ended. */
   public boolean mayRemove(String id) {
-    return jobs.get(id) instanceof LoggedJob job && job.cleaned() && !dependents.containsKey(id);
+    return jobs.get(id) instanceof LoggedJob job
+        && job.cleaned()
+        && !dependents.containsKey(id)
+        && !isUnfinished(job.parent());
   }
 
   private Verdict judge(Change.Submitted submitted) {
@@ -148,6 +170,12 @@ public final class JobLog {
     }
     if (jobs.containsKey(submitted.job())) {
       return new Verdict.Refused(ErrorCode.INTERNAL_ERROR, "The job's id is taken. Submit again.");
+    }
+    if (submitted.part() instanceof Change.Submitted.Part part) {
+      // Its script has been admitted, and the turn that names it is right before it in the log.
+      return currentJobsOf(part.script()).contains(submitted.job())
+          ? Verdict.ACCEPTED
+          : Verdict.TOO_LATE;
     }
     String owner = owners.get(submission.output());
     if (owner != null) {
@@ -206,7 +234,10 @@ public final class JobLog {
    * One job writes an object. Any number write to a table, whose commits are put in order there.
    */
   private static String claimOf(LoggedJob job) {
-    return job.action() instanceof Action.WriteTable ? job.id() : job.output();
+    return switch (job.action()) {
+      case Action.WriteTable _, Action.RunScript _ -> job.id();
+      case Action.WriteObject _, Action.ReturnRows _ -> job.output();
+    };
   }
 
   private void remove(String id) {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param pinnedAt the log's version by which its input was pinned
  * @param exposedAt the log's version after which its output may have been published: that of its
  *     first decision to commit, or of the first cold start that it lived through
+ * @param cursor null unless it is a script that has not been stripped
  */
 public record LoggedJob(
     long number,
@@ -35,7 +36,11 @@ public record LoggedJob(
     @Nullable Ending ending,
     boolean cleaned,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long pinnedAt,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long exposedAt) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long exposedAt,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Cursor cursor) {
+
+  /** The pattern of ids. That of a script's statement begins with the script's. */
+  public static final String ID = "j[0-9a-f]{16}(?:-[-0-9a-z]+)?";
 
   /** Notes the first version that shows each, also of a job that an older release stored. */
   public LoggedJob {
@@ -50,7 +55,19 @@ public record LoggedJob(
   static LoggedJob of(Change.Submitted submitted, long version) {
     Upload upload = Upload.first(submitted.replaces());
     return new LoggedJob(
-        version, version, submitted, null, null, List.of(), null, upload, null, false, null, null);
+        version,
+        version,
+        submitted,
+        null,
+        null,
+        List.of(),
+        null,
+        upload,
+        null,
+        false,
+        null,
+        null,
+        submitted.script() == null ? null : Cursor.START);
   }
 
   public String id() {
@@ -69,7 +86,15 @@ public record LoggedJob(
     return submission().output();
   }
 
+  /** The script whose statement it is, if any. */
+  public @Nullable String parent() {
+    return submitted.part() instanceof Change.Submitted.Part part ? part.script() : null;
+  }
+
   public Action action() {
+    if (submitted.script() instanceof Change.Submitted.Script script) {
+      return new Action.RunScript(script.statements());
+    }
     return submitted.result() instanceof List<Rows.Column> columns
         ? new Action.ReturnRows(output(), columns)
         : Action.of(output());
@@ -82,7 +107,9 @@ public record LoggedJob(
     if (upload.committing()) {
       return JobState.COMMITTING;
     }
-    return steps.isEmpty() ? JobState.WAITING : JobState.RUNNING;
+    return steps.isEmpty() && (cursor == null || cursor.turn() == null)
+        ? JobState.WAITING
+        : JobState.RUNNING;
   }
 
   /** Whether its SQL, tables, parameters and profile have been dropped. */
@@ -114,11 +141,15 @@ public record LoggedJob(
             submitted.at(),
             submitted.confined(),
             null,
-            submitted.result());
+            submitted.result(),
+            submitted.script() instanceof Change.Submitted.Script script
+                ? new Change.Submitted.Script(script.statements(), null)
+                : null,
+            submitted.part());
     Ending end = requireNonNull(ending).withoutProfile();
     return new LoggedJob(
         number, now, kept, query, input, steps, startedAt, upload, end, cleaned, pinnedAt,
-        exposedAt);
+        exposedAt, null);
   }
 
   /** The job after a change, or null if the change has come too late. */
@@ -127,7 +158,7 @@ public record LoggedJob(
       return change instanceof Change.Cleaned && !cleaned
           ? new LoggedJob(
               number, now, submitted, null, input, List.of(), startedAt, upload, ending, true,
-              pinnedAt, exposedAt)
+              pinnedAt, exposedAt, cursor)
           : null;
     }
     return switch (change) {
@@ -145,7 +176,8 @@ public record LoggedJob(
                   null,
                   false,
                   pinnedAt,
-                  exposedAt)
+                  exposedAt,
+                  cursor)
               : null;
       case Change.Stepped stepped ->
           query != null && stepped.number() == steps.size() ? withStep(stepped, now) : null;
@@ -162,6 +194,12 @@ public record LoggedJob(
           attempt == upload.attempt() ? with(upload.next(keyAbsent, leftOpen), now) : null;
       case Change.Ended(_, Ending proposed, boolean fromStore) ->
           mayEnd(proposed, fromStore) ? ended(proposed, now) : null;
+      case Change.Turned turned ->
+          cursor != null && cursor.after(turned) instanceof Cursor next
+              ? with(next, requireNonNullElse(startedAt, turned.turn().at()), now)
+              : null;
+      case Change.Stopped(_, String reason) ->
+          cursor == null ? null : with(cursor.cancelledFor(reason), startedAt, now);
       case Change.Cleaned _ -> null;
     };
   }
@@ -169,6 +207,9 @@ public record LoggedJob(
   // Invariant: a job whose output can still appear ends only in success. Otherwise a paused
   // leader could publish the output of a job that has been reported cancelled or failed.
   private boolean mayEnd(Ending how, boolean fromStore) {
+    if (cursor != null && action() instanceof Action.RunScript(int statements)) {
+      return cursor.mayEnd(how, statements);
+    }
     return switch (how.state()) {
       case SUCCEEDED -> upload.committing() || fromStore;
       case FAILED -> !upload.publishable() || how.code() == ErrorCode.OUTCOME_UNKNOWN;
@@ -182,25 +223,31 @@ public record LoggedJob(
     Instant started = requireNonNullElse(startedAt, stepped.at());
     return new LoggedJob(
         number, now, submitted, query, input, longer, started, upload, null, false, pinnedAt,
-        exposedAt);
+        exposedAt, cursor);
   }
 
   private LoggedJob with(Upload next, long now) {
     return new LoggedJob(
         number, now, submitted, query, input, steps, startedAt, next, null, false, pinnedAt,
-        exposedAt);
+        exposedAt, cursor);
+  }
+
+  private LoggedJob with(Cursor next, @Nullable Instant started, long now) {
+    return new LoggedJob(
+        number, now, submitted, query, input, steps, started, upload, null, false, pinnedAt,
+        exposedAt, next);
   }
 
   private LoggedJob exposed(long after, long now) {
     return new LoggedJob(
         number, now, submitted, query, input, steps, startedAt, upload, null, false, pinnedAt,
-        after);
+        after, cursor);
   }
 
   private LoggedJob ended(Ending how, long now) {
     Upload closed = upload.closed(how.state() == JobState.SUCCEEDED);
     return new LoggedJob(
         number, now, submitted, query, input, steps, startedAt, closed, how, false, pinnedAt,
-        exposedAt);
+        exposedAt, cursor);
   }
 }

@@ -5,10 +5,12 @@ import com.fasterxml.jackson.annotation.Nulls;
 import dev.daybreak.api.Grants;
 import dev.daybreak.api.JobLimits;
 import dev.daybreak.api.TableDefinition;
+import dev.daybreak.api.TeamSettings;
 import dev.daybreak.api.Token;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param operatorPool the id of the credentials under which it was replaced, if that is known
  * @param limits by team
  * @param planning by subject, how often costly planning has begun since it last ended
+ * @param dialects by team, that of the jobs that name none
  */
 public record Settings(
     long version,
@@ -35,14 +38,16 @@ public record Settings(
     @Nullable String operator,
     @Nullable String operatorPool,
     @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, JobLimits> limits,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Integer> planning) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Integer> planning,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> dialects) {
 
   /** A subject stays only if its leader was lost and it never came again. */
   private static final int MAX_SUBJECTS = 100;
 
   public static final Settings EMPTY =
       new Settings(
-          0, Map.of(), Map.of(), Map.of(), List.of(), Map.of(), null, null, Map.of(), Map.of());
+          0, Map.of(), Map.of(), Map.of(), List.of(), Map.of(), null, null, Map.of(), Map.of(),
+          Map.of());
 
   public double weight(String team) {
     return weights.getOrDefault(team, 1.0);
@@ -76,7 +81,8 @@ public record Settings(
         operator,
         operatorPool,
         limits,
-        planning);
+        planning,
+        dialects);
   }
 
   Settings after(Change.OfSettings change, long now) {
@@ -89,7 +95,12 @@ public record Settings(
     String newOperatorPool = operatorPool;
     var newLimits = new TreeMap<>(limits);
     var newPlanning = new LinkedHashMap<>(planning);
+    var newDialects = new TreeMap<>(dialects);
     switch (change) {
+      case Change.TeamSet(String team, TeamSettings set) -> {
+        Optional.ofNullable(set.weight()).ifPresent(weight -> newWeights.put(team, weight));
+        Optional.ofNullable(set.dialect()).ifPresent(dialect -> newDialects.put(team, dialect));
+      }
       case Change.Granted(String team, Grants more) ->
           newGrants.put(team, grantsOf(team).plus(more));
       case Change.GrantsRevoked(String team, Grants some) ->
@@ -132,6 +143,7 @@ public record Settings(
         newOperator,
         newOperatorPool,
         newLimits,
-        newPlanning);
+        newPlanning,
+        newDialects);
   }
 }

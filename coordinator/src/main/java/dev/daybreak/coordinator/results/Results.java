@@ -5,9 +5,13 @@ import static java.util.Objects.requireNonNull;
 import dev.daybreak.api.Rows;
 import dev.daybreak.coordinator.disks.StateFolder;
 import dev.daybreak.coordinator.log.Action;
+import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.OutputFormat;
+import dev.daybreak.plan.Type;
+import dev.daybreak.script.Variables;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
@@ -18,6 +22,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +37,7 @@ public final class Results {
 
   private static final int MAX_ROW_BYTES = 4 << 20;
   private static final int PIECE_BYTES = 2 << 20;
-  private static final Pattern NAME = Pattern.compile("(j[0-9a-f]{16})\\.(csv|parquet)");
+  private static final Pattern NAME = Pattern.compile("(" + LoggedJob.ID + ")\\.(csv|parquet)");
 
   private final ObjectStore store;
   private final StateFolder state;
@@ -54,6 +59,18 @@ public final class Results {
       case Rows.PARQUET_OUTPUT -> folder + job + ".parquet";
       default -> null;
     };
+  }
+
+  /** The same for a statement of a script. */
+  public String urlFor(String job, OutputFormat format) {
+    return requireNonNull(
+        urlFor(job, format == OutputFormat.CSV ? Rows.OUTPUT : Rows.PARQUET_OUTPUT));
+  }
+
+  /** The one value that a job has written for a variable; empty if it has expired. */
+  public Optional<Literal> valueOf(String job, Type type) {
+    String url = urlFor(job, OutputFormat.PARQUET);
+    return state.call(() -> store.head(url).map(_ -> Variables.read(store, url, type)));
   }
 
   public boolean holds(String url) {
@@ -86,6 +103,13 @@ public final class Results {
     throw new JobException(
         ErrorCode.LIMIT_EXCEEDED,
         "A row of this result is over %d MiB. Fetch it as a file.".formatted(MAX_ROW_BYTES >> 20));
+  }
+
+  /** The first page. That of a Parquet file has only the columns. */
+  public Rows first(Action.ReturnRows result) {
+    return OutputFormat.of(result.url()) == OutputFormat.CSV
+        ? rows(result, 0)
+        : new Rows(result.columns(), List.of(), null);
   }
 
   public Rows.Piece piece(Action.ReturnRows result, long from) {

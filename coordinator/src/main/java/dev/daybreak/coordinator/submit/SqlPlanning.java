@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.Grants;
 import dev.daybreak.api.Submission;
+import dev.daybreak.api.TableDefinition;
 import dev.daybreak.coordinator.leader.PlanSize;
 import dev.daybreak.coordinator.leader.Planning;
 import dev.daybreak.coordinator.log.Stored;
@@ -94,6 +95,17 @@ public final class SqlPlanning implements Planning {
             Stored.digest(team + " " + job.sql() + new TreeMap<>(job.parameters())),
             pinned.values(),
             () -> plan(job.sql(), pinned, target, environment));
+    return finish(query, grants);
+  }
+
+  @Override
+  public Map<String, PinnedTable> pin(
+      String team, Map<String, TableDefinition> tables, @Nullable Grants grants) {
+    return pinning.pin(team, tables, grants);
+  }
+
+  @Override
+  public Query finish(Query query, @Nullable Grants grants) {
     return KeptFiles.pin(query, store, file -> pinning.requireGranted(file, grants));
   }
 
@@ -122,7 +134,11 @@ public final class SqlPlanning implements Planning {
 
   private static Query plan(
       String sql, Map<String, PinnedTable> listed, QueryTarget target, Environment environment) {
-    Query query = QueryPlans.plan(environment.parse(sql), listed, target, environment);
+    return checked(QueryPlans.plan(environment.parse(sql), listed, target, environment));
+  }
+
+  /** Refuses a plan that is too large for a leader. Call it within the plan's budget. */
+  static Query checked(Query query) {
     var _ = PlanSize.check(query.select());
     // Each leader explains it as it loads it, and all jobs wait for that.
     var _ = Explain.of(query);

@@ -51,6 +51,7 @@ final class Clients {
     // Now and then two jobs want the same key.
     int key = world.faults.contains(Fault.KEY_TAKEN) && world.chance(0.2) ? 0 : recipe.number();
     String output = world.table == null ? "s3://out/" + key + ".csv" : SimTable.URL;
+    output = world.scripts == null ? output : Submission.NO_OUTPUT;
     Store.Stored existing = world.store.objects.get(output);
     String replaces = existing != null && world.chance(0.7) ? existing.etag() : null;
     List<String> earlier = world.promises.acknowledgedJobs();
@@ -66,15 +67,36 @@ final class Clients {
             "key" + recipe.number(),
             world.chance(0.3) ? wallAt(world.time.now() + world.between(SECOND, MINUTE)) : null,
             !earlier.isEmpty() && world.chance(0.1) ? List.of(world.pick(earlier)) : List.of());
-    offer(recipe, submission, replaces);
+    offer(
+        recipe,
+        submission,
+        replaces,
+        world.scripts == null
+            ? null
+            : new Change.Submitted.Script(world.scripts.draw(recipe), null));
   }
 
-  private void offer(Recipe recipe, Submission submission, @Nullable String replaces) {
+  private void offer(
+      Recipe recipe,
+      Submission submission,
+      @Nullable String replaces,
+      Change.Submitted.@Nullable Script script) {
     if (!unanswered.contains(recipe.number())) {
       return;
     }
     String id = "j" + ++tries + "-" + recipe.number();
-    var change = Change.Submitted.of(id, submission, replaces, wallAt(world.time.now()));
+    var change =
+        new Change.Submitted(
+            id,
+            submission,
+            "",
+            replaces,
+            wallAt(world.time.now()),
+            false,
+            null,
+            null,
+            script,
+            null);
     world.promises.offered(change);
     ask(
         request -> new Input.Proposed(request, List.of(change)),
@@ -87,7 +109,7 @@ final class Clients {
             case Verdict.TooLate() -> throw new Violation("A submission was called too late");
           }
         });
-    world.time.after(PATIENCE, () -> offer(recipe, submission, replaces));
+    world.time.after(PATIENCE, () -> offer(recipe, submission, replaces, script));
   }
 
   void cancel(String job) {

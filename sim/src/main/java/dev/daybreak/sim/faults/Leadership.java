@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,7 @@ final class Leadership {
     replica = JobLog.of(group.log.since(0));
     ObjectStore store = world.store.from(host.name);
     calls = new BlockingCalls(store, Consensus.STATE_URL, new RecipePlanning(world), _ -> {});
+    Optional.ofNullable(world.scripts).ifPresent(calls::with);
     witnessSession =
         new WitnessSession(
             new Witness(store, Consensus.STATE_URL),

@@ -23,6 +23,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +90,7 @@ final class Promises {
     String job = requireNonNull(object.owner());
     require(Arrays.equals(object.bytes(), world.recipe(job).answer()), "%s's output is wrong", job);
     require(published.add(job), "%s was published twice", job);
+    Optional.ofNullable(world.scripts).ifPresent(scripts -> scripts.tookEffect(job));
     require(!ended.containsKey(job), "%s was published after it had ended", job);
     require(
         old == null || old.etag().equals(requireNonNull(offered.get(job)).replaces()),
@@ -150,13 +153,19 @@ final class Promises {
         "%s ended in two ways, the second being %s",
         job,
         status.state());
+    if (world.scripts instanceof SimScripts scripts && offered.containsKey(job)) {
+      scripts.reported(status);
+      if (status.state() == JobState.SUCCEEDED) {
+        published.add(job);
+      }
+    }
     require(
         published.contains(job) == (status.state() == JobState.SUCCEEDED) || isInDoubt(status),
         "%s is %s, and the store says otherwise",
         job,
         status.state());
     require(
-        status.state() != JobState.CANCELLED || cancelled.contains(job),
+        status.state() != JobState.CANCELLED || cancelled.contains(SimScripts.scriptOf(job)),
         "Nobody cancelled %s",
         job);
     require(
@@ -171,11 +180,17 @@ final class Promises {
   }
 
   private boolean deserved(JobStatus failure) {
-    if (String.valueOf(failure.reason()).startsWith("Its commit was given up.")) {
-      return cancelled.contains(failure.id());
+    String script = SimScripts.scriptOf(failure.id());
+    if (String.valueOf(failure.reason())
+        .matches("(?s).*Its (commit|change of the catalog) was given up.*")) {
+      return cancelled.contains(script);
+    }
+    if (world.scripts != null && script.equals(failure.id()) && failedThroughAStatement(failure)) {
+      return true;
     }
     Recipe.Flaw flaw = world.recipe(failure.id()).flaw();
     return switch (ErrorCode.valueOf(requireNonNull(failure.errorCode()))) {
+      case UNKNOWN_NAME -> world.scripts != null && world.scripts.isWrong(script);
       case BAD_DATA -> flaw == Recipe.Flaw.BAD_DATA;
       case INTERNAL_ERROR -> flaw == Recipe.Flaw.THROWS || flaw == Recipe.Flaw.KILLS_WORKER;
       case OUTPUT_EXISTS -> wasTaken(failure.output());
@@ -194,6 +209,15 @@ final class Promises {
                   upstream -> !published.contains(upstream) || isInDoubt(ended.get(upstream)));
       default -> false;
     };
+  }
+
+  /** That statement's own failure has been judged. */
+  private boolean failedThroughAStatement(JobStatus script) {
+    return ended.values().stream()
+        .anyMatch(
+            job ->
+                job.id().startsWith(script.id() + "-")
+                    && Objects.equals(job.errorCode(), script.errorCode()));
   }
 
   private boolean wasTaken(String output) {

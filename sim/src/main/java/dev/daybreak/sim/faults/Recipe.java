@@ -145,7 +145,7 @@ record Recipe(int number, List<Operator> operators, Flaw flaw, int flawedRecord)
 
   /** The number is written at the end of a job's SQL and of its id. */
   static int numberIn(String text) {
-    return Integer.parseInt(text.substring(text.lastIndexOf('-') + 1));
+    return Integer.parseInt(text.split("-", -1)[1]);
   }
 
   /** The reference run: what one operator writes, computed in one piece. */

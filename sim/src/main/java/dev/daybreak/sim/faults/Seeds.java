@@ -17,9 +17,11 @@ public final class Seeds {
     long first = Long.parseLong(arguments[0]);
     long count = Long.parseLong(arguments[1]);
     BiFunction<Long, @Nullable Consumer<String>, Simulation.Outcome> simulation =
-        arguments.length > 2 && arguments[2].equals("tables")
-            ? Simulation::runTables
-            : Simulation::run;
+        switch (arguments.length > 2 ? arguments[2] : "") {
+          case "tables" -> Simulation::runTables;
+          case "scripts" -> Simulation::runScripts;
+          default -> Simulation::run;
+        };
     if (count == 1) {
       System.out.println(simulation.apply(first, System.out::println));
       return;

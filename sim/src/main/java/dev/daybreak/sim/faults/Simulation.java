@@ -74,7 +74,17 @@ public final class Simulation {
 
   /** The same, with jobs that all append to one table. */
   public static Outcome runTables(long seed, @Nullable Consumer<String> tracer) {
+    return runTables(new World(seed, tracer), seed);
+  }
+
+  /** The same, with scripts that also change a catalog. */
+  public static Outcome runScripts(long seed, @Nullable Consumer<String> tracer) {
     World world = new World(seed, tracer);
+    world.scripts = new SimScripts(world);
+    return runTables(world, seed);
+  }
+
+  private static Outcome runTables(World world, long seed) {
     SimTable table = new SimTable(world);
     world.table = table;
     Simulation simulation = new Simulation(world);

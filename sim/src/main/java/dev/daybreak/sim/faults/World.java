@@ -46,6 +46,9 @@ final class World {
   /** If not null, jobs write to this in place of objects. */
   @Nullable SimTable table;
 
+  /** If not null, every job is a script. */
+  @Nullable SimScripts scripts;
+
   final Tuning tuning;
 
   private final @Nullable Consumer<String> tracer;

@@ -31,6 +31,16 @@ class SimulationTest {
   }
 
   @Test
+  void eachStatementOfAScriptActsOnceAndInOrder() {
+    for (long seed = 1; seed <= 60; seed++) {
+      long chosen = seed;
+      assertThatCode(() -> Simulation.runScripts(chosen, null))
+          .as("scripts/simulate faults %d 1 scripts", seed)
+          .doesNotThrowAnyException();
+    }
+  }
+
+  @Test
   void aSeedOfTablesReplaysExactly() {
     for (long seed = 1; seed <= 10; seed++) {
       assertThat(Simulation.runTables(seed, null)).isEqualTo(Simulation.runTables(seed, _ -> {}));

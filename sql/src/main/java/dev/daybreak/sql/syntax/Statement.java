@@ -11,11 +11,24 @@ public sealed interface Statement extends Syntax
         CatalogStatement,
         Statement.Setting,
         Statement.Temporary,
+        Statement.Reset,
+        Statement.Use,
+        Statement.DropTemporary,
         Statement.DropView,
         Statement.Tuning,
         Statement.Command {
   /** {@code SET name = value}. */
   record Setting(Position at, String name, String value) implements Statement {}
+
+  /** Takes back one SET, or all. */
+  record Reset(Position at, @Nullable String name) implements Statement {}
+
+  /** Chooses the namespace of bare names. */
+  record Use(Position at, Name namespace) implements Statement {}
+
+  /** DROP TEMPORARY VARIABLE, or else DROP TEMPORARY FUNCTION. */
+  record DropTemporary(Position at, boolean variable, String name, boolean ifExists)
+      implements Statement {}
 
   /** Defines a name for the rest of its script. */
   sealed interface Temporary extends Statement {
@@ -23,11 +36,17 @@ public sealed interface Statement extends Syntax
   }
 
   /** A temporary view, or a query that CACHE TABLE names. */
-  record View(Position at, String name, List<Name> columns, Query query) implements Temporary {}
+  record View(Position at, String name, boolean replaces, List<Name> columns, Query query)
+      implements Temporary {}
 
   /** DECLARE, or else SET VARIABLE, which keeps the declared type. */
   record Variable(
-      Position at, String name, boolean declares, @Nullable TypeName type, Expression value)
+      Position at,
+      String name,
+      boolean declares,
+      boolean replaces,
+      @Nullable TypeName type,
+      Expression value)
       implements Temporary {}
 
   record ValueFunction(

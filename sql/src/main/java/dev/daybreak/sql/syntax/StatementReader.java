@@ -20,6 +20,8 @@ import dev.daybreak.sql.grammar.SqlParser.ShowContext;
 import dev.daybreak.sql.grammar.SqlParser.StatementContext;
 import dev.daybreak.sql.grammar.SqlParser.TypeContext;
 import dev.daybreak.sql.grammar.SqlParser.UncacheContext;
+import dev.daybreak.sql.grammar.SqlParser.UseContext;
+import dev.daybreak.sql.grammar.SqlParser.UtilityContext;
 import dev.daybreak.sql.syntax.Expression.Null;
 import dev.daybreak.sql.syntax.Expression.Subquery;
 import java.util.List;
@@ -61,15 +63,18 @@ final class StatementReader {
       case CreateViewContext view
           when (view.TEMP() != null || view.TEMPORARY() != null)
               && view.GLOBAL() == null
+              && view.ifNotExists() == null
               && view.viewColumn().stream().allMatch(column -> column.type() == null)
               && view.query() != null ->
           new Statement.View(
               at,
               name(view.target()),
+              view.REPLACE() != null,
               view.viewColumn().stream().map(column -> terminals.name(column.name())).toList(),
               queries.query(view.query()));
       case CacheContext cache when cache.query() != null ->
-          new Statement.View(at, name(cache.target()), List.of(), queries.query(cache.query()));
+          new Statement.View(
+              at, name(cache.target()), false, List.of(), queries.query(cache.query()));
       case CacheContext _, UncacheContext _, RefreshContext _ -> new Statement.Tuning(at);
       case DropContext drop
           when drop.VIEW() != null && drop.target().getStart().equals(drop.target().getStop()) ->
@@ -79,6 +84,7 @@ final class StatementReader {
               at,
               name(declare.name()),
               true,
+              declare.REPLACE() != null,
               type(declare.type()),
               declare.expr() == null ? new Null(at) : queries.exprs.expr(declare.expr()));
       case SetVariableContext set
@@ -87,13 +93,16 @@ final class StatementReader {
               at,
               name(set.assignments().path(0)),
               false,
+              true,
               null,
               queries.exprs.expr(set.assignments().expr(0)));
       case CreateFunctionContext function when function.RETURN() == null ->
           new Statement.Command(at, "A function in Java");
       case CreateFunctionContext function
           when function.TEMP() != null || function.TEMPORARY() != null ->
-          function(function, name(function.path()));
+          function.ifNotExists() == null
+              ? function(function, name(function.path()))
+              : new Statement.Command(at, "A TEMPORARY function with IF NOT EXISTS");
       case CreateFunctionContext function ->
           catalog.createFunction(
               function, function(function, terminals.path(function.path()).last()));
@@ -106,11 +115,22 @@ final class StatementReader {
               && view.query() != null ->
           catalog.createView(view);
       case CreateViewContext _ ->
-          new Statement.Command(at, "A view that is GLOBAL, or of anything but a query");
+          new Statement.Command(
+              at,
+              "A view that is GLOBAL, TEMPORARY with IF NOT EXISTS, or of anything but a query");
       case CreateSchemaContext schema -> catalog.createSchema(schema);
       case DropContext drop
           when drop.TEMP() == null && drop.TEMPORARY() == null && drop.VARIABLE() == null ->
           catalog.drop(drop);
+      case DropContext drop when drop.VARIABLE() != null || drop.FUNCTION() != null ->
+          new Statement.DropTemporary(
+              at, drop.VARIABLE() != null, name(drop.target()), drop.EXISTS() != null);
+      case UseContext use when use.CATALOG() == null ->
+          new Statement.Use(at, queries.target(use.target()));
+      case UtilityContext reset when reset.RESET() != null -> {
+        String name = reset.getText().substring("RESET".length()).replace("`", "");
+        yield new Statement.Reset(at, name.isEmpty() ? null : name);
+      }
       case AlterContext alter -> catalog.alter(alter);
       case CommentOnContext comment -> catalog.comment(comment);
       case ShowContext show -> catalog.show(show);

@@ -43,6 +43,9 @@ public final class SyntaxTrees {
               Window.Reference _,
               Statement.Command _,
               Statement.Setting _,
+              Statement.Reset _,
+              Statement.Use _,
+              Statement.DropTemporary _,
               Statement.DropView _,
               Statement.Tuning _ ->
               parts;

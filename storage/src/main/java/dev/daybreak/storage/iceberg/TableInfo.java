@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name as the catalog spells it
  * @param url by which jobs name it, with its folder
- * @param receipt the newest that it has
+ * @param receipts the last jobs that have changed it, the newest first
  * @param properties without Daybreak's own
  * @param snapshots the oldest first
  */
@@ -29,7 +29,7 @@ public record TableInfo(
     String name,
     String url,
     String uuid,
-    @Nullable String receipt,
+    List<String> receipts,
     List<Column> columns,
     List<PartitionField> partitioning,
     Map<String, String> properties,
@@ -70,7 +70,7 @@ public record TableInfo(
         name,
         url,
         String.valueOf(table.uuid()),
-        Receipts.of(table).newest(),
+        Receipts.of(table).jobs(),
         columnsOf(table.schema()),
         table.spec().fields().stream()
             .filter(field -> !field.transform().isVoid())
@@ -112,6 +112,10 @@ public record TableInfo(
   /** Whether a property is Daybreak's own record, which no statement may set. */
   public static boolean isOwn(String key) {
     return key.startsWith("daybreak.");
+  }
+
+  public @Nullable String receipt() {
+    return receipts.isEmpty() ? null : receipts.getFirst();
   }
 
   public String folder() {

@@ -1,0 +1,92 @@
+"""Scripts, through every interface, on a pool with a REST catalog."""
+
+import json
+import signal
+
+import pytest
+from conftest import Cluster, until
+
+from daybreak import JobFailed, Refused, State
+
+SCRIPT = """
+SET least=5;
+USE lake;
+DECLARE total BIGINT;
+CREATE TEMP VIEW large AS SELECT * FROM sales WHERE amount > ${least};
+SET VAR total = (SELECT sum(amount) FROM large);
+SELECT assert_true(count(*) = 2, 'wrong count') FROM large;
+CREATE TABLE ${name} AS SELECT city, total FROM large;
+INSERT INTO ${name} VALUES ('Rome', total + 1)
+"""
+ROWS = [("Lima", 18), ("Oslo", 18), ("Rome", 19)]
+
+
+def test_a_script_runs_however_it_is_sent(cluster: Cluster) -> None:
+    client, folder = cluster.client, cluster.folder
+    file = folder / "script.sql"
+    file.write_text(SCRIPT)
+    table = f"sales={cluster.sales}"
+    cluster.command("team", "set", "default", "--dialect", "spark")
+
+    job = cluster.command("submit", file, "--table", table, "--param", "name=submitted", "--wait").strip()
+    statements = json.loads(cluster.command("status", job, "--json"))["statements"]
+    assert [(each["line"], each["state"]) for each in statements] == [(line, "succeeded") for line in range(2, 10)]
+    assert [part["id"] for each in statements for part in each["jobs"]] == [f"{job}-{n}" for n in (5, 6, 7, 8)]
+    assert [each.id for each in client.jobs()] == [job]
+    assert "CREATE TABLE ${name}" in cluster.command("status", job)
+
+    night = {"name": "night", "sql": "script.sql", "params": {"name": "nightly"}}
+    (folder / "night.json").write_text(json.dumps({"tables": {"sales": "sales.csv"}, "jobs": [night]}))
+    cluster.command("night", folder / "night.json", "--data", folder, "--output", folder)
+
+    asked = f"{SCRIPT}; SELECT * FROM asked"
+    assert list(client.query(asked, tables={"sales": cluster.sales}, parameters={"name": "asked"})) == ROWS
+    for name in ("submitted", "nightly"):
+        assert list(client.query(f"SELECT * FROM lake.{name}")) == ROWS
+    assert cluster.command("sql", "INSERT INTO lake.asked VALUES ('Bern', 1)") == ""
+    assert (
+        cluster.command("sql", "--dialect", "duckdb", "DELETE FROM lake.asked; SELECT count(*) n FROM lake.asked")
+        == "n\n0\n"
+    )
+
+
+def test_a_script_stops_at_its_first_failure_or_when_cancelled(cluster: Cluster) -> None:
+    client = cluster.client
+    with pytest.raises(Refused, match="Line 2"):
+        client.submit("CREATE TABLE lake.stops AS SELECT 1 AS n;\nSELEC 2", dialect="spark")
+
+    script = """CREATE TABLE lake.stops AS SELECT 1 AS n;
+        SELECT raise_error(concat('found ', n)) FROM lake.stops;
+        INSERT INTO lake.stops VALUES (2)"""
+    job = client.wait(client.submit(script, dialect="spark").id)
+    with pytest.raises(JobFailed, match="(?s)Statement 2 of 3 failed. Statement 1 has run.*found 1"):
+        job.check()
+    assert [(each.state, each.changed) for each in client.statements(job.id)] == [
+        (State.SUCCEEDED, True),
+        (State.FAILED, False),
+        (None, False),
+    ]
+
+    cluster.hold_work()
+    job = client.submit("INSERT INTO lake.stops VALUES (3); DROP TABLE lake.stops", dialect="spark")
+    later = client.submit("DROP TABLE lake.stops", dialect="spark", after=[job.id])
+    until(lambda: client.statements(job.id)[0].state)
+    client.cancel(job.id)
+    cluster.release_work()
+    assert client.wait(job.id).state is State.CANCELLED
+    assert client.wait(later.id).error_code == "UPSTREAM_FAILED"
+    assert list(client.query("SELECT * FROM lake.stops")) == [(1,)]
+
+
+def test_each_statement_acts_once_while_leaders_are_killed(cluster: Cluster) -> None:
+    client = cluster.client
+    inserts = "INSERT INTO lake.counted SELECT max(n) + 1 FROM lake.counted;" * 12
+    job = client.submit(f"CREATE TABLE lake.counted AS SELECT 0 AS n; {inserts}", dialect="spark")
+    until(lambda: client.statements(job.id)[2].state)
+    cluster.signal(cluster.leader(), signal.SIGKILL)
+    cluster.command("up", "--dir", cluster.file.parent)
+    until(lambda: client.statements(job.id)[7].state)
+    cluster.signal("coordinator", signal.SIGKILL)
+    cluster.command("up", "--dir", cluster.file.parent)
+    client.wait(job.id).check()
+    assert list(client.query("SELECT * FROM lake.counted")) == [(n,) for n in range(13)]

@@ -1,0 +1,327 @@
+package dev.daybreak.coordinator.leader;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.daybreak.api.Grants;
+import dev.daybreak.api.Rows;
+import dev.daybreak.api.Submission;
+import dev.daybreak.coordinator.log.Batch;
+import dev.daybreak.coordinator.log.Blob;
+import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.InputDigest;
+import dev.daybreak.coordinator.log.Turn;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.OutputFormat;
+import dev.daybreak.plan.Query;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.TableOutput;
+import dev.daybreak.plan.table.TableWrite;
+import dev.daybreak.script.Bound;
+import dev.daybreak.script.CatalogIntent;
+import dev.daybreak.script.Discarded;
+import dev.daybreak.script.KnownRows;
+import dev.daybreak.script.SessionState;
+import dev.daybreak.script.Variables;
+import dev.daybreak.sql.syntax.StatementText;
+import dev.daybreak.storage.store.Room;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the blocking calls of scripts: binds their statements to jobs, and changes the catalog. */
+public final class ScriptCalls {
+  /** Compressed. A session goes into the log, and back and forth with a client's requests. */
+  private static final int MAX_SESSION_BYTES = 256 << 10;
+
+  private static final int MAX_SHOWN_SQL = 16 << 10;
+
+  /** What a turn holds of an assignment. */
+  record Variable(String name, Type type) {}
+
+  /** What a turn holds of a change of the catalog. Like a commit, it outlives its grants. */
+  record Intent(String id, CatalogIntent change, @Nullable Grants grants) {}
+
+  /**
+   * Where binding has stopped.
+   *
+   * @param work what that statement does; null at the script's end, or if it has failed
+   */
+  public record Next(
+      int statement, SessionState session, @Nullable Bound work, @Nullable JobException failure) {}
+
+  private final ScriptPlanning planning;
+  private final StoredPlans plans;
+
+  ScriptCalls(ScriptPlanning planning, StoredPlans plans) {
+    this.planning = planning;
+    this.plans = plans;
+  }
+
+  /** Binds statements, as long as they only change the session or give rows that nobody wants. */
+  public Next advance(
+      ScriptPlanning.Job job, List<StatementText> statements, int from, SessionState start) {
+    SessionState session = start;
+    for (int n = from; n < statements.size(); n++) {
+      boolean wanted = n == statements.size() - 1 && !job.submission().output().isEmpty();
+      try {
+        Bound bound = planning.bind(job, statements.get(n), session);
+        switch (wanted ? bound : Discarded.rowsOf(bound, session)) {
+          case Bound.SessionChange(SessionState next) -> session = next;
+          case Bound work -> {
+            return new Next(n, session, work, null);
+          }
+        }
+      } catch (JobException e) {
+        if (e.codeAtLeader().fault() == ErrorCode.Fault.ENVIRONMENT) {
+          throw e;
+        }
+        return new Next(n, session, null, e);
+      }
+    }
+    return new Next(statements.size(), session, null, null);
+  }
+
+  /** A session as the log holds it. */
+  public static Blob pack(SessionState session) {
+    Blob blob = Blob.of(session);
+    if (blob.size() > MAX_SESSION_BYTES) {
+      throw new JobException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A session's settings, variables, views and functions can take %d KiB when compressed. Drop some."
+              .formatted(MAX_SESSION_BYTES >> 10));
+    }
+    return blob;
+  }
+
+  public static SessionState unpack(@Nullable Blob session) {
+    return session == null ? SessionState.INITIAL : session.decode(SessionState.class);
+  }
+
+  public static List<Rows.Column> columnsOf(List<Field> fields) {
+    return fields.stream()
+        .map(field -> new Rows.Column(field.name(), field.type().toString()))
+        .toList();
+  }
+
+  /** What was listed keeps its room until the plan is stored. */
+  BlockingCall.Result bind(
+      BlockingCall.Bind call, Function<JobException, BlockingCall.Failed> judge) {
+    var job =
+        new ScriptPlanning.Job(
+            call.script().submission(), call.script().at(), call.tables(), call.grants());
+    List<StatementText> statements = planning.statements(job);
+    SessionState before = unpack(call.session());
+    if (call.look()
+        && forgotten(call, job, statements, before) instanceof BlockingCall.Failed doubt) {
+      return new BlockingCall.Unbound(call.statement(), doubt);
+    }
+    return Room.OF_PROCESS.keeping(
+        job.team(),
+        () -> {
+          Next next = afterAssignment(call, job, statements, before);
+          if (next.failure() instanceof JobException failure) {
+            BlockingCall.Failed cause = judge.apply(failure);
+            return cause.code().fault() == ErrorCode.Fault.ENVIRONMENT
+                ? cause
+                : new BlockingCall.Unbound(next.statement(), cause);
+          }
+          return turnOf(
+              call, next, statements, next.session().equals(before) ? null : pack(next.session()));
+        });
+  }
+
+  private Next afterAssignment(
+      BlockingCall.Bind call,
+      ScriptPlanning.Job job,
+      List<StatementText> statements,
+      SessionState session) {
+    if (!(call.assigned() instanceof Turn turn)) {
+      return advance(job, statements, call.statement(), session);
+    }
+    Variable variable = requireNonNull(turn.assignment()).decode(Variable.class);
+    // A value that has expired is worked out again, which has no effect.
+    return planning.valueOf(turn.jobs().getFirst(), variable.type()).orElse(null)
+            instanceof Literal value
+        ? advance(
+            job, statements, call.statement(), Variables.assign(session, variable.name(), value))
+        : advance(job, statements, turn.statement(), session);
+  }
+
+  /**
+   * A statement whose effect is gone cannot be told from one that never ran, and a later one may
+   * have removed it. So no statement is run, or passed over, once any has left a trace.
+   */
+  private BlockingCall.@Nullable Failed forgotten(
+      BlockingCall.Bind call,
+      ScriptPlanning.Job job,
+      List<StatementText> statements,
+      SessionState session) {
+    Set<String> traces;
+    try {
+      traces =
+          planning.traces(
+              job, call.job(), statements.subList(call.statement(), statements.size()), session);
+    } catch (JobException e) {
+      if (e.codeAtLeader().fault() == ErrorCode.Fault.ENVIRONMENT) {
+        throw e;
+      }
+      return new BlockingCall.Failed(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "The pool may have been restored from a backup, and could not look whether the script had gone on since. "
+              + e.getMessage());
+    }
+    int last =
+        traces.stream()
+            .mapToInt(id -> Integer.parseInt(id.substring(call.job().length()).split("-", -1)[1]))
+            .max()
+            .orElse(0);
+    return last <= call.statement()
+        ? null
+        : new BlockingCall.Failed(
+            ErrorCode.OUTCOME_UNKNOWN,
+            "The pool was restored from a backup, after which the script had gone on to statement %d at least. Look at its tables, and submit what is left."
+                .formatted(last));
+  }
+
+  private BlockingCall.Bound turnOf(
+      BlockingCall.Bind call, Next next, List<StatementText> statements, @Nullable Blob session) {
+    int n = next.statement();
+    var jobs = new Jobs(call, n, n < statements.size() ? statements.get(n).sql() : "");
+    Blob assignment = null;
+    Blob intent = null;
+    switch (next.work()) {
+      case null -> {}
+      case Bound.SessionChange _ ->
+          throw new IllegalStateException("Binding goes on after a change of the session");
+      case Bound.Rows(Query query) -> jobs.returning(query);
+      case Bound.Listing listing ->
+          jobs.returning(KnownRows.queryOf(listing, formatOf(call.script().submission())));
+      case Bound.Assignment(String variable, Query query) -> {
+        jobs.returning(query);
+        assignment = Blob.of(new Variable(variable, query.select().fields().getFirst().type()));
+      }
+      case Bound.Writes(List<Bound.Write> writes) -> writes.forEach(jobs::writing);
+      case Bound.CatalogChange(CatalogIntent change) ->
+          intent = Blob.of(new Intent(jobs.nextId(), change, call.grants()));
+    }
+    var bound = new BlockingCall.Bound(n, session, List.copyOf(jobs.changes), assignment, intent);
+    Batch.requireLoggable(
+        Nodes.concat(
+            bound.jobs(),
+            List.of(
+                new Change.Turned(
+                    call.job(),
+                    0,
+                    session,
+                    new Turn(n, List.of(), assignment, intent, Instant.EPOCH)))));
+    return bound;
+  }
+
+  /** The format in which a submission's rows are returned. */
+  public static OutputFormat formatOf(Submission job) {
+    return job.output().equals(Rows.PARQUET_OUTPUT) ? OutputFormat.PARQUET : OutputFormat.CSV;
+  }
+
+  BlockingCall.CatalogChanged change(BlockingCall.ChangeCatalog call) {
+    Intent intent = call.intent().decode(Intent.class);
+    planning.change(call.team(), intent.change(), intent.id(), call.again(), intent.grants());
+    return new BlockingCall.CatalogChanged();
+  }
+
+  /** The jobs of one turn. */
+  private final class Jobs {
+    final List<Change> changes = new ArrayList<>();
+    private final BlockingCall.Bind call;
+    private final int number;
+    private final String sql;
+    private final List<String> ids = new ArrayList<>();
+
+    Jobs(BlockingCall.Bind call, int statement, String sql) {
+      this.call = call;
+      this.number = statement + 1;
+      this.sql = sql.length() <= MAX_SHOWN_SQL ? sql : sql.substring(0, MAX_SHOWN_SQL) + "...";
+    }
+
+    /**
+     * The script's id and the statement's number, and then whatever sets it apart from others of
+     * those.
+     */
+    String nextId() {
+      var id = new StringJoiner("-").add(call.job()).add(Integer.toString(number));
+      if (call.attempt() > 1 && number == call.statement() + 1) {
+        id.add("try" + call.attempt());
+      }
+      if (call.mayBeRestored()
+          || (call.assigned() instanceof Turn turn && turn.statement() + 1 == number)) {
+        id.add(Long.toString(call.now().toEpochMilli(), Character.MAX_RADIX));
+      }
+      return (ids.isEmpty() ? id : id.add("insert" + (ids.size() + 1))).toString();
+    }
+
+    void returning(Query query) {
+      add(
+          planning.resultOf(nextId(), query.format()),
+          query,
+          null,
+          columnsOf(query.select().fields()));
+    }
+
+    void writing(Bound.Write write) {
+      add(write.output(), write.query(), requireNonNull(write.query().output()), null);
+    }
+
+    private void add(
+        String output,
+        Query query,
+        @Nullable TableOutput table,
+        @Nullable List<Rows.Column> result) {
+      String id = nextId();
+      Change.Submitted script = call.script();
+      Submission whole = script.submission();
+      var submission =
+          new Submission(
+              sql,
+              Map.of(),
+              Map.of(),
+              output,
+              false,
+              whole.team(),
+              requireNonNullElse(whole.name(), "statement") + " #" + number,
+              null,
+              null,
+              ids.isEmpty() ? List.of() : List.of(ids.getLast()),
+              table == null ? null : new TableWrite(table.mode(), List.of()),
+              whole.dialect());
+      String request =
+          whole.key() == null
+              ? null
+              : "%s %s %d.%d %s"
+                  .formatted(whole.team(), script.fingerprint(), number, ids.size(), whole.key());
+      changes.add(
+          new Change.Submitted(
+              id,
+              submission,
+              "",
+              null,
+              call.now(),
+              script.confined(),
+              table == null ? null : table.base(),
+              result,
+              null,
+              new Change.Submitted.Part(call.job(), request)));
+      changes.add(
+          new Change.Pinned(id, plans.keep(id, query), InputDigest.of(submission, output, query)));
+      ids.add(id);
+    }
+  }
+}

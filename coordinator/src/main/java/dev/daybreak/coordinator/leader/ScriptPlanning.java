@@ -1,0 +1,50 @@
+package dev.daybreak.coordinator.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.api.Grants;
+import dev.daybreak.api.Submission;
+import dev.daybreak.api.TableDefinition;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.OutputFormat;
+import dev.daybreak.plan.Type;
+import dev.daybreak.script.Bound;
+import dev.daybreak.script.CatalogIntent;
+import dev.daybreak.script.SessionState;
+import dev.daybreak.sql.syntax.StatementText;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** All that the leader needs of SQL, and of the catalog, to run scripts. Calls block. */
+public interface ScriptPlanning {
+  /** A script whose statements are bound, and all that it may reach. An operator has no grants. */
+  record Job(
+      Submission submission,
+      Instant at,
+      Map<String, TableDefinition> namedTables,
+      @Nullable Grants grants) {
+    public String team() {
+      return requireNonNull(submission.team());
+    }
+  }
+
+  List<StatementText> statements(Job job);
+
+  Bound bind(Job job, StatementText statement, SessionState session);
+
+  /** As {@link dev.daybreak.script.CatalogChanges#apply}. */
+  void change(String team, CatalogIntent intent, String id, boolean again, @Nullable Grants grants);
+
+  /** The ids of the script's statements that have left a trace in any table that these name. */
+  Set<String> traces(Job job, String script, List<StatementText> statements, SessionState session);
+
+  /** Where a statement's job writes its rows. */
+  String resultOf(String job, OutputFormat format);
+
+  /** The one value in a job's result; empty if that has expired. */
+  Optional<Literal> valueOf(String job, Type type);
+}

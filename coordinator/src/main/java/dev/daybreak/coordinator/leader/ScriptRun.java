@@ -1,0 +1,321 @@
+package dev.daybreak.coordinator.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.api.JobState;
+import dev.daybreak.coordinator.log.Action;
+import dev.daybreak.coordinator.log.Blob;
+import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.Cursor;
+import dev.daybreak.coordinator.log.Ending;
+import dev.daybreak.coordinator.log.LoggedJob;
+import dev.daybreak.coordinator.log.Turn;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.script.Failed;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.interceptor.Context;
+
+/**
+ * Drives a script. Each move is chosen from its logged {@link Cursor} and the ends of its jobs, so
+ * a new leader carries on from wherever the last one stopped.
+ *
+ * <pre>
+ * bind -> log the turn -> its jobs end, or the catalog is changed -> bind the next ...
+ * </pre>
+ */
+final class ScriptRun extends JobRun {
+  /** A cancellation gives up a change of the catalog that has failed so often, over about 20 s. */
+  private static final int TRIES_AFTER_CANCEL = 11;
+
+  private final int statements;
+  private final boolean mayBeRestored;
+
+  /** Whether the script is known to have done nothing that the log has forgotten. */
+  private boolean accountedFor;
+
+  /** Whether a change is on its way to the log, before which the next move cannot be chosen. */
+  private boolean proposing;
+
+  /** The log's version when this leader logged the current turn. */
+  private long turnVersion;
+
+  /** Whether a call may have changed the catalog in this turn. */
+  private boolean inDoubt;
+
+  private int failedChanges;
+
+  /** What has come of this turn's change of the catalog. */
+  private BlockingCall.@Nullable Result changed;
+
+  private boolean cancelPassedOn;
+
+  ScriptRun(LoggedJob job, boolean inherited, long restoredUpTo, Context leader) {
+    super(job, leader);
+    statements = ((Action.RunScript) job.action()).statements();
+    mayBeRestored = job.number() <= restoredUpTo;
+    accountedFor = !mayBeRestored;
+    inDoubt = inherited;
+  }
+
+  @Override
+  void drive() {
+    LoggedJob job = logged();
+    if (proposing) {
+      return;
+    }
+    if (job.ending() != null) {
+      windUp();
+      return;
+    }
+    Cursor cursor = requireNonNull(job.cursor());
+    if (!calls.areOver()) {
+      return;
+    }
+    if (!(cursor.turn() instanceof Turn turn)) {
+      goOn(0, 1, null);
+    } else if (turn.intent() instanceof Blob intent) {
+      followChange(turn, intent);
+    } else if (turn.acts()) {
+      followJobs(turn, cursor);
+    } else {
+      goOn(turn.statement(), 1, null);
+    }
+  }
+
+  private void followChange(Turn turn, Blob intent) {
+    if (changed instanceof BlockingCall.Failed cause) {
+      failAt(turn.statement(), cause.code(), cause.message());
+    } else if (changed != null) {
+      goOn(turn.statement() + 1, 1, null);
+    } else if (turnVersion > leader.witnessed()) {
+      leader.awaitWitness(this);
+    } else {
+      calls.runAfterFailures(
+          new BlockingCall.ChangeCatalog(id, logged().team(), intent, inDoubt), failedChanges);
+    }
+  }
+
+  private void followJobs(Turn turn, Cursor cursor) {
+    if (!turn.jobs().stream().allMatch(leader::endStands)) {
+      if (cursor.cancelled() instanceof String reason && !cancelPassedOn) {
+        cancelPassedOn = true;
+        turn.jobs().forEach(job -> leader.cancel(job, reason));
+      }
+      return;
+    }
+    List<Ending> ends =
+        turn.jobs().stream().map(job -> requireNonNull(leader.log().get(job).ending())).toList();
+    int succeeded = (int) ends.stream().takeWhile(end -> end.state() == JobState.SUCCEEDED).count();
+    if (succeeded == ends.size()) {
+      goOn(turn.statement() + 1, 1, turn.assignment() == null ? null : turn);
+      return;
+    }
+    Ending end = ends.get(succeeded);
+    var cause = new JobException(requireNonNull(end.code()), String.valueOf(end.reason()));
+    int attempts =
+        (int) cursor.turns().stream().filter(each -> each.statement() == turn.statement()).count();
+    if (succeeded == 0 && Failed.mayRunAgain(cause.code(), attempts)) {
+      goOn(turn.statement(), attempts + 1, null);
+    } else {
+      JobException told = succeeded == 0 ? cause : Failed.afterOtherInserts(cause);
+      failAt(turn.statement(), told.code(), told.getMessage());
+    }
+  }
+
+  /** Every statement before this one has succeeded, and no other can still have an effect. */
+  private void goOn(int statement, int attempt, @Nullable Turn assigned) {
+    LoggedJob job = logged();
+    Cursor cursor = requireNonNull(job.cursor());
+    Failure stop =
+        cursor.cancelled() instanceof String reason
+            ? new Failure(ErrorCode.CANCELLED, reason, -1)
+            : failure;
+    if (statement == statements && assigned == null && statements > 0) {
+      end(statements, null, JobState.SUCCEEDED, null, null);
+    } else if (stop != null && (accountedFor || !isAdmitted())) {
+      failAt(assigned == null ? statement : assigned.statement(), stop.code(), stop.message());
+    } else if (isAdmitted()) {
+      calls.run(
+          new BlockingCall.Bind(
+              job.submitted(),
+              leader.log().settings().tablesOf(job.team()),
+              grantsOf(job),
+              cursor.session() == null
+                  ? requireNonNull(job.submitted().script()).session()
+                  : cursor.session(),
+              statement,
+              attempt,
+              assigned,
+              !accountedFor,
+              mayBeRestored,
+              leader.now().wall()));
+    }
+  }
+
+  @Override
+  void callDone(BlockingCall call, BlockingCall.Result result) {
+    calls.returned(result);
+    if (logged().ending() != null) {
+      return;
+    }
+    if (call instanceof BlockingCall.Bind bind) {
+      bound(bind, result);
+    } else if (result instanceof BlockingCall.Failed failed
+        && failed.code().fault() != ErrorCode.Fault.USER) {
+      changeFailed(failed);
+    } else {
+      changed = result;
+    }
+  }
+
+  private void changeFailed(BlockingCall.Failed failed) {
+    inDoubt = true;
+    calls.heldUpBy(failed.message());
+    boolean mayGiveUp = cancelled() || failed.code().fault() == ErrorCode.Fault.INTERNAL;
+    if (++failedChanges >= TRIES_AFTER_CANCEL && mayGiveUp) {
+      changed =
+          new BlockingCall.Failed(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "Its change of the catalog was given up, and may have been made. "
+                  + failed.message());
+    }
+  }
+
+  private void bound(BlockingCall.Bind bind, BlockingCall.Result result) {
+    Precondition granted = Precondition.stillGranted(logged().team(), bind.grants());
+    if (granted.judge(leader.log(), leader.now().wall()) != null) {
+      // A failure too may tell of what is no longer granted. The statement is bound again.
+      return;
+    }
+    switch (result) {
+      case BlockingCall.Bound next when next.statement() == statements ->
+          end(statements, next.session(), JobState.SUCCEEDED, null, null);
+      case BlockingCall.Bound next -> {
+        accountedFor = true;
+        List<String> jobs =
+            next.jobs().stream()
+                .filter(Change.Submitted.class::isInstance)
+                .map(job -> ((Change.Submitted) job).job())
+                .toList();
+        var turn =
+            new Turn(next.statement(), jobs, next.assignment(), next.intent(), leader.now().wall());
+        propose(turned(next.session(), turn), next.jobs(), granted);
+      }
+      case BlockingCall.Unbound(int statement, BlockingCall.Failed cause) ->
+          failAt(statement, cause.code(), cause.message());
+      case BlockingCall.Failed cause when cause.code().fault() != ErrorCode.Fault.ENVIRONMENT ->
+          failAt(bind.statement(), cause.code(), cause.message());
+      case BlockingCall.Failed cause when !cancelled() -> calls.retry(bind, cause);
+      case BlockingCall.Failed cause when !accountedFor ->
+          failAt(
+              bind.statement(),
+              ErrorCode.OUTCOME_UNKNOWN,
+              "It was cancelled before the pool could look whether a restore has forgotten later statements. "
+                  + cause.message());
+      default -> {}
+    }
+  }
+
+  private boolean cancelled() {
+    return requireNonNull(logged().cursor()).cancelled() != null;
+  }
+
+  private void failAt(int statement, ErrorCode code, @Nullable String cause) {
+    JobState state = code == ErrorCode.CANCELLED ? JobState.CANCELLED : JobState.FAILED;
+    int at = Math.min(statement, statements - 1);
+    end(
+        at,
+        null,
+        state,
+        code,
+        isAdmitted() ? Failed.reason(at + 1, statements, code, cause) : cause);
+  }
+
+  private void end(
+      int statement,
+      @Nullable Blob session,
+      JobState state,
+      @Nullable ErrorCode code,
+      @Nullable String reason) {
+    var ended = new Change.Ended(id, leader.ending(this, state, code, reason));
+    if (isAdmitted()) {
+      propose(
+          turned(session, Turn.last(statement, leader.now().wall())),
+          List.of(ended),
+          Precondition.NONE);
+    } else {
+      propose(ended, List.of(), Precondition.NONE);
+    }
+  }
+
+  private Change turned(@Nullable Blob session, Turn turn) {
+    return new Change.Turned(id, requireNonNull(logged().cursor()).turns().size(), session, turn);
+  }
+
+  private void propose(Change first, List<Change> more, Precondition precondition) {
+    proposing = true;
+    leader.propose(Stream.concat(Stream.of(first), more.stream()).toList(), precondition);
+  }
+
+  @Override
+  void applied(Change.OfJob change, boolean accepted) {
+    if (change instanceof Change.Stopped) {
+      // A job that has refused one cancellation, since it was committing, may take the next.
+      cancelPassedOn = false;
+      return;
+    }
+    proposing = false;
+    if (accepted && change instanceof Change.Turned) {
+      turnVersion = logged().version();
+      inDoubt = false;
+      failedChanges = 0;
+      changed = null;
+    }
+  }
+
+  /** A script leaves nothing in the store. Its jobs sweep up after themselves. */
+  private void windUp() {
+    if (!endStands()) {
+      leader.awaitWitness(this);
+    } else if (calls.areOver()) {
+      propose(new Change.Cleaned(id), List.of(), Precondition.NONE);
+    }
+  }
+
+  @Override
+  void cancel(Runnable propose) {
+    propose.run();
+  }
+
+  @Override
+  Change cancellation(String reason) {
+    return new Change.Stopped(id, reason);
+  }
+
+  @Override
+  boolean commitStands() {
+    return false;
+  }
+
+  @Override
+  double secondsRun() {
+    return logged().startedAt() instanceof Instant start
+        ? Math.max(0, Duration.between(start, leader.now().wall()).toMillis() / 1e3)
+        : 0;
+  }
+
+  @Override
+  @Nullable String trouble() {
+    return calls.trouble();
+  }
+
+  @Override
+  @Nullable Staging staging() {
+    return null;
+  }
+}

@@ -1,0 +1,36 @@
+package dev.daybreak.coordinator.log;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A script has come to a statement, and all before it have succeeded.
+ *
+ * @param statement from 0; the number of statements once all have succeeded
+ * @param jobs those that the statement is run as, each after the one before
+ * @param assignment the variable that takes its job's value
+ * @param intent the change that it makes to the catalog. Only the last turn keeps it
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record Turn(
+    int statement,
+    List<String> jobs,
+    @Nullable Blob assignment,
+    @Nullable Blob intent,
+    Instant at) {
+  /** The turn of a statement that is not run, or of the script's end. */
+  public static Turn last(int statement, Instant at) {
+    return new Turn(statement, List.of(), null, null, at);
+  }
+
+  /** Whether it can have had an effect, which must be known before the script can end. */
+  public boolean acts() {
+    return !jobs.isEmpty() || intent != null;
+  }
+
+  public boolean assigns() {
+    return assignment != null;
+  }
+}

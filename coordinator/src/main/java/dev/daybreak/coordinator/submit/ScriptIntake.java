@@ -1,0 +1,167 @@
+package dev.daybreak.coordinator.submit;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.api.Outcome;
+import dev.daybreak.api.Rows;
+import dev.daybreak.api.Submission;
+import dev.daybreak.coordinator.host.Leadership;
+import dev.daybreak.coordinator.leader.BlockingCalls;
+import dev.daybreak.coordinator.leader.ScriptCalls;
+import dev.daybreak.coordinator.leader.ScriptPlanning;
+import dev.daybreak.coordinator.log.Blob;
+import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.InputDigest;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.OutputFormat;
+import dev.daybreak.plan.Query;
+import dev.daybreak.script.Bound;
+import dev.daybreak.script.KnownRows;
+import dev.daybreak.script.SessionState;
+import dev.daybreak.script.StatementBinder;
+import dev.daybreak.sql.syntax.StatementText;
+import dev.daybreak.storage.store.Room;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks a script. If it only sets up its session and then asks for rows, that is bound at once: it
+ * is refused as a query is, and becomes a plain job, or needs none.
+ */
+record ScriptIntake(SqlScripts scripts, BlockingCalls calls, Sessions sessions) {
+  /** Larger answers are paged, as a job's result is. */
+  private static final int MAX_ANSWERED_CHARACTERS = 4 << 20;
+
+  /**
+   * What a client has sent beside the submission.
+   *
+   * @param takesAnswer whether it can do without a job
+   */
+  record Terms(@Nullable String session, boolean takesAnswer) {
+    static final Terms JOB = new Terms(null, false);
+  }
+
+  Prepared prepare(
+      Leadership leader,
+      String id,
+      Sender sender,
+      Submission request,
+      Terms terms,
+      String fingerprint,
+      Instant now) {
+    Requests.require(
+        !request.overwrite() && request.write() == null,
+        "A script's statements say how they write. Only a job with an output can overwrite or append.");
+    Submission script =
+        Requests.settled(request, sender.team(), request.tables(), request.output());
+    var job =
+        new ScriptPlanning.Job(
+            script,
+            now,
+            leader.ask(reports -> reports.log().settings().tablesOf(sender.team())),
+            sender.grants());
+    Blob packed = sessions.open(sender.team(), terms.session());
+    SessionState session = ScriptCalls.unpack(packed);
+    StatementBinder.Checked checked = scripts.check(job, session);
+    List<StatementText> statements = checked.statements();
+    Requests.require(!statements.isEmpty() || terms.takesAnswer(), "The script has no statement.");
+    var whole =
+        new Change.Submitted(
+            id,
+            script,
+            fingerprint,
+            null,
+            now,
+            sender.grants() != null,
+            null,
+            null,
+            new Change.Submitted.Script(statements.size(), packed),
+            null);
+    boolean atOnce = !script.output().isEmpty() && script.after().isEmpty() && !checked.writes();
+    Optional<Prepared> bound =
+        atOnce
+            ? Room.OF_PROCESS.keeping(
+                sender.team(), () -> bind(whole, job, statements, session, terms))
+            : Optional.empty();
+    return bound.orElse(new Prepared.Job(List.of(whole)));
+  }
+
+  /** Empty if it takes more than one query. */
+  private Optional<Prepared> bind(
+      Change.Submitted whole,
+      ScriptPlanning.Job job,
+      List<StatementText> statements,
+      SessionState session,
+      Terms terms) {
+    ScriptCalls.Next next = calls.scripts().advance(job, statements, 0, session);
+    if (next.failure() instanceof JobException failure) {
+      throw failure;
+    }
+    if (next.statement() < statements.size() - 1) {
+      return Optional.empty();
+    }
+    boolean changed = !next.session().equals(session);
+    OutputFormat format = ScriptCalls.formatOf(job.submission());
+    Bound work =
+        next.work() instanceof Bound.Rows(Query query)
+                && KnownRows.of(query).orElse(null) instanceof Bound known
+                && terms.takesAnswer()
+                && format == OutputFormat.CSV
+            ? known
+            : next.work();
+    Rows rows =
+        work instanceof Bound.Listing listing && format == OutputFormat.CSV
+            ? rowsOf(listing)
+            : null;
+    if (terms.takesAnswer() && (work == null || rows != null)) {
+      String after = changed ? sessions.seal(job.team(), ScriptCalls.pack(next.session())) : null;
+      return Optional.of(new Prepared.Answered(new Outcome(null, after, rows)));
+    }
+    if (changed && terms.takesAnswer()) {
+      // Only a script's record keeps the session that its client will ask for.
+      return Optional.empty();
+    }
+    return switch (work) {
+      case Bound.Rows(Query query) -> Optional.of(plain(whole, query));
+      case Bound.Listing listing -> Optional.of(plain(whole, KnownRows.queryOf(listing, format)));
+      case null, default -> Optional.empty();
+    };
+  }
+
+  private Prepared plain(Change.Submitted whole, Query query) {
+    String id = whole.job();
+    String output = scripts.resultOf(id, query.format());
+    Submission asked = whole.submission();
+    Submission job = Requests.settled(asked, requireNonNull(asked.team()), asked.tables(), output);
+    var submitted =
+        new Change.Submitted(
+            id,
+            job,
+            whole.fingerprint(),
+            null,
+            whole.at(),
+            whole.confined(),
+            null,
+            ScriptCalls.columnsOf(query.select().fields()));
+    return new Prepared.Job(
+        List.of(
+            submitted,
+            new Change.Pinned(
+                id, calls.plans().keep(id, query), InputDigest.of(job, output, query))));
+  }
+
+  /** Null if they are too many for one answer. */
+  private static @Nullable Rows rowsOf(Bound.Listing listing) {
+    List<List<@Nullable String>> rows = KnownRows.textOf(listing);
+    long characters =
+        rows.stream()
+            .flatMap(List::stream)
+            .mapToLong(text -> text == null ? 1 : text.length() + 1)
+            .sum();
+    return characters > MAX_ANSWERED_CHARACTERS
+        ? null
+        : new Rows(ScriptCalls.columnsOf(listing.columns()), rows, null);
+  }
+}

@@ -1,0 +1,52 @@
+package dev.daybreak.coordinator.submit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.coordinator.log.Blob;
+import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import java.security.MessageDigest;
+import java.util.Base64;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands a client its session to keep, so that any leader can go on with it. A session holds values
+ * that no compiler checks again, so only one that this pool has made for the team is taken back.
+ *
+ * @param derive gives the pool's secret for a purpose
+ */
+public record Sessions(UnaryOperator<String> derive) {
+  public String seal(String team, Blob session) {
+    return proofOf(team, session.digest())
+        + "."
+        + Base64.getEncoder().encodeToString(requireNonNull(session.bytes()));
+  }
+
+  /** Null for a new session. */
+  @Nullable Blob open(String team, @Nullable String sealed) {
+    if (sealed == null) {
+      return null;
+    }
+    String[] parts = sealed.split("\\.", 2);
+    try {
+      byte[] bytes = Base64.getDecoder().decode(parts[parts.length - 1]);
+      var session = new Blob(Stored.digest(bytes), bytes, 0);
+      if (MessageDigest.isEqual(
+          parts[0].getBytes(UTF_8), proofOf(team, session.digest()).getBytes(UTF_8))) {
+        return session;
+      }
+    } catch (IllegalArgumentException _) {
+      // It is refused below.
+    }
+    throw new JobException(
+        ErrorCode.INVALID_ARGUMENT,
+        "This is no session that the pool has given to team %s. Begin a new one.".formatted(team));
+  }
+
+  private String proofOf(String team, String digest) {
+    return Stored.digest(derive.apply("session " + digest + " " + team));
+  }
+}

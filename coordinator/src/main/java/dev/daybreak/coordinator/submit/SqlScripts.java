@@ -1,0 +1,103 @@
+package dev.daybreak.coordinator.submit;
+
+import dev.daybreak.api.Grants;
+import dev.daybreak.api.Submission;
+import dev.daybreak.coordinator.leader.Planning;
+import dev.daybreak.coordinator.leader.ScriptCalls;
+import dev.daybreak.coordinator.leader.ScriptPlanning;
+import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.coordinator.results.Results;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.OutputFormat;
+import dev.daybreak.plan.Type;
+import dev.daybreak.scheduler.lineage.Job;
+import dev.daybreak.script.Bound;
+import dev.daybreak.script.CatalogChanges;
+import dev.daybreak.script.CatalogIntent;
+import dev.daybreak.script.ScriptTraces;
+import dev.daybreak.script.SessionState;
+import dev.daybreak.script.StatementBinder;
+import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.sql.syntax.StatementText;
+import dev.daybreak.storage.store.ObjectStore;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Binds and carries out statements with the real compiler and catalog. */
+public record SqlScripts(ObjectStore store, Planning planning, Places places, Results results)
+    implements ScriptPlanning {
+  @Override
+  public List<StatementText> statements(Job job) {
+    Submission script = job.submission();
+    return planning.aside(
+        () -> StatementText.split(script.sql(), Language.named(script.dialect())));
+  }
+
+  /** The same, once all that needs no table has been checked. */
+  StatementBinder.Checked check(Job job, SessionState session) {
+    String sql = job.submission().sql();
+    return planning.withinBudget(
+        job.team(),
+        Stored.digest(job.team() + " parses " + sql),
+        List.of(),
+        () -> StatementBinder.check(sql, session, environmentOf(job)));
+  }
+
+  @Override
+  public Bound bind(Job job, StatementText statement, SessionState session) {
+    return StatementBinder.bind(
+        statement,
+        session,
+        environmentOf(job),
+        resourcesOf(job, statement.sql()),
+        ScriptCalls.formatOf(job.submission()));
+  }
+
+  @Override
+  public void change(
+      String team, CatalogIntent intent, String id, boolean again, @Nullable Grants grants) {
+    CatalogChanges.apply(
+        intent, id, again, new TeamResources(store, planning, places, team, grants, Map.of(), id));
+  }
+
+  @Override
+  public Set<String> traces(
+      Job job, String script, List<StatementText> statements, SessionState session) {
+    return ScriptTraces.of(
+        script + "-", statements, session, environmentOf(job), resourcesOf(job, script));
+  }
+
+  @Override
+  public String resultOf(String job, OutputFormat format) {
+    return results.urlFor(job, format);
+  }
+
+  @Override
+  public Optional<Literal> valueOf(String job, Type type) {
+    return results.valueOf(job, type);
+  }
+
+  private TeamResources resourcesOf(Job job, String sql) {
+    Submission script = job.submission();
+    return new TeamResources(
+        store,
+        planning,
+        places,
+        job.team(),
+        job.grants(),
+        Requests.visible(script.tables(), job.namedTables()),
+        Stored.digest(job.team() + " " + sql + new TreeMap<>(script.parameters())));
+  }
+
+  private static Environment environmentOf(Job job) {
+    Submission script = job.submission();
+    return new Environment(
+        job.at(), ZoneOffset.UTC, script.parameters(), Language.named(script.dialect()));
+  }
+}

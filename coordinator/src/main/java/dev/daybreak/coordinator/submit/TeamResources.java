@@ -1,0 +1,111 @@
+package dev.daybreak.coordinator.submit;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.api.Grants;
+import dev.daybreak.api.TableDefinition;
+import dev.daybreak.coordinator.leader.Planning;
+import dev.daybreak.plan.Query;
+import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.script.Resources;
+import dev.daybreak.sql.SqlCompiler;
+import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.store.ObjectStore;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a statement reaches on a pool: what its team is granted, within its budgets.
+ *
+ * @param subject the same whenever any leader plans this same statement
+ */
+record TeamResources(
+    ObjectStore store,
+    Planning planning,
+    Places places,
+    String team,
+    @Nullable Grants grants,
+    Map<String, TableDefinition> tables,
+    String subject)
+    implements Resources {
+  @Override
+  public Catalog catalog() {
+    return planning.catalog();
+  }
+
+  @Override
+  public Set<String> tableNames() {
+    return tables.keySet();
+  }
+
+  @Override
+  public TableSpec table(String name) {
+    return requireNonNull(tables.get(name)).toSpec(SqlCompiler::type);
+  }
+
+  @Override
+  public Map<String, PinnedTable> pin(Map<String, TableSpec> specs) {
+    Map<String, TableDefinition> wanted = new TreeMap<>();
+    specs.forEach(
+        (name, spec) ->
+            wanted.put(
+                name,
+                tables.get(name) instanceof TableDefinition given && given.path().equals(spec.url())
+                    ? given
+                    : TableDefinition.of(spec.url())));
+    wanted.values().forEach(table -> places.check(table, grants));
+    List<String> paths = wanted.values().stream().map(TableDefinition::path).toList();
+    Map<String, PinnedTable> pinned =
+        places.disks().reading(paths, grants, () -> planning.pin(team, wanted, grants));
+    places.disks().requireMounted(wanted, pinned);
+    return pinned;
+  }
+
+  @Override
+  public void checkRead(String url) {
+    var _ = places.readable(url, grants);
+  }
+
+  @Override
+  public void checkWrite(String url) {
+    var _ = places.writable(url, grants);
+  }
+
+  @Override
+  public boolean needsNoGrants() {
+    return grants == null;
+  }
+
+  @Override
+  public String writable(String url) {
+    String name = places.writable(url, grants);
+    places.disks().requireMounted(name);
+    return name;
+  }
+
+  @Override
+  public <T> T withinBudget(Collection<PinnedTable> pinned, Supplier<T> work) {
+    return planning.withinBudget(
+        team,
+        subject,
+        pinned,
+        () -> {
+          T result = work.get();
+          if (result instanceof Query query) {
+            var _ = SqlPlanning.checked(query);
+          }
+          return result;
+        });
+  }
+
+  @Override
+  public Query pinKeptFiles(Query query) {
+    return planning.finish(query, grants);
+  }
+}
