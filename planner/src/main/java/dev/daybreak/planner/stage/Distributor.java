@@ -115,10 +115,9 @@ public final class Distributor {
       if (cooled != null) {
         return visit(cooled);
       }
-      return input.node() instanceof Node.Read read
-              && Relays.of(cutter, read) instanceof Node.Read relayed
-          ? Flow.waiting(Nodes.withInput(node, relayed))
-          : input.with(inPlace);
+      Node relayed =
+          input.node() instanceof Node.Read read ? Relays.below(cutter, node, read) : null;
+      return relayed == null ? input.with(inPlace) : Flow.waiting(relayed);
     }
     Node.Read stored = input.stored();
     boolean gathered = keys.isEmpty() && stored != null && !cutter.input(stored).shared();

@@ -21,6 +21,12 @@ final class OwnedExchanges {
   /** With this many, no owner has over an eighth more than another. */
   private static final int MIN_BUCKETS_PER_OWNER = 8;
 
+  /** A usual task's blocks then have about 300 rows, and longer ones gain little. */
+  private static final int AMPLE_BUCKETS = 1 << 12;
+
+  /** Beyond this, keys that never repeat lose more than longer blocks save. */
+  private static final int MAX_LANES_PER_BUCKET = 20;
+
   private OwnedExchanges() {}
 
   /** The sink of rows that each task has combined, with owners if they fill the whole pool. */
@@ -31,7 +37,23 @@ final class OwnedExchanges {
             && hash.buckets() >= MIN_BUCKETS_PER_OWNER * pool.workers()
             && cutter.estimator().rows(combined) >= leastRows
             && cutter.sizing().partOf(pool, cutter.costs().micros(combined, sink)).equals(pool)
-        ? among(pool.workers(), hash)
+        ? among(pool.workers(), inLongerBlocks(cutter, combined, hash))
+        : sink;
+  }
+
+  /**
+   * A row costs less to write and move in a longer block, and more to combine in a larger bucket.
+   */
+  private static Sink.Hash inLongerBlocks(Cutter cutter, Node combined, Sink.Hash sink) {
+    double fewest =
+        cutter.cautiousRows(combined)
+            / (double) (MAX_LANES_PER_BUCKET * cutter.sizing().laneRows());
+    int least =
+        Math.max(MIN_BUCKETS_PER_OWNER * cutter.pool().workers(), cutter.bucketed().mostBuckets());
+    int wanted = (int) Math.clamp(Math.max(fewest, least), AMPLE_BUCKETS, BucketCounts.MAX);
+    return ENABLED
+        ? new Sink.Hash(
+            sink.keys(), Math.min(sink.buckets(), Integer.highestOneBit(2 * wanted - 1)))
         : sink;
   }
 

@@ -1,11 +1,13 @@
 package dev.daybreak.planner.stage;
 
 import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.stage.PoolShape;
 import dev.daybreak.plan.stage.Remainder;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.plan.stage.Split;
+import dev.daybreak.planner.rewrite.AggregateSteps;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +30,8 @@ final class Relays {
 
   private Relays() {}
 
-  /** Cuts the relays of a complete stage and returns their read, or null if it needs none. */
-  static Node.@Nullable Read of(Cutter cutter, Node.Read read) {
+  /** The operator over relays of the complete stage that it reads, or null if that needs none. */
+  static @Nullable Node below(Cutter cutter, Node.Unary consumer, Node.Read read) {
     Remainder.Input input = cutter.input(read);
     if (!(input.sink() instanceof Sink.Hash sink)
         || read.only() != null
@@ -66,6 +68,15 @@ final class Relays {
         starts.add(from);
       }
     }
-    return cutter.cut(read, new Sink.Refine(sink.keys(), sink.buckets(), starts), splits, 1, false);
+    Sink byRange = new Sink.Refine(sink.keys(), sink.buckets(), starts);
+    // A relay that combines its rows does most of the consumer's work, and sends little on.
+    if (consumer instanceof Node.Aggregate merging
+        && merging.calls().stream().allMatch(call -> call.step().readsStates())) {
+      AggregateSteps steps = AggregateSteps.of(merging.calls(), cutter.ids());
+      Node combined = new Node.Aggregate(read, merging.keys(), steps.first(), true);
+      return new Node.Aggregate(
+          cutter.cut(combined, byRange, splits, 1, false), merging.keys(), steps.second(), false);
+    }
+    return Nodes.withInput(consumer, cutter.cut(read, byRange, splits, 1, false));
   }
 }
