@@ -62,6 +62,9 @@ public sealed interface ToWorker {
    */
   record PeersLost(List<String> workers) implements ToWorker {}
 
+  /** The pool's workers, which may include the receiver. It connects to them ahead of need. */
+  record Peers(List<Peer> workers) implements ToWorker {}
+
   /**
    * Gather the splits' slices, then take a slot and make the run. Every task gets exactly one last
    * message: {@link ToLeader.TaskFinished}, {@link ToLeader.TaskFailed} or {@link

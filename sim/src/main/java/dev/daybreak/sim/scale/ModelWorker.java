@@ -100,6 +100,7 @@ final class ModelWorker {
     switch (message) {
       case ToWorker.Linked _,
           ToWorker.ReadFooters _,
+          ToWorker.Peers _,
           ToWorker.Own _,
           ToWorker.TakeIn _,
           ToWorker.Disown _ -> {}

@@ -85,10 +85,9 @@ final class Intakes {
     }
   }
 
-  /** Returns false if the request was not made here. */
-  boolean listed(long request, List<Range> sent) {
+  void listed(long request, List<Range> sent) {
     if (!(asks.remove(request) instanceof Ask ask)) {
-      return false;
+      return;
     }
     Intake intake = ask.intake;
     if (ask.blob.present && !sent.isEmpty()) {
@@ -99,7 +98,6 @@ final class Intakes {
       intake.keep(ask.blob, sent.stream().filter(intake.taken::fits).toList());
     }
     close(ask);
-    return true;
   }
 
   void folded(Event.Folded event) {

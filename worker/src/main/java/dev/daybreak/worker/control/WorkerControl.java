@@ -34,6 +34,7 @@ public final class WorkerControl {
   private final Gathering gathering;
   private final Needs needs;
   private final Intakes intakes;
+  private final Greetings greetings;
   private final Holdings holdings;
   private final Tasks tasks;
   private final IncomingReplicas replicas;
@@ -49,6 +50,7 @@ public final class WorkerControl {
     blobs = new Blobs(out, self.diskBytes);
     gathering = new Gathering(self.peer.name(), out, blobs);
     needs = new Needs(blobs, gathering);
+    greetings = new Greetings(self.peer, out);
     intakes = new Intakes(self.peer.name(), self.memoryBytes, out, blobs, gathering);
     holdings = new Holdings(self.peer.name(), out, blobs, gathering, needs, intakes);
     tasks = new Tasks(self.slots, out, blobs, needs, holdings);
@@ -75,9 +77,10 @@ public final class WorkerControl {
         out.tell(new ToLeader.Leaving());
       }
       case Event.Listed listed -> {
-        if (!intakes.listed(listed.request(), listed.sent())) {
-          gathering.listed(listed);
-        }
+        // Each passes over a request that is not its own.
+        greetings.answered(listed.request());
+        intakes.listed(listed.request(), listed.sent());
+        gathering.listed(listed);
       }
       case Event.CopyAsked(RunId run) -> {
         if (holdings.find(run) instanceof Blob blob) {
@@ -85,9 +88,9 @@ public final class WorkerControl {
         }
       }
       case Event.ListFailed(long request) -> {
-        if (!intakes.listed(request, List.of())) {
-          gathering.listFailed(request);
-        }
+        greetings.answered(request);
+        intakes.listed(request, List.of());
+        gathering.listFailed(request);
       }
       case Event.Fetched fetched -> fetched(fetched);
       case Event.FetchFailed(long file) -> {
@@ -177,6 +180,7 @@ public final class WorkerControl {
       case ToWorker.DefineStage define -> holdings.stage(define.stage()).definition = define;
       case ToWorker.Holders(StageId stage, List<Peer> holders) ->
           gathering.addHolders(holdings.stage(stage), holders);
+      case ToWorker.Peers(List<Peer> workers) -> greetings.greet(workers);
       case ToWorker.PeersLost(List<String> peers) -> forget(peers);
       case ToWorker.RunTask order -> tasks.add(order);
       case ToWorker.SetPriority(long task, int priority) -> tasks.setPriority(task, priority);
@@ -275,6 +279,7 @@ public final class WorkerControl {
       out.add(new Command.Disconnect(peer));
       gathering.forget(peer);
       intakes.forget(peer);
+      greetings.forget(peer);
       blobs.awaitedFrom(peer).forEach(this::unanswered);
     }
     for (StageState stage : holdings.stages()) {
