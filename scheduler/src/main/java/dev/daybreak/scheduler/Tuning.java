@@ -14,10 +14,16 @@ import dev.daybreak.plan.stage.PoolShape;
  * @param networkBytesPerSecond what moving data is assumed to achieve for one slot's time
  * @param countsPerStage the counts of buckets that all answers about one stage may have. The
  *     default takes about 3 MB: leader-load.md
+ * @param reviewMicros how often tasks and ranks are looked at when nothing has changed. Only a
+ *     model of long tasks does so less often than each tick: simulator.md
  */
-public record Tuning(double lossesPerWorkerHour, double networkBytesPerSecond, int countsPerStage) {
+public record Tuning(
+    double lossesPerWorkerHour,
+    double networkBytesPerSecond,
+    int countsPerStage,
+    long reviewMicros) {
   public static final Tuning DEFAULT =
-      new Tuning(0.01, PoolShape.MOVED_BYTES_PER_MICRO * SECOND, 1 << 20);
+      new Tuning(0.01, PoolShape.MOVED_BYTES_PER_MICRO * SECOND, 1 << 20, Tuning.TICK_MICROS);
 
   // The leader's own time.
 
@@ -165,6 +171,11 @@ public record Tuning(double lossesPerWorkerHour, double networkBytesPerSecond, i
 
   // Sharing. From the contests and drills in sharing.md and scheduler-shape.md.
 
+  /**
+   * How much later than by its share a job may end, for one that goes out of turn: fair-order.md.
+   */
+  public static final double SHARE_GRACE = 0.05;
+
   /** A job of under this part of the night's slot time is short. */
   public static final double SHORT_OF_NIGHT = 0.01;
 
@@ -258,6 +269,9 @@ public record Tuning(double lossesPerWorkerHour, double networkBytesPerSecond, i
   /** The same, once the disks are filling. */
   public static final double PRESSED_CHECKPOINT_OF_BYTES = 0.18;
 
+  /** Times as often as a steady one, a spot machine is assumed to go without notice. A guess. */
+  public static final double SPOT_LOSSES = 10;
+
   /** The second is for when both copies of a run are lost. */
   public static final int KEPT_CHECKPOINTS = 2;
 
@@ -268,11 +282,15 @@ public record Tuning(double lossesPerWorkerHour, double networkBytesPerSecond, i
   public static final int RUNS_PER_COPY = 8;
 
   public Tuning withLossRate(double perWorkerHour) {
-    return new Tuning(perWorkerHour, networkBytesPerSecond, countsPerStage);
+    return new Tuning(perWorkerHour, networkBytesPerSecond, countsPerStage, reviewMicros);
   }
 
   public Tuning withCountsPerStage(int counts) {
-    return new Tuning(lossesPerWorkerHour, networkBytesPerSecond, counts);
+    return new Tuning(lossesPerWorkerHour, networkBytesPerSecond, counts, reviewMicros);
+  }
+
+  public Tuning withReviewsEvery(long micros) {
+    return new Tuning(lossesPerWorkerHour, networkBytesPerSecond, countsPerStage, micros);
   }
 
   /** One object may go to one server, which takes it at about half the rate of a move. */

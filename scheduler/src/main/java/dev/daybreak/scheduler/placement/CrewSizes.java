@@ -18,7 +18,6 @@ public final class CrewSizes {
     int workers = Math.max(1, pool.usable.size());
     double shortMicros = remainingIn(Tier.SHORT, smallestFirst);
     double owedMicros = remainingIn(Tier.OWED, smallestFirst);
-    double pacingMicros = remainingIn(Tier.PACING, smallestFirst);
     double allMicros =
         smallestFirst.stream()
             .filter(job -> job.standing.tier != Tier.HOGGING)
@@ -39,8 +38,7 @@ public final class CrewSizes {
             case DEADLINE, CRITICAL, LATE -> job.estimate.remainingMicros;
             // A job that is passing others gets more than its part, to find slots sooner.
             case SHORT -> Math.min(similarMicros, shortMicros) / Tuning.MARGIN;
-            case OWED -> Math.min(similarMicros, owedMicros) / Tuning.MARGIN;
-            case PACING -> pacingMicros;
+            case OWED -> owedMicros / Tuning.CREW_SPARE;
             case ORDINARY -> allMicros / Tuning.CREW_SPARE;
             case FLOODING -> allMicros;
             case HOGGING -> job.estimate.remainingMicros;

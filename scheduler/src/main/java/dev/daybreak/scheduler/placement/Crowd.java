@@ -40,7 +40,7 @@ final class Crowd {
         switch (job.standing.tier) {
           case SHORT -> shortJobs >= Tuning.CROWD_SHORT_JOBS ? part : Double.POSITIVE_INFINITY;
           case CRITICAL -> Tuning.MARGIN * part;
-          case OWED, PACING, ORDINARY -> part;
+          case OWED, ORDINARY -> part;
           case DEADLINE, LATE, FLOODING, HOGGING -> Double.POSITIVE_INFINITY;
         };
     double width =

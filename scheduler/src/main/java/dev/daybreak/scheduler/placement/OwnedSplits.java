@@ -41,10 +41,22 @@ final class OwnedSplits {
     if (unowned != Splits.NONE) {
       return unowned;
     }
+    if (isFreeToMove(stage)) {
+      // Otherwise this worker would run ahead into later jobs, while this one waited for the last.
+      return affinity.lastOfBusiest(this::backlogMicros);
+    }
     long since = Objects.requireNonNullElse(affinity.passedOverSince, state.now);
     affinity.passedOverSince = since;
     double waitedMicros = (double) (state.now - since - (idle ? 0 : Tuning.STUCK_MICROS));
     return waitedMicros < 0 ? Splits.NONE : anothers(stage, waitedMicros, idle);
+  }
+
+  /** Whether a split takes so much longer to run than to fetch that its owner saves nothing. */
+  private boolean isFreeToMove(StageState stage) {
+    return stage.job.shared == null
+        && stage.pace.tasks() > 0
+        && moveMicros(stage, stage.splits.count() / 2)
+            < Tuning.NEGLIGIBLE * stage.micros(stage.meanSplitCost());
   }
 
   /** Whether an idle slot would take the splits of a queued task from their owner. */

@@ -1,6 +1,5 @@
 package dev.daybreak.scheduler.reporting;
 
-import dev.daybreak.scheduler.Tuning;
 import dev.daybreak.scheduler.core.State;
 import dev.daybreak.scheduler.lineage.Job;
 import dev.daybreak.scheduler.lineage.StageState;
@@ -18,7 +17,7 @@ final class Waits {
   /** A job that has begun is taken to have waited between two looks if it did at both. */
   void elapse(long micros) {
     sinceLookMicros += micros;
-    if (sinceLookMicros < Tuning.TICK_MICROS) {
+    if (sinceLookMicros < state.tuning.reviewMicros()) {
       return;
     }
     for (Job job : state.jobs.all()) {

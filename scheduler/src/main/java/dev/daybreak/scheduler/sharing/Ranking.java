@@ -63,7 +63,7 @@ public final class Ranking {
   }
 
   public void rankIfDue() {
-    if (pacer.isDue(state.now) && (stale || state.now - rankedAt >= Tuning.TICK_MICROS)) {
+    if (pacer.isDue(state.now) && (stale || state.now - rankedAt >= state.tuning.reviewMicros())) {
       pacer.charge(state.now, state.jobs.all().size() * Tuning.RANK_MICROS);
       rankedAt = state.now;
       stale = false;
@@ -84,6 +84,7 @@ public final class Ranking {
             .sum();
     shares.update();
     jobs.sort(Comparator.comparingDouble(job -> job.estimate.remainingMicros));
+    FairOrder.set(jobs, shares.usedMicros(), slots);
 
     // Tiers but the first lift a job only for a while: it ends about when it would by size.
     Set<Job> atRisk = new LinkedHashSet<>(Deadlines.atRisk(jobs, state.now, slots));
@@ -99,6 +100,14 @@ public final class Ranking {
 
     Map<Job, Job> leaders = new HashMap<>();
     jobs.forEach(job -> leaders.put(job, leader(job)));
+    for (Job job : jobs) {
+      if (job.shared != null && job.standing.tier == Tier.CRITICAL) {
+        // It serves several teams, and the owed jobs can fill the pool at its barrier.
+        leaders.put(job, job);
+        job.standing.tier = Tier.OWED;
+        job.standing.fairEnd = Double.NEGATIVE_INFINITY;
+      }
+    }
     jobs.sort(
         Comparator.<Job, Job>comparing(job -> leaders.getOrDefault(job, job), BY_TIER)
             .thenComparing(job -> job.shared == null));
@@ -143,19 +152,16 @@ public final class Ranking {
     if (mayGoAhead) {
       return Tier.SHORT;
     }
-    double leftMicros = backlogMicros / state.pool.slots();
-    boolean pacing =
-        job.estimate.spanMicros + job.estimate.tailMicros >= Tuning.SIGNIFICANT * leftMicros;
-    if (pacing && shares.hasCreditForDeadlines(job.team, backlogMicros)) {
-      return Tier.CRITICAL;
-    }
-    if (job.team.owed) {
+    if (job.standing.owed) {
       return Tier.OWED;
+    }
+    double leftMicros = backlogMicros / state.pool.slots();
+    if (job.estimate.spanMicros + job.estimate.tailMicros >= Tuning.SIGNIFICANT * leftMicros) {
+      return Tier.CRITICAL;
     }
     if (job.deadlineMicros != null && job.estimate.forecastMicros > job.deadlineMicros) {
       return Tier.LATE;
     }
-
-    return pacing ? Tier.PACING : Tier.ORDINARY;
+    return Tier.ORDINARY;
   }
 }

@@ -61,7 +61,6 @@ public final class Shares {
         // Share cannot be saved up for later, but a debt stands.
         team.lagMicros = Math.min(0, team.lagMicros);
       }
-      judge(team);
     }
     owedMicros =
         jobs.teams().stream()
@@ -77,13 +76,6 @@ public final class Shares {
   /** The slot time of the night so far. */
   double usedMicros() {
     return usedMicros;
-  }
-
-  /** The allowance shrinks with the work left, so a team ends no later than its share would. */
-  private static void judge(Team team) {
-    // It stays owed until it is well clear, so that its jobs do not change places all the time.
-    double allowance = team.remainingMicros / Tuning.FAR;
-    team.owed = team.lagMicros > (team.owed ? allowance / 2 : allowance);
   }
 
   /**

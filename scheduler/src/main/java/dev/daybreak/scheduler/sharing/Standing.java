@@ -7,6 +7,12 @@ public final class Standing {
 
   public Tier tier = Tier.ORDINARY;
 
+  /** Its place in the {@link FairOrder}: the work for each unit of weight until it would end. */
+  double fairEnd;
+
+  /** Whether any further wait would make it, or a job behind it, end later than by its share. */
+  boolean owed;
+
   /** Whether it is small enough to count as a short job. */
   public boolean small;
 

@@ -17,9 +17,6 @@ public final class Team {
   /** Its fair share of the night so far, less what it has used. */
   double lagMicros;
 
-  /** Whether it is far enough behind for its jobs to go first. */
-  boolean owed;
-
   /** Whether its tasks that do not end hold more than its share of the slots. */
   public boolean hogs;
 

@@ -9,18 +9,15 @@ public enum Tier {
   DEADLINE,
   /** It is too small to delay anyone. */
   SHORT,
+  /** It must not be passed, if it and those behind it are to end as their shares allow. */
+  OWED,
   /**
    * It may decide when the night ends. The longest upload goes first, as others can compute
    * meanwhile.
    */
   CRITICAL,
-
-  /** Its team is behind its fair share. */
-  OWED,
   /** Its deadline is out of reach, or at risk while its team has used up its credit. */
   LATE,
-  /** It would be critical, but its team has used up its credit. The longest goes first. */
-  PACING,
   ORDINARY,
   /** It is one of many small jobs with which its team has got ahead of its share. */
   FLOODING,
@@ -45,8 +42,8 @@ public enum Tier {
     return switch (this) {
       case DEADLINE, LATE -> (double) Deadlines.deadline(job);
       case CRITICAL -> -job.estimate.tailMicros;
-      case PACING -> -job.estimate.spanMicros - job.estimate.tailMicros;
-      case SHORT, OWED, ORDINARY, FLOODING, HOGGING -> job.estimate.remainingMicros;
+      case OWED, ORDINARY -> job.standing.fairEnd;
+      case SHORT, FLOODING, HOGGING -> job.estimate.remainingMicros;
     };
   }
 
@@ -61,9 +58,6 @@ public enum Tier {
           case DEADLINE -> Math.min(job.standing.rank, PRIORITIES - 1);
           case SHORT, OWED, ORDINARY, FLOODING -> sizeClass;
           case CRITICAL -> Math.max(0, PRIORITIES - 1 - halvings(job.estimate.tailMicros));
-          case PACING ->
-              Math.max(
-                  0, PRIORITIES - 1 - halvings(job.estimate.spanMicros + job.estimate.tailMicros));
           case LATE, HOGGING -> 0;
         };
   }

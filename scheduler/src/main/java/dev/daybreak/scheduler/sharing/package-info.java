@@ -3,6 +3,7 @@
  *
  * <ul>
  *   <li>{@code Ranking}: each job's {@code Tier} and its {@code Standing}.
+ *   <li>{@code FairOrder}: the order that keeps each team's share, and who may not be passed.
  *   <li>{@code Shares}: what each {@code Team} is owed, and may borrow.
  *   <li>{@code Deadlines}: which are at risk.
  *   <li>{@code Hogging}: which teams fill the pool with endless tasks.

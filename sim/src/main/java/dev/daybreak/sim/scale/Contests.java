@@ -107,6 +107,7 @@ public final class Contests {
     var table =
         nights("The benchmark night's shape, on 8 workers of 2 slots", seeds)
             .column("Splits in a task", "%.1f", n -> (double) n.tally().splits / n.tally().tasks)
+            .column("Latest on its share, % of the night", "%.1f", Night::percentLateOnShare)
             .column("Small jobs' slowdown", "%.1f", Night::smallJobSlowdown);
     LongFunction<Scenario> burst =
         seed -> Scenario.of(seed, 8, 2, Workloads.benchmarkNight(seed, 170 * SECOND, 4 * SECOND));
@@ -125,6 +126,7 @@ public final class Contests {
                 List.of());
     table.row("Clean", seed -> Night.run(burst.apply(seed)));
     table.row("Three losses", seed -> Night.run(losing.apply(burst.apply(seed))));
+    table.row("Weights of 3 and 1", seed -> Night.run(Sharing.weights(seed)));
     table.row(
         "Two minutes long, arrivals spread",
         seed ->

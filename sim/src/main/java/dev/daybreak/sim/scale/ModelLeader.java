@@ -54,7 +54,7 @@ final class ModelLeader {
   void start() {
     elect();
     time.every(
-        TICK,
+        pool.scenario.tuning().reviewMicros(),
         () -> {
           step();
           return true;
@@ -72,6 +72,7 @@ final class ModelLeader {
 
   private void elect() {
     scheduler = new Scheduler(++term, pool.scenario.tuning(), time.now());
+    pool.scenario.weights().forEach((team, weight) -> hear(new Event.TeamWeighted(team, weight)));
     logged.values().forEach(job -> introduce(job, true));
     pool.workers().forEach(worker -> hear(new Event.WorkerConnected(worker.peer.name())));
   }

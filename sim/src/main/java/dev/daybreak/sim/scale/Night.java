@@ -4,7 +4,9 @@ import static dev.daybreak.sim.Timeline.SECOND;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** A scenario that has been run, and the figures that the contests compare. */
 record Night(Scenario scenario, Tally tally) {
@@ -79,6 +81,30 @@ record Night(Scenario scenario, Tally tally) {
     long at = (long) (part * (double) tally.makespanMicros);
     long forecast = requireNonNull(tally.forecasts.floorEntry(at)).getValue();
     return 100.0 * (forecast - tally.makespanMicros) / tally.makespanMicros;
+  }
+
+  /**
+   * The most by which a team ended after it would have if every moment of the night had been shared
+   * by weight, as a part of the night. It takes all jobs to be there from the start.
+   */
+  double percentLateOnShare() {
+    Map<String, Double> work = new HashMap<>();
+    scenario.jobs().forEach(job -> work.merge(job.team(), (double) job.totalMicros(), Double::sum));
+    double all = work.values().stream().mapToDouble(micros -> micros).sum();
+    double latest = 0;
+    for (JobSpec job : scenario.jobs()) {
+      double perWeight = requireNonNull(work.get(job.team())) / weight(job.team());
+      double before =
+          work.entrySet().stream()
+              .mapToDouble(team -> Math.min(team.getValue(), perWeight * weight(team.getKey())))
+              .sum();
+      latest = Math.max(latest, (double) tally.latency(job) / tally.makespanMicros - before / all);
+    }
+    return 100 * latest;
+  }
+
+  private double weight(String team) {
+    return scenario.weights().getOrDefault(team, 1.0);
   }
 
   long deadlinesMissed() {

@@ -7,6 +7,7 @@ import dev.daybreak.scheduler.Tuning;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,7 +21,8 @@ record Scenario(
     Tuning tuning,
     List<JobSpec> jobs,
     List<Loss> losses,
-    List<Long> leaderDeaths) {
+    List<Long> leaderDeaths,
+    Map<String, Double> weights) {
   /** Neighbouring places make up a rack, which its workers name. */
   static final int RACK_SIZE = 30;
 
@@ -33,19 +35,33 @@ record Scenario(
 
   static Scenario of(long seed, int workers, int slots, List<JobSpec> jobs) {
     return new Scenario(
-        seed, workers, slots, Hardware.ample(1.25e9), Tuning.DEFAULT, jobs, List.of(), List.of());
+        seed,
+        workers,
+        slots,
+        Hardware.ample(1.25e9),
+        Tuning.DEFAULT,
+        jobs,
+        List.of(),
+        List.of(),
+        Map.of());
   }
 
   Scenario with(Tuning other) {
-    return new Scenario(seed, workers, slots, hardware, other, jobs, losses, leaderDeaths);
+    return new Scenario(seed, workers, slots, hardware, other, jobs, losses, leaderDeaths, weights);
   }
 
   Scenario on(Hardware machines) {
-    return new Scenario(seed, workers, slots, machines, tuning, jobs, losses, leaderDeaths);
+    return new Scenario(
+        seed, workers, slots, machines, tuning, jobs, losses, leaderDeaths, weights);
+  }
+
+  /** Any other team has a weight of 1. */
+  Scenario weighing(Map<String, Double> teams) {
+    return new Scenario(seed, workers, slots, hardware, tuning, jobs, losses, leaderDeaths, teams);
   }
 
   Scenario withFaults(List<Loss> machines, List<Long> leaders) {
-    return new Scenario(seed, workers, slots, hardware, tuning, jobs, machines, leaders);
+    return new Scenario(seed, workers, slots, hardware, tuning, jobs, machines, leaders, weights);
   }
 
   /** Machines go silent at random, at this rate each, and are replaced two minutes later. */

@@ -1,12 +1,15 @@
 package dev.daybreak.sim.scale;
 
+import static dev.daybreak.sim.Timeline.MILLI;
 import static dev.daybreak.sim.Timeline.MINUTE;
 import static dev.daybreak.sim.Timeline.SECOND;
 
+import dev.daybreak.scheduler.Tuning;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 
 /** Scenarios in which teams and deadlines compete. */
@@ -34,7 +37,22 @@ final class Sharing {
               + job.stages().size() * job.stages().getFirst().splitMicros() / 2;
       jobs.set(i, job.dueAt((long) (SPARE * end)));
     }
-    return Scenario.of(seed, WORKERS, SLOTS, jobs);
+    return pool(seed, jobs);
+  }
+
+  /** Beside splits of 15 s, ten reviews a second would only cost the model time. */
+  private static Scenario pool(long seed, List<JobSpec> jobs) {
+    return Scenario.of(seed, WORKERS, SLOTS, jobs).with(Tuning.DEFAULT.withReviewsEvery(SECOND));
+  }
+
+  /** Teams of weights 3 and 1 have eight like jobs each, so the first should end at two thirds. */
+  static Scenario weights(long seed) {
+    var random = new SplittableRandom(seed);
+    List<JobSpec> jobs = new ArrayList<>();
+    for (int i = 0; i < 16; i++) {
+      jobs.add(Workloads.chain("j" + i, i % 2 == 0 ? "light" : "heavy", 200, 200 * MILLI, random));
+    }
+    return Scenario.of(seed, 8, 2, jobs).weighing(Map.of("heavy", 3.0));
   }
 
   /** The larger jobs are there from the start, and the smaller 70% arrive through the night. */
@@ -46,7 +64,7 @@ final class Sharing {
     for (int i = 0; i < jobs.size() * 7 / 10; i++) {
       jobs.set(i, jobs.get(i).submittedAt(random.nextLong(busyMicros)));
     }
-    return Scenario.of(seed, WORKERS, SLOTS, jobs);
+    return pool(seed, jobs);
   }
 
   /**
@@ -62,7 +80,7 @@ final class Sharing {
       jobs.add(
           withDeadlines ? small.submittedAt(at).dueAt(at + 3 * MINUTE) : small.submittedAt(at));
     }
-    Tally tally = ModelPool.run(Scenario.of(seed, WORKERS, SLOTS, jobs));
+    Tally tally = ModelPool.run(pool(seed, jobs));
     return (double) victim.totalMicros() / tally.latency(victim) / (WORKERS * SLOTS);
   }
 }
