@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * A job's progress under this leader. Times are on the scheduler's clock.
  *
  * @param waitingFor what keeps it from running, if anything does
- * @param forecastMicros when it is expected to end; null while no worker or the store can serve it
+ * @param forecastMicros when it is expected to end; null while it is stalled, or not yet ranked
+ * @param stalled whether no worker or the store can serve it
  * @param guessed whether the forecast and the progress rest on the planner's costs, since too
  *     little of the job has been timed
  * @param overrunning whether a stage stands still on a task that is far overdue
@@ -22,6 +23,7 @@ public record JobView(
     @Nullable String waitingFor,
     @Nullable Long startedMicros,
     @Nullable Long forecastMicros,
+    boolean stalled,
     Left left,
     boolean guessed,
     boolean overrunning,

@@ -4,8 +4,10 @@ import static java.util.function.Function.identity;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.daybreak.api.StageProfile;
 import dev.daybreak.api.WorkersNeeded;
 import dev.daybreak.coordinator.forecast.Demand;
+import dev.daybreak.coordinator.forecast.NightPace;
 import dev.daybreak.coordinator.forecast.Playback;
 import dev.daybreak.coordinator.forecast.PoolSizing;
 import dev.daybreak.coordinator.log.Ending;
@@ -18,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -25,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Says when each unfinished job will end, by playing them all forward together. A job is taken to
- * need what its last run did, scaled by today's input, or else what the scheduler has timed. With
- * neither it has no forecast, and nor has any job that comes after it.
+ * need what its last run did, scaled by today's input and pace, or else what the scheduler has
+ * timed. With neither it has no forecast, and nor has any job that comes after it.
  *
  * <p>Invariant: the planner's guess alone never says that a deadline will be met.
  */
@@ -40,6 +43,9 @@ final class Forecasts {
   private static final long MICROS_A_PLANNED_JOB = 200;
   private static final long MICROS_A_LINK = 2;
 
+  /** A job whose timed work is so many times what its last run had left is unlike that run. */
+  private static final double OUTGROWN = 2;
+
   private static final double FURTHEST_S = 1e10;
 
   /**
@@ -51,6 +57,7 @@ final class Forecasts {
 
   /** How much the scheduler can tell of a job. */
   private enum Insight {
+    /** Or a new leader has yet to take it up. */
     UNPLANNED,
     /** It has no worker, or the store refuses it. */
     STALLED,
@@ -58,11 +65,11 @@ final class Forecasts {
     TIMED;
 
     static Insight of(JobRun run, @Nullable JobView view) {
-      if (run.trouble() == null && run.logged().steps().isEmpty()) {
-        return UNPLANNED;
-      }
-      if (run.trouble() != null || view == null || view.forecastMicros() == null) {
+      if (run.trouble() != null || (view != null && view.stalled())) {
         return STALLED;
+      }
+      if (view == null || view.forecastMicros() == null) {
+        return UNPLANNED;
       }
       return view.guessed() ? GUESSED : TIMED;
     }
@@ -70,6 +77,9 @@ final class Forecasts {
 
   /** What one job is taken to need, and whether there is ground for that. */
   private record Need(Demand demand, double notBeforeS, boolean known) {}
+
+  /** A job that has run before, and its stages so far. */
+  private record Rerun(LastRun last, double growth, Map<String, StageProfile> today) {}
 
   private record Played(Insight insight, End end) {}
 
@@ -81,6 +91,7 @@ final class Forecasts {
   final InputSizes sizes;
 
   private final Map<String, Played> played = new HashMap<>();
+  private NightPace ofEndedJobs = new NightPace();
   private Playback night = new Playback(List.of(), 0);
   private @Nullable WorkersNeeded needed;
   private long playedMicros = Long.MIN_VALUE / 2;
@@ -106,6 +117,8 @@ final class Forecasts {
   }
 
   void ended(LoggedJob job) {
+    lastRuns.compare(job, ofEndedJobs);
+    ofEndedJobs = log.unfinished() == 0 ? new NightPace() : ofEndedJobs;
     lastRuns.ended(job);
     overhead.ended(job.id());
     sizes.ended(job.id());
@@ -188,11 +201,13 @@ final class Forecasts {
 
   /** Takes the jobs in the order of their submission, so each comes after only earlier ones. */
   private void play(List<JobRun> all, Moment now) {
-    Map<String, Long> readers =
-        all.stream()
-            .flatMap(run -> Stream.ofNullable(lastRuns.of(run.logged())))
-            .flatMap(LastRun::sharedStages)
-            .collect(groupingBy(identity(), counting()));
+    Map<String, JobView> views = new HashMap<>();
+    for (JobRun run : all) {
+      if (pool.job(run.id()) instanceof JobView view) {
+        views.put(run.id(), view);
+      }
+    }
+    Map<String, Demand> asLastTime = asLastTime(all, views, now);
     Map<String, Integer> positions = new HashMap<>();
     List<Playback.Job> jobs = new ArrayList<>();
     var insights = new Insight[all.size()];
@@ -201,12 +216,12 @@ final class Forecasts {
     costMicros = 0;
     for (JobRun run : all) {
       int position = jobs.size();
-      JobView view = pool.job(run.id());
+      JobView view = views.get(run.id());
       List<String> links = run.logged().submission().after();
       List<Integer> after =
           links.stream().flatMap(id -> Stream.ofNullable(positions.get(id))).toList();
       insights[position] = Insight.of(run, view);
-      Need need = needOf(run, view, readers, now);
+      Need need = needOf(run, view, asLastTime.get(run.id()), now);
       known[position] = slots > 0 && need.known() && after.stream().allMatch(i -> known[i]);
       double dueS =
           run.deadline() instanceof Instant due ? secondsTo(due, now) : Double.POSITIVE_INFINITY;
@@ -230,14 +245,40 @@ final class Forecasts {
     needed = null;
   }
 
-  private Need needOf(JobRun run, @Nullable JobView view, Map<String, Long> readers, Moment now) {
-    Demand asLastTime =
-        lastRuns.of(run.logged()) instanceof LastRun last
-            ? last.left(
-                last.growth(sizes.of(run), run.staging() == null),
-                log.ledger().stagesOf(run.id()),
-                readers)
-            : null;
+  /** What the jobs that have run before have left, at the pace that tonight has shown. */
+  private Map<String, Demand> asLastTime(List<JobRun> all, Map<String, JobView> views, Moment now) {
+    Map<JobRun, Rerun> reruns = new LinkedHashMap<>();
+    double expectedS = 0;
+    for (JobRun run : all) {
+      if (lastRuns.of(run.logged()) instanceof LastRun last) {
+        double growth = last.growth(sizes.of(run), run.staging() == null);
+        var today = LastRun.byKey(Profiles.of(run, views.get(run.id()), pool, now).stages());
+        reruns.put(run, new Rerun(last, growth, today));
+        expectedS += growth * last.slotS();
+      }
+    }
+    Map<String, Long> readers =
+        reruns.values().stream()
+            .flatMap(rerun -> rerun.last().sharedStages())
+            .collect(groupingBy(identity(), counting()));
+    ofEndedJobs = ofEndedJobs.worthAtMost(expectedS);
+    NightPace pace = ofEndedJobs.worthAtMost(expectedS);
+    reruns.values().forEach(rerun -> rerun.last().compare(rerun.growth(), rerun.today(), pace));
+    double factor = pace.factorFor(expectedS);
+    Map<String, Demand> demands = new HashMap<>();
+    reruns.forEach(
+        (run, rerun) -> {
+          double unplacedS =
+              run.staging() == null ? JobFigures.slotS(log.ledger().stagesOf(run.id())).used() : 0;
+          if (rerun.last().left(factor * rerun.growth(), rerun.today(), unplacedS, readers)
+              instanceof Demand left) {
+            demands.put(run.id(), left);
+          }
+        });
+    return demands;
+  }
+
+  private Need needOf(JobRun run, @Nullable JobView view, @Nullable Demand asLastTime, Moment now) {
     Insight insight = Insight.of(run, view);
     // A job that the last leader found late stays so until this one has timed it.
     double lateS =
@@ -254,7 +295,8 @@ final class Forecasts {
           : new Need(asLastTime, lateS, insight == Insight.UNPLANNED);
     }
     JobView.Left left = view.left();
-    if (asLastTime != null && left.timedMicros() / 1e6 <= asLastTime.workS()) {
+    // Near a job's end both are small, and the scheduler's is the rougher.
+    if (asLastTime != null && left.timedMicros() / 1e6 <= OUTGROWN * asLastTime.workS() + slots()) {
       return new Need(asLastTime, lateS, true);
     }
     return new Need(

@@ -5,53 +5,87 @@ import static java.util.Objects.requireNonNullElse;
 import dev.daybreak.api.JobProfile;
 import dev.daybreak.api.StageProfile;
 import dev.daybreak.coordinator.forecast.Demand;
+import dev.daybreak.coordinator.forecast.NightPace;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Ending;
-import dev.daybreak.coordinator.log.Entry;
 import dev.daybreak.coordinator.log.LoggedJob;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a job took when it last succeeded, as the ground for a forecast. */
-record LastRun(List<Stage> stages, double slotS, Ending.Conditions conditions) {
+record LastRun(List<Stage> stages, Ending.Conditions conditions) {
   /** A task sets its stage's time if it took this many times a slot's fair part of the stage. */
   private static final double LOPSIDED = 1.5;
 
   /**
+   * A stage may overrun by a second and this part of its job, before the run is unlike the last.
+   */
+  private static final double OVERRUN_OF_JOB = 0.1;
+
+  /** A stage that is under way trusts its own pace once this part of it is done. */
+  private static final double TELLING_PART = 0.2;
+
+  /**
    * One of its stages.
    *
+   * @param key names it in another run too, whose ids differ if it started over more or less often
    * @param leastS what it would have taken with any number of slots
    * @param shared its name, if other jobs may have shared it
    */
   record Stage(
-      int id, List<Integer> inputs, double slotS, double leastS, @Nullable String shared) {}
+      int id,
+      String key,
+      List<Integer> inputs,
+      double slotS,
+      double leastS,
+      boolean lopsided,
+      @Nullable String shared) {}
 
   static LastRun of(LoggedJob job, Ending end) {
     if (end.conditions() instanceof Ending.Conditions conditions
         && end.profile() instanceof Blob profile) {
-      List<Stage> stages =
-          profile.decode(JobProfile.class).stages().stream()
-              .map(stage -> of(stage, conditions.slots()))
-              .toList();
+      List<Stage> stages = new ArrayList<>();
+      byKey(profile.decode(JobProfile.class).stages())
+          .forEach((key, stage) -> stages.add(of(key, stage, conditions.slots())));
       if (!stages.isEmpty()) {
-        return new LastRun(stages, stages.stream().mapToDouble(Stage::slotS).sum(), conditions);
+        return new LastRun(stages, conditions);
       }
     }
     // An older release ran it, or its profile was too large to keep.
     Duration took = Duration.between(requireNonNullElse(job.startedAt(), end.at()), end.at());
-    var whole = new Stage(0, List.of(), end.slotS().used(), took.toMillis() / 1e3, null);
-    return new LastRun(List.of(whole), whole.slotS(), new Ending.Conditions(1, 1, Map.of()));
+    var whole = new Stage(0, "", List.of(), end.slotS().used(), took.toMillis() / 1e3, true, null);
+    return new LastRun(List.of(whole), new Ending.Conditions(1, 1, Map.of()));
   }
 
-  private static Stage of(StageProfile stage, int slots) {
+  private static Stage of(String key, StageProfile stage, int slots) {
     double split = stage.slotS() / Math.max(1, stage.splits());
     boolean lopsided = stage.maxTaskS() > LOPSIDED * stage.slotS() / slots;
     double least = lopsided ? Math.max(split, stage.maxTaskS()) : split;
-    return new Stage(stage.id(), stage.inputs(), stage.slotS(), least, stage.shared());
+    return new Stage(
+        stage.id(), key, stage.inputs(), stage.slotS(), least, lopsided, stage.shared());
+  }
+
+  /** The stages that were not abandoned, each by its label and the number of like ones before. */
+  static Map<String, StageProfile> byKey(List<StageProfile> stages) {
+    Map<String, Integer> counts = new HashMap<>();
+    Map<String, StageProfile> byKey = new LinkedHashMap<>();
+    for (StageProfile stage : stages) {
+      if (stage.state() != StageProfile.State.SKIPPED) {
+        String kind = stage.label() + (stage.shared() == null ? "#" : "#shared");
+        byKey.put(kind + counts.merge(kind, 1, Integer::sum), stage);
+      }
+    }
+    return byKey;
+  }
+
+  double slotS() {
+    return stages.stream().mapToDouble(Stage::slotS).sum();
   }
 
   Stream<String> sharedStages() {
@@ -64,6 +98,11 @@ record LastRun(List<Stage> stages, double slotS, Ending.Conditions conditions) {
    * @param mayGrow whether jobs that have yet to end may add to it
    */
   double growth(Map<String, Long> tableBytes, boolean mayGrow) {
+    return growth(conditions, tableBytes, mayGrow);
+  }
+
+  static double growth(
+      Ending.Conditions conditions, Map<String, Long> tableBytes, boolean mayGrow) {
     double then = 1;
     double today = 1;
     for (var table : conditions.tableBytes().entrySet()) {
@@ -75,38 +114,76 @@ record LastRun(List<Stage> stages, double slotS, Ending.Conditions conditions) {
     return today / then;
   }
 
+  /** Adds what today's stages have taken so far, beside what as much of them took last time. */
+  void compare(double growth, Map<String, StageProfile> today, NightPace pace) {
+    for (Stage stage : stages) {
+      if (today.get(stage.key()) instanceof StageProfile run && isMeasured(stage, run)) {
+        pace.add(run.shared(), run.slotS(), growth * stage.slotS() * partDone(run));
+      }
+    }
+  }
+
+  /** The splits that are done say little of a stage that one task dominates. */
+  private static boolean isMeasured(Stage stage, StageProfile run) {
+    return run.splitsDone() == run.splits() || (run.splitsDone() > 0 && !stage.lopsided());
+  }
+
+  private static double partDone(StageProfile run) {
+    return Math.min(1, (run.splitsDone() + run.tasksRunning() / 2.0) / Math.max(1, run.splits()));
+  }
+
   /**
-   * What a job like it has left; null once it has used more slot time than was expected.
+   * What a job like it has left; null once it has outrun what this run can say.
    *
-   * @param soFar today's stages, by id
+   * @param scale how many times as much slot time is expected as last time
+   * @param today its stages, by key
+   * @param unplacedS slot time that it has used in stages which are not known
    * @param readers how many unfinished jobs had each shared stage
    */
-  @Nullable Demand left(double growth, Map<Integer, Entry.Stage> soFar, Map<String, Long> readers) {
-    double usedS = soFar.values().stream().mapToDouble(stage -> stage.slotS().used()).sum();
-    if (usedS > 0 && usedS >= growth * slotS) {
-      return null;
-    }
-    // Today's plan may differ. Time that fits no stage of the same id is taken off the earliest.
-    double unmatchedS = usedS - stages.stream().mapToDouble(s -> usedS(s, growth, soFar)).sum();
+  @Nullable Demand left(
+      double scale, Map<String, StageProfile> today, double unplacedS, Map<String, Long> readers) {
+    // Today's plan may differ. Time that fits no stage is taken off the earliest that have not run.
+    Map<String, StageProfile> strangers = new HashMap<>(today);
+    stages.forEach(stage -> strangers.remove(stage.key()));
+    double unmatchedS =
+        unplacedS + strangers.values().stream().mapToDouble(StageProfile::slotS).sum();
+    double graceS = 1 + OVERRUN_OF_JOB * scale * slotS();
     List<Demand.Stage> left = new ArrayList<>();
     double workS = 0;
     for (Stage stage : stages) {
-      double openS = growth * stage.slotS() - usedS(stage, growth, soFar);
-      double takenS = Math.min(openS, unmatchedS);
-      unmatchedS -= takenS;
-      openS -= takenS;
-      double longestS = soFar.get(stage.id()) instanceof Entry.Stage run ? run.maxTaskS() : 0;
-      double leastS = openS > 0 || usedS == 0 ? growth * stage.leastS() - longestS : 0;
+      double openS = scale * stage.slotS();
+      double leastS = scale * stage.leastS();
+      if (today.get(stage.key()) instanceof StageProfile run) {
+        if (run.splitsDone() < run.splits() && hasOverrun(stage, run, openS + graceS)) {
+          return null;
+        }
+        openS = openS(stage, run, openS);
+        leastS = openS > 0 ? leastS - run.maxTaskS() : 0;
+      } else if (unmatchedS > 0) {
+        double takenS = Math.min(openS, unmatchedS);
+        unmatchedS -= takenS;
+        leastS *= 1 - takenS / Math.max(openS, Double.MIN_VALUE);
+        openS -= takenS;
+      }
       double poolS = openS * conditions.overhead();
       left.add(new Demand.Stage(stage.id(), stage.inputs(), poolS, leastS));
       workS += stage.shared() == null ? poolS : poolS / readers.getOrDefault(stage.shared(), 1L);
     }
-    return new Demand(workS, left);
+    boolean isOnItsOwn =
+        strangers.values().stream().anyMatch(run -> run.splitsDone() < run.splits());
+    return unmatchedS > workS && isOnItsOwn ? null : new Demand(workS, left);
   }
 
-  private static double usedS(Stage stage, double growth, Map<Integer, Entry.Stage> soFar) {
-    return soFar.get(stage.id()) instanceof Entry.Stage today
-        ? Math.min(today.slotS().used(), growth * stage.slotS())
-        : 0;
+  /** A stage whose splits are being done shows its own pace, unless one of them has no end. */
+  private static boolean hasOverrun(Stage stage, StageProfile run, double allowedS) {
+    return (isMeasured(stage, run) ? run.maxTaskS() : run.slotS()) > allowedS;
+  }
+
+  private static double openS(Stage stage, StageProfile run, double expectedS) {
+    if (!isMeasured(stage, run)) {
+      return Math.max(0, expectedS - run.slotS());
+    }
+    double done = partDone(run);
+    return (1 - done) * (run.slotS() + TELLING_PART * expectedS) / (done + TELLING_PART);
   }
 }

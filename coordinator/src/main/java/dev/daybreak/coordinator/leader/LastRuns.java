@@ -3,6 +3,7 @@ package dev.daybreak.coordinator.leader;
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
+import dev.daybreak.coordinator.forecast.NightPace;
 import dev.daybreak.coordinator.log.Ending;
 import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.LoggedJob;
@@ -56,6 +57,19 @@ final class LastRuns {
   void forget() {
     ids.values().removeIf(id -> !(log.find(id) instanceof LoggedJob job) || job.stripped());
     decoded.keySet().removeIf(id -> log.find(id) == null);
+  }
+
+  /** Call before {@link #ended}. Adds what a job took, beside what its last run did. */
+  void compare(LoggedJob job, NightPace pace) {
+    if (job.ending() instanceof Ending end
+        && end.conditions() instanceof Ending.Conditions today
+        && ids.get(Kind.of(job)) instanceof String id
+        && log.find(id) instanceof LoggedJob last
+        && last.ending() instanceof Ending before
+        && before.conditions() instanceof Ending.Conditions then) {
+      double growth = LastRun.growth(then, today.tableBytes(), false);
+      pace.add(null, end.slotS().used(), growth * before.slotS().used());
+    }
   }
 
   @Nullable LastRun of(LoggedJob job) {

@@ -227,6 +227,7 @@ class OneJobsTroubleTest {
             null,
             null,
             null,
+            false,
             new JobView.Left(0, 0, 0),
             false,
             false,

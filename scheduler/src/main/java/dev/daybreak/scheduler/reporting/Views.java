@@ -62,6 +62,7 @@ public final class Views {
         waitingFor,
         job.stats.startedMicros,
         forecast,
+        state.pool.usable.isEmpty() || Waits.storeTrouble(job) != null,
         left(job),
         job.estimate.guessed || Forecast.isGuessed(job),
         overrun != null,
