@@ -30,7 +30,7 @@ export function poolPage(main, { query, refresh }) {
   let operator;
   const showNodes = table(main, "Nodes", (/** @type {NodeStatus} */ node) => node.name, {
     Node: (node) => node.name,
-    Role: (node) => (node.leader ? "leader" : node.role),
+    Role: (node) => (node.leader ? "leader" : node.role + (node.spot ? " (spot)" : "")),
     State: (node) => ({ text: stateOf(node), tone: stateOf(node) }),
     Address: (node) => node.address,
     Rack: (node) => node.rack ?? "",

@@ -114,6 +114,7 @@ interface NodeStatus {
   leader: boolean;
   address: string;
   rack: string | null;
+  spot: boolean;
   slots: number;
   slots_in_use: number;
   stored_bytes: number;

@@ -1,11 +1,14 @@
 package dev.daybreak.api;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A coordinator or a worker, as the leader sees it.
  *
  * @param rack a worker's rack or zone, if it has named one
+ * @param spot whether a worker that has registered with this leader is on a spot machine
  * @param tasksRunning can pass its slots, since a task that waits or is paused lends its own
  * @param storedBytes in runs on its disk
  * @param drainOrdered whether an operator has drained it, which lasts until that is undone
@@ -19,6 +22,7 @@ public record NodeStatus(
     boolean leader,
     String address,
     @Nullable String rack,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean spot,
     int slots,
     int slotsInUse,
     int tasksRunning,
@@ -36,6 +40,7 @@ public record NodeStatus(
         leader,
         address,
         rack,
+        spot,
         slots,
         slotsInUse,
         tasksRunning,

@@ -145,7 +145,7 @@ public final class Scheduler {
     adoption.claimKept();
     boolean ticks = state.now >= nextTick;
     if (ticks) {
-      nextTick = state.now + Tuning.TICK_MICROS;
+      nextTick = state.now + state.tuning.reviewMicros();
       tick();
     }
     sessions.announceLosses();
@@ -459,6 +459,7 @@ public final class Scheduler {
       reviews.charge(state.now, attempts.all().size() * Tuning.LOOK_MICROS);
       blame.review();
       collector.review();
+      replicationPolicy.review();
       stragglers.duplicateLate();
       stealing.moveLoneTasks();
       loneLeases.review();

@@ -8,6 +8,7 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import java.util.Collection;
 import java.util.List;
@@ -99,6 +100,8 @@ class CheckpointTest {
   private void nameRacks(String... racks) {
     for (int i = 0; i < racks.length; i++) {
       rig.racks.put("w" + i, racks[i]);
+      // With notice, so that the restart is no loss that would make more runs worth copying.
+      rig.say("w" + i, new ToLeader.Leaving());
       rig.start("w" + i);
     }
   }

@@ -60,6 +60,7 @@ final class Rig {
   final Map<String, List<ToWorker>> received = new TreeMap<>();
   final Map<String, Set<RunId>> disks = new TreeMap<>();
   final Map<String, String> racks = new HashMap<>();
+  final Set<String> spot = new HashSet<>();
   final Set<String> silent = new HashSet<>();
   final Set<String> hungDisks = new HashSet<>();
   final Set<Long> started = new HashSet<>();
@@ -326,7 +327,7 @@ final class Rig {
   ToLeader.Register inventory(String worker) {
     Set<RunId> runs = disks.get(worker);
     return new ToLeader.Register(
-        new Peer(worker, worker, 1, racks.get(worker)),
+        new Peer(worker, worker, 1, racks.get(worker), spot.contains(worker)),
         incarnations.get(worker),
         slots,
         1L << 30,

@@ -93,7 +93,13 @@ public final class Worker implements AutoCloseable {
     reading.afterEachCall(hungDisk::look);
     leader = new LeaderLinks(hungDisk, computation::footers);
     address = serving.listen(config.bind(), PeerServer.acceptor(host, store, broadcasts, reading));
-    Peer self = new Peer(config.name(), config.advertisedHost(), address.getPort(), config.rack());
+    Peer self =
+        new Peer(
+            config.name(),
+            config.advertisedHost(),
+            address.getPort(),
+            config.rack(),
+            config.spot());
 
     int connections =
         Math.clamp(

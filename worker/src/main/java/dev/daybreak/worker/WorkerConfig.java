@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param bind where it serves runs to other workers. Port 0 picks a free one
  * @param advertisedHost the name by which other workers reach it
  * @param rack its rack or zone, if it has been told
+ * @param spot whether its machine may be taken back at any time
  * @param coordinators where all the coordinators accept workers
  * @param memoryBytes all that its process may take
  * @param poolBytes the heap that operators may use
@@ -31,6 +32,7 @@ public record WorkerConfig(
     InetSocketAddress bind,
     String advertisedHost,
     @Nullable String rack,
+    boolean spot,
     List<InetSocketAddress> coordinators,
     NodeCredentials credentials,
     int slots,

@@ -112,6 +112,7 @@ final class TestPool implements AutoCloseable, Link.Listener<ToLeader, ToWorker>
             bind,
             bind.getHostString(),
             null,
+            false,
             List.of(address),
             credentials,
             2,

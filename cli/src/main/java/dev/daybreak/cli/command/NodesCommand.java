@@ -29,7 +29,7 @@ public final class NodesCommand implements Runnable {
     boolean worker = node.role() == NodeStatus.Role.WORKER;
     return List.of(
         node.name(),
-        node.leader() ? "leader" : Words.lowerCase(node.role()),
+        node.leader() ? "leader" : Words.lowerCase(node.role()) + (node.spot() ? " (spot)" : ""),
         state(node),
         node.address(),
         Objects.requireNonNullElse(node.rack(), ""),

@@ -22,12 +22,17 @@ public final class WorkerCommand implements Callable<Integer> {
   @Option(names = "--rack", description = "Its rack or zone. Copies of its runs go to another.")
   @Nullable String rack;
 
+  @Option(
+      names = "--spot",
+      description = "Its machine may be taken back. Its costly runs are copied to steady ones.")
+  boolean spot;
+
   @Mixin WorkerOptions worker;
 
   @Override
   public Integer call() throws IOException {
     var asked = PoolConfig.read(node.config()).workers().with(worker.slots(), worker.memory());
-    var settings = NodeJvm.fit(asked.inRack(rack), 1);
+    var settings = NodeJvm.fit(asked.on(rack, spot), 1);
     boolean preTouch = NodeJvm.affordsPreTouch(settings, 1);
     return NodeOptions.become(
         NodeJvm.worker(node.config(), node.name(), node.dir(), host, settings, preTouch));

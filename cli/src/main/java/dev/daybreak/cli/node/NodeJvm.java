@@ -112,7 +112,8 @@ public final class NodeJvm {
             host,
             settings.slots(),
             settings.memory(),
-            Objects.requireNonNullElse(settings.rack(), "")));
+            Objects.requireNonNullElse(settings.rack(), ""),
+            settings.spot()));
   }
 
   /** The classes and profiles that {@code bin/make-caches} records for nodes of a role. */

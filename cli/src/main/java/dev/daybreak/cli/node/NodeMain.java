@@ -70,7 +70,7 @@ public final class NodeMain {
         var settings =
             pool.workers()
                 .with(Integer.valueOf(args[5]), Size.parse(args[6]))
-                .inRack(args[7].isEmpty() ? null : args[7]);
+                .on(args[7].isEmpty() ? null : args[7], Boolean.parseBoolean(args[8]));
         WorkerConfig config = worker(pool.with(settings), name, dir, args[4]);
         Worker worker = Worker.start(config, ObjectStores.forWorker());
         Runtime.getRuntime().addShutdownHook(new Thread(() -> drain(worker, settings.grace())));
@@ -111,6 +111,7 @@ public final class NodeMain {
         new InetSocketAddress(host, settings.port()),
         host,
         settings.rack(),
+        settings.spot(),
         pool.coordinatorsForWorkers(),
         pool.loadCredentials(),
         settings.slots(),

@@ -4,6 +4,8 @@ import static dev.daybreak.cli.io.UserFiles.invalid;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.daybreak.api.Rates;
 import dev.daybreak.cli.io.ClusterFile;
 import dev.daybreak.cli.io.UserFiles;
@@ -62,6 +64,7 @@ public record PoolConfig(
    * @param port where it serves runs; by default, any free one
    * @param graceS the most seconds for which it drains after SIGTERM
    * @param rack its rack or zone. Copies of its runs go to another
+   * @param spot whether its machine may be taken back at any time
    */
   public record Workers(
       @JsonProperty(required = true) int slots,
@@ -69,7 +72,9 @@ public record PoolConfig(
       @Nullable Size disk,
       int port,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer graceS,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String rack) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String rack,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          boolean spot) {
     /** Within the 30 s that Kubernetes and most spot machines give. */
     private static final int DEFAULT_GRACE_S = 25;
 
@@ -90,7 +95,7 @@ public record PoolConfig(
     }
 
     public static Workers of(int slots, Size memory) {
-      return new Workers(slots, memory, null, 0, null, null);
+      return new Workers(slots, memory, null, 0, null, null, false);
     }
 
     Duration grace() {
@@ -104,11 +109,13 @@ public record PoolConfig(
           disk,
           port,
           graceS,
-          rack);
+          rack,
+          spot);
     }
 
-    public Workers inRack(@Nullable String newRack) {
-      return new Workers(slots, memory, disk, port, graceS, newRack == null ? rack : newRack);
+    public Workers on(@Nullable String newRack, boolean spotMachine) {
+      return new Workers(
+          slots, memory, disk, port, graceS, newRack == null ? rack : newRack, spot || spotMachine);
     }
   }
 

@@ -84,6 +84,7 @@ final class Directory {
                     member.equals(self),
                     urlOf(member),
                     null,
+                    false,
                     0,
                     0,
                     0,

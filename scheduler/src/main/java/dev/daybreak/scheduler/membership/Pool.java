@@ -24,6 +24,9 @@ public final class Pool {
   /** In order of name, so that a replaced worker keeps its stretch. */
   public final List<Worker> usable = Collections.unmodifiableList(mutableUsable);
 
+  /** Of the live ones. */
+  public int spotWorkers;
+
   public int liveSlots;
   public int usableSlots;
   public int running;
@@ -66,6 +69,9 @@ public final class Pool {
   public void statusChanged(Worker worker) {
     if (worker.live ? mutableLive.add(worker) : mutableLive.remove(worker)) {
       liveSlots += worker.live ? worker.slots : -worker.slots;
+      if (worker.peer.spot()) {
+        spotWorkers += worker.live ? 1 : -1;
+      }
     }
     int index = Collections.binarySearch(usable, worker, Worker.BY_NAME);
     if (worker.usable() && index < 0) {

@@ -3,14 +3,17 @@ package dev.daybreak.scheduler.replication;
 import dev.daybreak.plan.stage.PoolShape;
 import dev.daybreak.scheduler.Tuning;
 import dev.daybreak.scheduler.core.Micros;
+import dev.daybreak.scheduler.core.Pacer;
 import dev.daybreak.scheduler.core.State;
 import dev.daybreak.scheduler.lineage.Job;
 import dev.daybreak.scheduler.lineage.Run;
+import dev.daybreak.scheduler.lineage.SharedStage;
 import dev.daybreak.scheduler.lineage.StageState;
 import dev.daybreak.scheduler.membership.Worker;
 import dev.daybreak.scheduler.sharing.Ranking;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,39 +22,48 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the runs that get a second copy: all those of a {@link Checkpoint} now and then, and of a
- * small stage that sums up much work, and any other that is nearly free to copy, if its loss is
- * expected to cost more.
+ * small stage that sums up much work, and any other whose loss is expected to cost more than a
+ * copy.
  */
 public final class ReplicationPolicy {
-
-  private record Loss(Worker worker, long atMicros) {}
 
   private final State state;
   private final Ranking ranking;
   private final Replicator replicator;
-  private final Deque<Loss> losses = new ArrayDeque<>();
+  private final LossRates rates;
+  private final Pacer secondLooks = new Pacer();
+  private boolean riskHasRisen;
 
   public ReplicationPolicy(State state, Ranking ranking, Replicator replicator) {
     this.state = state;
     this.ranking = ranking;
     this.replicator = replicator;
+    rates = new LossRates(state);
   }
 
   /** Call before the worker's runs are lost. */
   public void sessionEnded(Worker worker) {
     replicator.forget(worker);
-    if (worker.member.drained) {
-      return;
-    }
-    losses.add(new Loss(worker, state.now));
-    if (losses.size() > Tuning.SAMPLES + 1) {
-      losses.removeFirst();
+    riskHasRisen |= !worker.member.draining && rates.tryCount(worker);
+  }
+
+  /** Call now and then. After a loss, runs that were not worth a copy may have become so. */
+  public void review() {
+    if (riskHasRisen && secondLooks.isDue(state.now)) {
+      riskHasRisen = false;
+      for (Job job : state.jobs.all()) {
+        for (StageState stage : job.stages.values()) {
+          secondLooks.charge(state.now, stage.runs.size() * Tuning.LOOK_MICROS);
+          stage.copies.timesOwnWork = 0;
+          stage.runs.values().forEach(this::consider);
+        }
+      }
     }
   }
 
   /** The process of this session is back with all that it held, so it was no loss. */
   public void returned(Worker worker) {
-    losses.removeIf(loss -> loss.worker == worker);
+    rates.returned(worker);
   }
 
   /** Call when a run is made, and when it loses a holder. */
@@ -63,18 +75,49 @@ public final class ReplicationPolicy {
         && !stage.isRepair()
         && stage.job.shared == null
         && !stage.plan.makesOutput()
-        && lossesPerMicro() > 0
+        && rates.trustedPerMicro() > 0
         && crewWidth(stage.job) > 1) {
       judge(run);
     }
-    boolean worthIt =
-        stage.copies.partners != null
-            || (isNearlyFree(run)
-                && chanceOfLoss(stage.job) * lossMicros(run)
-                    > PoolShape.MICROS_PER_PEER + state.tuning.moveMicros((double) run.bytes));
-    if (StageCopies.lacksCopy(run) || (worthIt && run.holders.size() == 1 && run.needed())) {
+    if (stage.copies.timesOwnWork == 0) {
+      stage.copies.timesOwnWork = 1 + uncopiedMicrosBehind(stage) / Math.max(1, micros(stage));
+    }
+    if (StageCopies.lacksCopy(run)
+        || (run.holders.size() == 1
+            && run.needed()
+            && (stage.copies.partners != null || isWorthCopying(run)))) {
       replicator.enqueue(run);
     }
+  }
+
+  /** The stall that a loss would cause is a rough guess, so it can justify only a cheap copy. */
+  private boolean isWorthCopying(Run run) {
+    double cost = PoolShape.MICROS_PER_PEER + state.tuning.moveMicros((double) run.bytes);
+    double chance = chanceOfLoss(run);
+    return chance * redoMicros(run) > Tuning.MARGIN * cost
+        || (isNearlyFree(run) && chance * lossMicros(run) > cost);
+  }
+
+  /** Its own slot time, and its part of the stages behind it that its holder would take along. */
+  private static double redoMicros(Run run) {
+    StageState stage = run.stage;
+    return stage.copies.timesOwnWork * stage.micros(stage.splits.cost(run.range));
+  }
+
+  /** A shared stage is weighed for itself, and not again for each of its readers. */
+  private static double uncopiedMicrosBehind(StageState last) {
+    Set<StageState> seen = new HashSet<>();
+    Deque<StageState> open = new ArrayDeque<>(last.inputs);
+    double micros = 0;
+    while (open.poll() instanceof StageState stage) {
+      if (seen.add(stage)
+          && (stage.job == last.job || last.job.shared != null)
+          && 2 * stage.copiedRuns <= stage.runs.size()) {
+        micros += micros(stage);
+        open.addAll(stage.inputs);
+      }
+    }
+    return micros;
   }
 
   /**
@@ -138,7 +181,7 @@ public final class ReplicationPolicy {
   /** In slot time. It goes with the root of the time between losses. */
   private double microsBetweenCheckpoints(Job job) {
     return Tuning.CHECKPOINT_MICROS
-        * Math.sqrt(Tuning.DEFAULT.lossesPerWorkerHour() / Micros.HOUR / lossesPerMicro())
+        * Math.sqrt(Tuning.DEFAULT.lossesPerWorkerHour() / Micros.HOUR / rates.trustedPerMicro())
         * crewWidth(job)
         * state.pool.slotsPerWorker();
   }
@@ -170,20 +213,23 @@ public final class ReplicationPolicy {
         <= Tuning.NEGLIGIBLE * run.stage.micros(run.stage.splits.cost(run.range));
   }
 
-  /** A run is taken to be needed for half of the time that its job has left. */
-  private double chanceOfLoss(Job job) {
-    return Math.min(1, lossesPerMicro() * Math.max(0, job.estimate.forecastMicros - state.now) / 2);
+  private double chanceOfLoss(Run run) {
+    return Math.min(1, rates.perMicro(run.holders.getFirst()) * neededMicros(run.stage));
   }
 
-  /** Of one worker. */
-  private double lossesPerMicro() {
-    double perMicro = state.tuning.lossesPerWorkerHour() / Micros.HOUR;
-    if (losses.size() == Tuning.SAMPLES + 1) {
-      // A minute at least, so that a rack that goes at once is not taken for a steady rate.
-      double window = Math.max(Micros.MINUTE, state.now - losses.getFirst().atMicros);
-      perMicro = Math.max(perMicro, Tuning.SAMPLES / window / state.pool.live.size());
+  /**
+   * A job's own run is taken to be needed for half of the time that the job has left. A gathered
+   * exchange is needed until its last reader ends.
+   */
+  private double neededMicros(StageState stage) {
+    if (stage.job.shared instanceof SharedStage shared && !stage.inputs.isEmpty()) {
+      return shared.readers.stream().mapToDouble(this::leftMicros).max().orElse(0);
     }
-    return perMicro;
+    return leftMicros(stage.job) / 2;
+  }
+
+  private double leftMicros(Job job) {
+    return Math.max(0, job.estimate.forecastMicros - state.now);
   }
 
   /**

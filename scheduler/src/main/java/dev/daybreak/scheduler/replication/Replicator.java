@@ -9,6 +9,8 @@ import dev.daybreak.scheduler.lineage.StageState;
 import dev.daybreak.scheduler.membership.Worker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -70,8 +72,13 @@ public final class Replicator {
   private void sendNext(Worker from, Backlog backlog) {
     StageState stage = backlog.runs.getFirst().stage;
     Worker to = target(from, stage);
+    // A gathered exchange is read where it lies, and one heir would have a double share to run.
+    int most =
+        from.member.draining && stage.job.shared != null && !stage.inputs.isEmpty()
+            ? 1
+            : Tuning.RUNS_PER_COPY;
     List<Run> batch = new ArrayList<>();
-    while (batch.size() < Tuning.RUNS_PER_COPY
+    while (batch.size() < most
         && !backlog.runs.isEmpty()
         && backlog.runs.getFirst().stage == stage) {
       Run run = backlog.runs.removeFirst();
@@ -90,9 +97,9 @@ public final class Replicator {
   }
 
   /**
-   * A copy goes to another rack if any has room. It stays in the crew where it can, so that
-   * consumers have no more holders to ask. Those of no checkpoint are scattered, so that workers
-   * which fail together, and name no rack, seldom hold both copies.
+   * A copy goes to another rack if any has room, and a spot machine's to a steady one. It stays in
+   * the crew where it can, so that consumers have no more holders to ask. Those of no checkpoint
+   * are scattered, so that workers which fail together, and name no rack, seldom hold both copies.
    */
   private @Nullable Worker target(Worker from, StageState stage) {
     Checkpoint checkpoint = stage.copies.partners;
@@ -103,8 +110,16 @@ public final class Replicator {
             to != from
                 && to.usable()
                 && to.disk.usedBytes() < Tuning.TIGHT_DISK * to.disk.capacityBytes();
+    if (from.member.draining) {
+      return heir(stage, hasRoom, start);
+    }
     Predicate<Worker> apart = hasRoom.and(to -> !to.peer.sharesRackWith(from.peer));
-    for (Predicate<Worker> suits : List.of(apart, hasRoom)) {
+    Predicate<Worker> steady = to -> !to.peer.spot();
+    List<Predicate<Worker>> wishes =
+        from.peer.spot() && hasEnoughSteady()
+            ? List.of(apart.and(steady), hasRoom.and(steady), apart, hasRoom)
+            : List.of(apart, hasRoom);
+    for (Predicate<Worker> suits : wishes) {
       for (List<Worker> workers : List.of(crew, state.pool.usable)) {
         if (pick(workers, start, suits) instanceof Worker to) {
           return to;
@@ -112,6 +127,29 @@ public final class Replicator {
       }
     }
     return null;
+  }
+
+  /** A few steady machines among many spot ones could not take in all their copies. */
+  private boolean hasEnoughSteady() {
+    return state.pool.spotWorkers <= (1 - Tuning.MINOR) * state.pool.live.size();
+  }
+
+  /**
+   * A draining worker's run is moved, not copied. Its new holder will serve it or run its readers,
+   * so that is the one with least of the stage, counting what is on its way there.
+   */
+  private @Nullable Worker heir(StageState stage, Predicate<Worker> hasRoom, int start) {
+    Map<Worker, Long> bytes = new HashMap<>();
+    stage.holders.forEach((holder, holding) -> bytes.put(holder, holding.bytes));
+    for (Request request : requests.values()) {
+      request.runs.forEach(run -> bytes.merge(request.to, run.bytes, Long::sum));
+    }
+    List<Worker> workers = new ArrayList<>(state.pool.usable);
+    Collections.rotate(workers, start);
+    return workers.stream()
+        .filter(hasRoom)
+        .min(Comparator.comparingLong(to -> bytes.getOrDefault(to, 0L)))
+        .orElse(null);
   }
 
   /** If that one will not do, not simply the next, which a whole rack would then copy to. */

@@ -17,6 +17,9 @@ public final class StageCopies {
   /** Whether a later checkpoint has shielded it. Its lost copies are then not made again. */
   boolean superseded;
 
+  /** The work that a loss of its runs repeats, over their own; 0 until it is worked out. */
+  double timesOwnWork;
+
   /** When its runs may next be searched for those that lack a copy. */
   long nextSearchMicros = Long.MIN_VALUE;
 

@@ -4,7 +4,8 @@
  * <ul>
  *   <li>{@code ReplicationPolicy}: which runs are copied, and which stages are a {@code
  *       Checkpoint}.
- *   <li>{@code Replicator}: to which worker, by rack.
+ *   <li>{@code LossRates}: how often each class of machine is lost.
+ *   <li>{@code Replicator}: to which worker, by rack and class.
  *   <li>{@code RunCollector}: which runs are deleted behind a checkpoint.
  * </ul>
  */

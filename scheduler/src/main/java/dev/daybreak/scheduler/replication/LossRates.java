@@ -1,0 +1,83 @@
+package dev.daybreak.scheduler.replication;
+
+import dev.daybreak.scheduler.Tuning;
+import dev.daybreak.scheduler.core.Micros;
+import dev.daybreak.scheduler.core.State;
+import dev.daybreak.scheduler.membership.Worker;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** Estimates how often a worker goes without notice, for spot machines and steady ones apart. */
+final class LossRates {
+  private record Loss(Worker worker, long atMicros) {}
+
+  /** The latest losses of one class of machine. There was no other since {@code watchedSince}. */
+  private static final class History {
+    final Deque<Loss> losses = new ArrayDeque<>();
+    long watchedSince;
+
+    /** Whether there have been enough to speak of a rate, and not only of a warning. */
+    boolean isFull;
+  }
+
+  private final State state;
+  private final History spot = new History();
+  private final History steady = new History();
+
+  LossRates(State state) {
+    this.state = state;
+    spot.watchedSince = state.now;
+    steady.watchedSince = state.now;
+  }
+
+  /** Says whether it is news. A zone that goes at once is one event, and no steady rate. */
+  boolean tryCount(Worker worker) {
+    History history = historyOf(worker.peer.spot());
+    for (Loss earlier : history.losses) {
+      if (earlier.worker.peer.sharesRackWith(worker.peer)
+          && state.now - earlier.atMicros < Tuning.RETRY_MICROS) {
+        return false;
+      }
+    }
+    history.losses.add(new Loss(worker, state.now));
+    if (history.losses.size() > Tuning.SAMPLES) {
+      history.watchedSince = history.losses.removeFirst().atMicros;
+      history.isFull = true;
+    }
+    return true;
+  }
+
+  void returned(Worker worker) {
+    historyOf(worker.peer.spot()).losses.removeIf(loss -> loss.worker == worker);
+  }
+
+  /** It rises with the first loss, so it suits only copies that are weighed against their cost. */
+  double perMicro(Worker worker) {
+    return Math.max(assumed(worker.peer.spot()), seen(worker.peer.spot()));
+  }
+
+  /** Of the pool's average worker. One or two losses do not move it. */
+  double trustedPerMicro() {
+    double spotPart = (double) state.pool.spotWorkers / Math.max(1, state.pool.live.size());
+    return spotPart * trusted(true) + (1 - spotPart) * trusted(false);
+  }
+
+  private double trusted(boolean isSpot) {
+    return Math.max(assumed(isSpot), historyOf(isSpot).isFull ? seen(isSpot) : 0);
+  }
+
+  private double assumed(boolean isSpot) {
+    return state.tuning.lossesPerWorkerHour() * (isSpot ? Tuning.SPOT_LOSSES : 1) / Micros.HOUR;
+  }
+
+  private double seen(boolean isSpot) {
+    History history = historyOf(isSpot);
+    int workers = isSpot ? state.pool.spotWorkers : state.pool.live.size() - state.pool.spotWorkers;
+    double watched = Math.max(Micros.MINUTE, state.now - history.watchedSince);
+    return history.losses.size() / watched / Math.max(1, workers);
+  }
+
+  private History historyOf(boolean isSpot) {
+    return isSpot ? spot : steady;
+  }
+}
