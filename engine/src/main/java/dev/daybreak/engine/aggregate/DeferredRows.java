@@ -43,7 +43,7 @@ final class DeferredRows implements AutoCloseable {
     this.task = task;
     memory = task.newReservation();
     // By the exchange's own hash, so that the groups then reach it a few buckets at a time.
-    hash = KeyHash.routing(merging.keyPositions);
+    hash = KeyHash.routing(merging.keyPositions, task.routesReversibly());
     table = new GroupTable(merging);
     decoder = new BlockDecoder(types.size());
     for (int partition = 0; partition < PARTITIONS; partition++) {

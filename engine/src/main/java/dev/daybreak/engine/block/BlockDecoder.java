@@ -7,6 +7,7 @@ import dev.daybreak.engine.column.Dictionary;
 import dev.daybreak.engine.column.DictionaryColumn;
 import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.engine.column.StringColumn;
+import dev.daybreak.engine.hash.ReversibleHash;
 import dev.daybreak.engine.pack.FieldRanges;
 import dev.daybreak.engine.pack.Fields;
 import dev.daybreak.engine.pack.Packing;
@@ -22,18 +23,21 @@ import org.jspecify.annotations.Nullable;
 public final class BlockDecoder {
   private final Unpacker[] unpackers;
   private final int[] wanted;
-  private final int[] forms;
   private final int[][] starts;
   private final @Nullable Dictionary[] dictionaries;
   private final byte[][] texts;
   private final Patterns patterns = new Patterns();
   private Symbols.@Nullable Decoder symbols;
-  private byte[] shape = {};
+  private final DenseWords.Decoder denseWords = new DenseWords.Decoder();
+  private final BlockInput in = new BlockInput();
+  private byte[] shapeBytes = {};
+  private boolean dense;
+  private BlockShape shape;
   private Packing packing;
+  private int[] forms;
   private boolean[] usedWords = {true};
   private long[][] words = {};
-  private byte[] bytes = {};
-  private int at;
+  private long[] keys = {};
   private int decompressedBytes;
 
   public BlockDecoder(int columns) {
@@ -50,74 +54,82 @@ public final class BlockDecoder {
     texts = new byte[columns][0];
     dictionaries = new Dictionary[columns];
     packing = Packing.exact(new FieldRanges(columns));
+    shape = new BlockShape(forms, packing, -1, 0);
   }
 
   /** Decodes a block whose checksum has been verified. */
   public Batch decode(ByteBuffer block) {
     decompressedBytes = 0;
-    bytes = block.array();
-    at = block.arrayOffset() + block.position();
-    int end = at + block.remaining() - BlockFormat.PADDING;
-    int version = unsigned(1);
-    int rows = unsigned(2);
-    if (version < BlockFormat.OLDEST_VERSION || version > BlockFormat.VERSION) {
+    in.open(block);
+    int version = in.unsigned(1);
+    if (version < BlockFormat.OLDEST_VERSION || version > BlockFormat.DENSE_VERSION) {
       throw corrupt("has version %d, not %d".formatted(version, BlockFormat.VERSION));
     }
-    readShape(unsigned(Integer.BYTES));
-    words = packing.roomIn(words, rows);
-    for (int word = 0; word < packing.words(); word++) {
-      int width = BlockFormat.bytesOf(packing, word);
-      if (usedWords[word]) {
-        Cells.load(bytes, at, width, rows, words[word], 0);
-      }
-      at += width * rows;
-    }
+    boolean isDense = version == BlockFormat.DENSE_VERSION;
+    int rows = isDense ? (int) in.varint() : in.unsigned(2);
+    readShape(isDense ? (int) in.varint() : in.unsigned(Integer.BYTES), isDense);
+    long top = shape.impliedKey() < 0 ? 0 : in.varint();
+    readWords(rows);
     Column[] columns = new Column[wanted.length];
     for (int i = 0, next = 0; i < forms.length; i++) {
       if (next < wanted.length && wanted[next] == i) {
         columns[next++] = forms[i] == BlockFormat.NUMBERS ? numbers(i, rows) : strings(i, rows);
+        if (i == shape.impliedKey()) {
+          columns[next - 1] = restored((LongColumn) columns[next - 1], rows, top);
+        }
       } else {
         skip(i, rows);
       }
     }
-    if (at != end) {
+    if (in.remaining() != (dense ? 0 : BlockFormat.PADDING)) {
       throw corrupt("does not end where its last column does");
     }
     return new Batch(rows, columns);
   }
 
-  private void readShape(int length) {
-    int start = at;
-    if (isNext(shape, length)) {
-      at += length;
+  private LongColumn restored(LongColumn shortened, int rows, long top) {
+    keys = keys.length < rows ? new long[Batch.capacity(rows)] : keys;
+    ReversibleHash.restore(shortened.values(), rows, shape.impliedBits(), top, keys);
+    return new LongColumn(keys, shortened.nulls());
+  }
+
+  private void readWords(int rows) {
+    words = packing.roomIn(words, rows);
+    if (dense) {
+      denseWords.read(in, packing, usedWords, rows, words);
       return;
     }
-    long[] bases = new long[forms.length * Fields.PER_COLUMN];
-    int[] widths = new int[bases.length];
-    for (int field = 0; field < bases.length; field++) {
-      if (field % Fields.PER_COLUMN == 0) {
-        forms[field / Fields.PER_COLUMN] = unsigned(1);
-      }
-      int tag = unsigned(1);
-      widths[field] = Math.min(Long.SIZE, tag & ~BlockFormat.HAS_BASE);
-      if ((tag & BlockFormat.HAS_BASE) != 0) {
-        bases[field] = Bytes.getLong(bytes, at);
-        at += Long.BYTES;
+    for (int word = 0; word < packing.words(); word++) {
+      int width = BlockFormat.bytesOf(packing, word);
+      int start = in.take(width * rows);
+      if (usedWords[word]) {
+        Cells.load(in.bytes(), start, width, rows, words[word], 0);
       }
     }
-    if (at != start + length) {
+  }
+
+  private void readShape(int length, boolean isDense) {
+    int start = in.position();
+    if (isDense == dense && in.isNext(shapeBytes, length)) {
+      in.take(length);
+      return;
+    }
+    dense = isDense;
+    shape = BlockShape.read(in, forms.length, dense);
+    if (in.position() != start + length) {
       throw corrupt("does not have the %d columns that its reader expects".formatted(forms.length));
     }
-    packing = new Packing(bases, widths);
+    packing = shape.packing();
+    forms = shape.forms();
     usedWords = new boolean[packing.words()];
-    for (int field = 0; field < widths.length; field++) {
+    for (int field = 0; field < packing.fields(); field++) {
       int column = field / Fields.PER_COLUMN;
       // Text is passed over by its lengths.
       boolean text = forms[column] == BlockFormat.TEXT || forms[column] == BlockFormat.ENCODED;
       usedWords[packing.wordOf(field)] |=
-          widths[field] > 0 && (text || Arrays.binarySearch(wanted, column) >= 0);
+          packing.width(field) > 0 && (text || Arrays.binarySearch(wanted, column) >= 0);
     }
-    shape = Arrays.copyOfRange(bytes, start, at);
+    shapeBytes = Arrays.copyOfRange(in.bytes(), start, in.position());
   }
 
   private void skip(int column, int rows) {
@@ -125,13 +137,12 @@ public final class BlockDecoder {
       return;
     }
     if (forms[column] == BlockFormat.TEXT
-        || (forms[column] == BlockFormat.ENCODED && bytes[at] == BlockFormat.PLAIN)) {
+        || (forms[column] == BlockFormat.ENCODED && in.peek() == BlockFormat.PLAIN)) {
       strings(column, rows);
       return;
     }
-    at += forms[column] == BlockFormat.ENCODED ? 1 : 0;
-    int length = unsigned(Integer.BYTES);
-    at += length;
+    in.take(forms[column] == BlockFormat.ENCODED ? 1 : 0);
+    in.take(in.unsigned(Integer.BYTES));
   }
 
   /** A lone column is unpacked where it was loaded, which keeps one array fewer in the cache. */
@@ -152,15 +163,15 @@ public final class BlockDecoder {
     }
     starts[column] = starts[column].length < rows ? new int[Batch.capacity(rows)] : starts[column];
     int[] own = starts[column];
-    int method = forms[column] == BlockFormat.ENCODED ? unsigned(1) : BlockFormat.PLAIN;
-    int start = method == BlockFormat.PLAIN ? at : 0;
+    int method = forms[column] == BlockFormat.ENCODED ? in.unsigned(1) : BlockFormat.PLAIN;
+    int start = method == BlockFormat.PLAIN ? in.position() : 0;
     for (int row = 0; row < rows; row++) {
       own[row] = start;
       start += values[row];
     }
     if (method == BlockFormat.PLAIN) {
-      at = start;
-      return new StringColumn(bytes, own, values, nulls);
+      in.take(start - in.position());
+      return new StringColumn(in.bytes(), own, values, nulls);
     }
     texts[column] = Bytes.withRoom(texts[column], start);
     decompress(method, values, rows, texts[column], start);
@@ -169,16 +180,15 @@ public final class BlockDecoder {
 
   private void decompress(int method, int[] lengths, int rows, byte[] text, int textBytes) {
     decompressedBytes += textBytes;
-    int length = unsigned(Integer.BYTES);
+    int at = in.take(in.unsigned(Integer.BYTES));
     switch (method) {
-      case BlockFormat.PATTERNS -> patterns.decode(bytes, at, lengths, rows, text);
+      case BlockFormat.PATTERNS -> patterns.decode(in.bytes(), at, lengths, rows, text);
       case BlockFormat.SYMBOLS -> {
         symbols = symbols == null ? new Symbols.Decoder() : symbols;
-        symbols.decode(bytes, at, text, textBytes);
+        symbols.decode(in.bytes(), at, text, textBytes);
       }
       default -> throw corrupt("has text of the unknown kind " + method);
     }
-    at += length;
   }
 
   /** The text of the last block that it had to decompress. */
@@ -191,55 +201,33 @@ public final class BlockDecoder {
    * the block left out repeat the first that it has.
    */
   private Dictionary dictionary(int column) {
-    int length = unsigned(Integer.BYTES);
-    int start = at;
+    int length = in.unsigned(Integer.BYTES);
+    int start = in.position();
     Dictionary known = dictionaries[column];
-    if (known != null && isNext(known.values().bytes(), length)) {
-      at += length;
+    if (known != null && in.isNext(known.values().bytes(), length)) {
+      in.take(length);
       return known;
     }
-    int entries = unsigned(2);
-    int presentAt = at;
-    at += Math.ceilDiv(entries, Byte.SIZE);
+    int entries = in.unsigned(2);
+    int presentAt = in.take(Math.ceilDiv(entries, Byte.SIZE));
     int[] entryStarts = new int[entries];
     int[] lengths = new int[entries];
     for (int entry = 0; entry < entries; entry++) {
-      if ((bytes[presentAt + entry / Byte.SIZE] & (1 << entry % Byte.SIZE)) != 0) {
+      if ((in.bytes()[presentAt + entry / Byte.SIZE] & (1 << entry % Byte.SIZE)) != 0) {
         boolean isFirst = entryStarts[0] == 0;
-        lengths[entry] = varint();
-        entryStarts[entry] = at - start;
-        at += lengths[entry];
+        lengths[entry] = (int) in.varint();
+        entryStarts[entry] = in.take(lengths[entry]) - start;
         if (isFirst) {
           Arrays.fill(entryStarts, entryStarts[entry]);
           Arrays.fill(lengths, lengths[entry]);
         }
       }
     }
-    byte[] encoded = Arrays.copyOfRange(bytes, start, at);
+    byte[] encoded = Arrays.copyOfRange(in.bytes(), start, in.position());
     Dictionary read =
         new Dictionary(new StringColumn(encoded, entryStarts, lengths, null), entries);
     dictionaries[column] = read;
     return read;
-  }
-
-  private boolean isNext(byte[] known, int length) {
-    return Arrays.equals(known, 0, known.length, bytes, at, at + length);
-  }
-
-  private int varint() {
-    int value = 0;
-    for (int shift = 0; ; shift += 7) {
-      int next = unsigned(1);
-      value |= (next & 0x7F) << shift;
-      if (next < 0x80) {
-        return value;
-      }
-    }
-  }
-
-  private int unsigned(int width) {
-    at += width;
-    return (int) Bytes.getShortWord(bytes, at - width, width);
   }
 
   private static JobException corrupt(String how) {

@@ -18,12 +18,25 @@ import dev.daybreak.engine.pack.Packing;
  * The value field of a TEXT or ENCODED column is a string's length, and of a DICTIONARY column its
  * code. A constant column takes no bits. The padding lets a reader load whole words. Each block
  * stands alone.
+ *
+ * <p>A block that goes to another machine is dense, and has no padding.
+ *
+ * <pre>
+ * block  = DENSE_VERSION:u8 rows:varint shapeBytes:varint column* [top:varint] words strings*
+ * column = head:u8 [impliedBits:u8] (width:u8 [base:zigzag varint])*
+ * </pre>
+ *
+ * A head has the form, and says which fields are not always zero, and whether the column is a key
+ * that lacks some bits. {@code top} is then that many bits of the block's bucket. {@link
+ * DenseWords} has the words.
  */
 final class BlockFormat {
   static final int VERSION = 3;
 
   /** It differs only in having no ENCODED columns. */
   static final int OLDEST_VERSION = 2;
+
+  static final int DENSE_VERSION = 4;
 
   static final int PADDING = 8;
 

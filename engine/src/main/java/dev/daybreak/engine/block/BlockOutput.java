@@ -26,9 +26,9 @@ final class BlockOutput {
   }
 
   /** Seven bits a byte, lowest first, with the top bit set on all but the last. */
-  void putVarint(int value) {
-    int rest = value;
-    for (; rest >= 0x80; rest >>>= 7) {
+  void putVarint(long value) {
+    long rest = value;
+    for (; rest >>> 7 != 0; rest >>>= 7) {
       putUnsigned(rest | 0x80, 1);
     }
     putUnsigned(rest, 1);

@@ -2,6 +2,7 @@ package dev.daybreak.engine.block;
 
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.BatchGatherer;
+import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.engine.column.LongTextSplitter;
 import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
@@ -14,9 +15,11 @@ import dev.daybreak.plan.stage.StageSummary;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sorts rows into buckets and encodes them as blocks. Rows keep their order within a bucket.
+ * Sorts rows into buckets and encodes them as blocks. Rows keep their order within a bucket, unless
+ * their {@link Shipping} says that they need not.
  *
  * <p>A batch is first packed into a word or two a row, and only those words are scattered, straight
  * into the form that a block has. A bucket becomes a block when its stretch is full, so a hot
@@ -53,6 +56,9 @@ public final class BlockWriter implements AutoCloseable {
   private final List<Type> types;
   private final int buckets;
   private final BlockSink sink;
+  private final Shipping shipping;
+  private final @Nullable DenseWords dense;
+  private final @Nullable ImpliedKeys impliedKeys;
   private final Reservation memory;
   private final long keptBytes;
   private final int[] stringColumns;
@@ -72,15 +78,17 @@ public final class BlockWriter implements AutoCloseable {
 
   /** For blocks that stay with the task, and so are not compressed. */
   public BlockWriter(List<Type> types, int buckets, BlockSink sink, TaskContext task) {
-    this(types, buckets, sink, task, 0);
+    this(types, buckets, sink, task, Shipping.NONE);
   }
 
-  /**
-   * @param byteNanos the CPU time that each byte of a block will take to move
-   */
   public BlockWriter(
-      List<Type> types, int buckets, BlockSink sink, TaskContext task, double byteNanos) {
-
+      List<Type> types, int buckets, BlockSink sink, TaskContext task, Shipping shipping) {
+    this.shipping = shipping;
+    dense = shipping.isDense() ? new DenseWords() : null;
+    impliedKeys =
+        shipping.isDense() && shipping.impliedKey() >= 0
+            ? new ImpliedKeys(shipping.allBuckets())
+            : null;
     this.types = types;
     this.buckets = buckets;
     this.sink = sink;
@@ -99,7 +107,7 @@ public final class BlockWriter implements AutoCloseable {
                 stringColumns[i],
                 new TextPages(buckets, pageBytes, task.pool()),
                 Math.max(MIN_DICTIONARIES_BYTES, keptBytes) / strings.length,
-                byteNanos));
+                shipping.byteNanos()));
     Arrays.setAll(valueReaders, i -> new Unpacker(stringColumns[i]));
     fields = new Fields(types.size());
     slicer = new BatchGatherer(types.size());
@@ -181,6 +189,9 @@ public final class BlockWriter implements AutoCloseable {
         || (ranges.least(first + Fields.EXCESS) | ranges.greatest(first + Fields.EXCESS)) != 0) {
       return StageSummary.Bounds.UNKNOWN;
     }
+    if (impliedKeys != null && column == shipping.impliedKey() && rowsWritten > 0) {
+      return impliedKeys.bounds();
+    }
     return rowsWritten == 0
         ? StageSummary.Bounds.NO_VALUES
         : new StageSummary.Bounds(
@@ -204,6 +215,11 @@ public final class BlockWriter implements AutoCloseable {
 
   private void loadFields(Batch batch) {
     for (int column = 0, string = 0; column < types.size(); column++) {
+      if (impliedKeys != null && column == shipping.impliedKey()) {
+        LongColumn keys = impliedKeys.shorten((LongColumn) batch.column(column), batch.rows());
+        fields.setNumbers(column, keys, batch.rows());
+        continue;
+      }
       if (!types.get(column).bytes()) {
         fields.setNumbers(column, batch.column(column), batch.rows());
         continue;
@@ -219,20 +235,24 @@ public final class BlockWriter implements AutoCloseable {
   }
 
   private void describeShape() {
-    shape.clear();
-    for (int column = 0, string = 0; column < types.size(); column++) {
-      int form = BlockFormat.NUMBERS;
-      if (types.get(column).bytes()) {
-        form = strings[string++].form();
-      }
-      shape.putUnsigned(form, 1);
-      for (int i = 0; i < Fields.PER_COLUMN; i++) {
-        int field = column * Fields.PER_COLUMN + i;
-        long base = waiting.packing.base(field);
-        shape.putUnsigned(waiting.packing.width(field) | (base == 0 ? 0 : BlockFormat.HAS_BASE), 1);
-        shape.putUnsigned(base, base == 0 ? 0 : Long.BYTES);
-      }
+    int[] forms = new int[types.size()];
+    for (int i = 0; i < strings.length; i++) {
+      forms[stringColumns[i]] = strings[i].form();
     }
+    int bits = impliedBits();
+    var described =
+        new BlockShape(forms, waiting.packing, bits > 0 ? shipping.impliedKey() : -1, bits);
+    shape.clear();
+    if (dense == null) {
+      described.write(shape);
+    } else {
+      described.writeDense(shape);
+      dense.forgetTrims();
+    }
+  }
+
+  private int impliedBits() {
+    return impliedKeys == null ? 0 : impliedKeys.bits();
   }
 
   private void flush(int bucket) {
@@ -245,10 +265,14 @@ public final class BlockWriter implements AutoCloseable {
       }
     }
     out.clear();
-    out.putUnsigned(BlockFormat.VERSION, 1);
-    out.putUnsigned(rows, 2);
-    out.putCounted(shape);
-    waiting.drainTo(bucket, out);
+    if (dense == null) {
+      out.putUnsigned(BlockFormat.VERSION, 1);
+      out.putUnsigned(rows, 2);
+      out.putCounted(shape);
+      waiting.drainTo(bucket, out);
+    } else {
+      drainDense(dense, bucket);
+    }
     for (int i = 0; i < strings.length; i++) {
       int[] values =
           strings[i].needsValuesOf(rows)
@@ -256,8 +280,25 @@ public final class BlockWriter implements AutoCloseable {
               : null;
       strings[i].drainTo(bucket, values, rows, out);
     }
-    out.putUnsigned(0, BlockFormat.PADDING);
+    out.putUnsigned(0, dense == null ? BlockFormat.PADDING : 0);
     sink.append(bucket, rows, out.bytes(), 0, out.size());
+  }
+
+  private void drainDense(DenseWords words, int bucket) {
+    out.putUnsigned(BlockFormat.DENSE_VERSION, 1);
+    out.putVarint(waiting.rows(bucket));
+    out.putVarint(shape.size());
+    out.putBytes(shape.bytes(), 0, shape.size());
+    if (impliedBits() > 0) {
+      out.putVarint((shipping.firstBucket() + bucket) / (shipping.allBuckets() >>> impliedBits()));
+    }
+    // Text that waits cannot follow its rows to other places.
+    boolean maySort = shipping.words() == Shipping.Words.SORTED;
+    for (WaitingStrings column : strings) {
+      maySort &= column.coded();
+    }
+    words.write(waiting, bucket, maySort, out);
+    waiting.forget(bucket);
   }
 
   /** Looks at a few rows' buckets only: one that grows fast is soon among them. */
@@ -329,7 +370,8 @@ public final class BlockWriter implements AutoCloseable {
   }
 
   private long retainedBytes() {
-    long bytes = waiting.retainedBytes() + out.bytes().length;
+    long bytes =
+        waiting.retainedBytes() + out.bytes().length + (dense == null ? 0 : dense.retainedBytes());
     for (WaitingStrings column : strings) {
       bytes += column.retainedBytes();
     }

@@ -58,7 +58,7 @@ public final class StripeWriter implements AutoCloseable {
                 part.putBytes(bytes, offset, length);
               },
               task,
-              task.pool().sentByteNanos());
+              Shipping.ofText(task.pool().sentByteNanos()));
     }
   }
 

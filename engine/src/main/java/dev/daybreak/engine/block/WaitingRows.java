@@ -102,6 +102,10 @@ final class WaitingRows {
     return moved;
   }
 
+  int buckets() {
+    return fills.length;
+  }
+
   long rows() {
     return Arrays.stream(fills).asLongStream().sum();
   }
@@ -145,6 +149,10 @@ final class WaitingRows {
     for (int word = 0; word < cells.length; word++) {
       out.putBytes(cells[word], start(bucket, word), fills[bucket] * cellBytes[word]);
     }
+    forget(bucket);
+  }
+
+  void forget(int bucket) {
     fills[bucket] = 0;
   }
 

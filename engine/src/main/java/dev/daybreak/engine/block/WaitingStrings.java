@@ -46,7 +46,7 @@ final class WaitingStrings {
     return compressor.mayPay() ? BlockFormat.ENCODED : BlockFormat.TEXT;
   }
 
-  private boolean coded() {
+  boolean coded() {
     return coder != null;
   }
 

@@ -45,15 +45,15 @@ public final class Combiner implements AutoCloseable {
     partitions = Math.min(sink.buckets(), MOST_PARTITIONS);
     sections = Math.min(partitions, Math.max(LEAST_SECTIONS, Integer.highestOneBit(8 * threads)));
     // Each section is sampled by itself.
-    this.sink =
-        new Sink.Hash(
-            sink.keys(), sink.buckets(), sink.sampled(), Math.ceilDiv(sink.samples(), sections));
+    this.sink = sink.sampling(sink.sampled(), Math.ceilDiv(sink.samples(), sections));
     states = new KeyStates(partitions, sections, owner);
   }
 
   /** Takes in all of one thread's output of the root, which the caller closes. */
   public void absorb(BatchStream rows, TaskContext task) {
-    KeyHash hash = KeyHash.routing(Columns.positions(sink.keys(), root.outputs()));
+    KeyHash hash =
+        KeyHash.routing(Columns.positions(sink.keys(), root.outputs()), sink.reversible());
+    task.routeReversibly(sink.reversible());
     int[] partitionOfRow = new int[Batch.MAX_ROWS];
     BlockSink fresh = (at, _, bytes, offset, length) -> states.addFresh(at, bytes, offset, length);
     try (var writer = new BlockWriter(types, partitions, fresh, task)) {

@@ -2,6 +2,7 @@ package dev.daybreak.engine.exchange;
 
 import dev.daybreak.engine.block.BlockSink;
 import dev.daybreak.engine.block.BlockWriter;
+import dev.daybreak.engine.block.Shipping;
 import dev.daybreak.engine.block.StripeWriter;
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.BatchStream;
@@ -10,6 +11,7 @@ import dev.daybreak.engine.hash.KeyHash;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.engine.sort.RangeFinder;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.StageSummary;
 import java.util.Collections;
@@ -47,7 +49,7 @@ public final class ExchangeWriter {
 
   /**
    * Writes all of a stream, which the caller closes, for a sink that any split may write any bucket
-   * of. Rows keep their order within a bucket.
+   * of. Rows keep their order within a bucket, unless they are hashed.
    */
   public static StageSummary write(
       BatchStream rows, List<Symbol> layout, Sink sink, BlockSink blocks, TaskContext task) {
@@ -85,7 +87,7 @@ public final class ExchangeWriter {
       int split,
       BlockSink blocks,
       TaskContext task) {
-    Sink byHash = new Sink.Hash(sink.keys(), sink.buckets());
+    Sink byHash = sink.asHash();
     Tally tally = new Tally(sink.buckets(), blocks);
     int first = sink.starts().get(split);
     if (sink.keys().size() > 1 || layout.size() > StripeWriter.MAX_COLUMNS) {
@@ -113,7 +115,7 @@ public final class ExchangeWriter {
     if (!(sink.by() instanceof Sink.Refine kept)) {
       return counts.addTo(write(counts, layout, sink.by(), blocks, task));
     }
-    Sink byHash = new Sink.Hash(kept.keys(), kept.buckets());
+    Sink byHash = kept.asHash();
     Tally tally = new Tally(kept.buckets(), blocks);
     int first = kept.starts().get(split);
     return counts.addTo(
@@ -141,14 +143,15 @@ public final class ExchangeWriter {
           case Sink.Hash hash -> new RowSampler(hash.sampled(), hash.samples(), layout);
           default -> new RowSampler(List.of(), 0, layout);
         };
+    task.routeReversibly(sink instanceof Sink.Hash hash && hash.reversible());
     Router router = router(sink, layout, hotKeys, sampler);
     int[] buckets = new int[Batch.MAX_ROWS];
     // The planner sizes an output by the bytes of its sampled rows, which seldom leave their
     // worker.
     boolean plain = stay || (sink instanceof Sink.Single single && single.samples() > 0);
-    double byteNanos = plain ? 0 : task.pool().sentByteNanos();
+    Shipping shipping = plain ? Shipping.NONE : shipping(sink, layout, firstBucket, task);
     try (var writer =
-        new BlockWriter(Columns.types(layout), endBucket - firstBucket, shifted, task, byteNanos)) {
+        new BlockWriter(Columns.types(layout), endBucket - firstBucket, shifted, task, shipping)) {
       for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
         router.route(batch, buckets);
         for (int row = 0; firstBucket > 0 && row < batch.rows(); row++) {
@@ -165,11 +168,27 @@ public final class ExchangeWriter {
     }
   }
 
+  private static Shipping shipping(
+      Sink sink, List<Symbol> layout, int firstBucket, TaskContext task) {
+    double byteNanos = task.pool().sentByteNanos();
+    if (!(sink instanceof Sink.Hash hash)) {
+      return Shipping.inOrder(byteNanos);
+    }
+    int implied = -1;
+    if (hash.reversible() && hash.keys().size() == 1) {
+      int key = layout.indexOf(hash.keys().getFirst());
+      Type type = layout.get(key).type();
+      implied = type.bytes() || type.wide() || type.nanos() ? -1 : key;
+    }
+    return new Shipping(byteNanos, Shipping.Words.SORTED, implied, firstBucket, hash.buckets());
+  }
+
   private static Router router(
       Sink sink, List<Symbol> layout, HotKeys hotKeys, RowSampler sampler) {
     return switch (sink) {
-      case Sink.Hash(var keys, int count, _, _, _) -> {
-        KeyHash hash = KeyHash.routing(Columns.positions(keys, layout));
+      case Sink.Hash by -> {
+        KeyHash hash = KeyHash.routing(Columns.positions(by.keys(), layout), by.reversible());
+        int count = by.buckets();
         yield (batch, buckets) -> {
           long[] hashes = hash.hash(batch);
           hotKeys.observe(batch, hashes);

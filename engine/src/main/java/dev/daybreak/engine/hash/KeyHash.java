@@ -22,6 +22,7 @@ public final class KeyHash {
 
   private final int[] positions;
   private final long seed;
+  private final boolean reversible;
   private final @Nullable Dictionary[] hashedDictionaries;
   private final long[][] entryHashes;
   private final long[] hashes = new long[Batch.MAX_ROWS];
@@ -29,6 +30,11 @@ public final class KeyHash {
 
   /** Hashes the columns at the given positions. Each seed gives an unrelated hash. */
   public KeyHash(int[] positions, int seed) {
+    this(positions, seed, false);
+  }
+
+  private KeyHash(int[] positions, int seed, boolean reversible) {
+    this.reversible = reversible && positions.length == 1;
     this.positions = positions;
     this.seed = mix(seed + 1L);
     this.hashedDictionaries = new Dictionary[positions.length];
@@ -40,9 +46,22 @@ public final class KeyHash {
     return new KeyHash(positions, 0);
   }
 
+  /** The same, unless it is asked to be a {@link ReversibleHash} and the key is one number. */
+  public static KeyHash routing(int[] positions, boolean reversible) {
+    return new KeyHash(positions, 0, reversible);
+  }
+
   /** A hash for each row, in an array that the next call reuses. */
   public long[] hash(Batch batch) {
     int rows = batch.rows();
+    if (reversible && batch.column(positions[0]) instanceof LongColumn column) {
+      ReversibleHash.hash(column.values(), rows, hashes);
+      return hashes;
+    }
+    if (reversible && batch.column(positions[0]) instanceof WideColumn column) {
+      ReversibleHash.hashWide(column.high(), column.low(), rows, hashes);
+      return hashes;
+    }
     Arrays.fill(hashes, 0, rows, seed);
     for (int key = 0; key < positions.length; key++) {
       switch (batch.column(positions[key])) {
@@ -66,7 +85,7 @@ public final class KeyHash {
     return (int) (hash >>> 1 >>> (Long.SIZE - 1 - Integer.numberOfTrailingZeros(bucketCount)));
   }
 
-  private static long mix(long value) {
+  static long mix(long value) {
     long mixed = (value ^ (value >>> 32)) * ODD_A;
     mixed = (mixed ^ (mixed >>> 29)) * ODD_B;
     return mixed ^ (mixed >>> 32);

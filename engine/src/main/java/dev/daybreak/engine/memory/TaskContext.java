@@ -34,6 +34,7 @@ public final class TaskContext implements AutoCloseable {
   private final Map<Object, Object> prepared = Collections.synchronizedMap(new IdentityHashMap<>());
   private final Spares spares;
   private volatile boolean cancelled;
+  private volatile boolean routesReversibly;
   private boolean awaited;
 
   TaskContext(
@@ -52,6 +53,15 @@ public final class TaskContext implements AutoCloseable {
 
   public MemoryPool pool() {
     return pool;
+  }
+
+  /** Which hash its output is routed by. Operators may use that to be faster, never to be right. */
+  public boolean routesReversibly() {
+    return routesReversibly;
+  }
+
+  public void routeReversibly(boolean reversibly) {
+    routesReversibly = reversibly;
   }
 
   /** An empty reservation, for one operator. */

@@ -91,6 +91,15 @@ public final class Packing {
     return bits;
   }
 
+  public int fields() {
+    return widths.length;
+  }
+
+  /** Where a field's bits start in its word. */
+  public int shift(int field) {
+    return shifts[field];
+  }
+
   public int wordOf(int field) {
     return wordOf[field];
   }

@@ -108,7 +108,9 @@ class TextCompressionTest {
     int[] blocks = {0};
     List<Type> types = List.of(Type.BIGINT, Type.VARCHAR);
     try (TaskContext task = new MemoryPool(1 << 28, 1).openTask(folder);
-        var writer = new BlockWriter(types, buckets, (_, _, _, _, _) -> blocks[0]++, task, 9)) {
+        var writer =
+            new BlockWriter(
+                types, buckets, (_, _, _, _, _) -> blocks[0]++, task, Shipping.inOrder(9))) {
       for (int batch = 0; batch < 32; batch++) {
         long[] ids = random.longs(Batch.MAX_ROWS, 1L << batch, 2L << batch).toArray();
         Column[] columns = {new LongColumn(ids, null), column(0, ids.length, _ -> url())};
@@ -140,7 +142,8 @@ class TextCompressionTest {
         };
     try (TaskContext task = new MemoryPool(1 << 26, 1).openTask(folder);
         var writer =
-            new BlockWriter(List.of(Type.VARCHAR, Type.VARCHAR), 2, sink, task, byteNanos)) {
+            new BlockWriter(
+                List.of(Type.VARCHAR, Type.VARCHAR), 2, sink, task, Shipping.inOrder(byteNanos))) {
       for (int from = 0; from < rows; from += Batch.MAX_ROWS) {
         int count = Math.min(Batch.MAX_ROWS, rows - from);
         StringColumn column = column(from, count, values);

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -74,14 +75,17 @@ class ExchangeTest {
   }
 
   @Test
-  void everyRowReachesItsKeysBucketInOrderWhateverTheFormOrMemory() {
-    for (int seed = 0; seed < 60; seed++) {
+  void everyRowReachesItsKeysBucketWhateverTheFormOrMemory() {
+    for (int seed = 0; seed < 120; seed++) {
       RandomRows data = new RandomRows(seed);
       List<Type> types = new ArrayList<>(data.types(4));
       List<List<Object>> rows = data.rows(types, data.oneOf(1, 700, 30_000));
       List<Symbol> layout = data.symbols(types);
-      Sink sink = new Sink.Hash(layout.subList(0, 2), data.oneOf(1, 4, 64, 16_384));
-      MemoryPool pool = new MemoryPool(data.oneOf(1 << 18, 1 << 28), 2);
+      List<Symbol> keys = layout.subList(0, seed < 60 ? 2 : 1);
+      int buckets = data.oneOf(1, 4, 64, seed % 5 == 0 ? 65_536 : 16_384);
+      var sink = new Sink.Hash(keys, buckets, List.of(), 0, null, seed % 4 > 0);
+      boolean sent = seed % 3 > 0;
+      MemoryPool pool = new MemoryPool(data.oneOf(1 << 18, 1 << 28), 2, sent ? 9 : 0);
       TaskContext task = pool.openTask(folder);
       Run run = new Run();
       StageSummary summary =
@@ -89,11 +93,12 @@ class ExchangeTest {
 
       assertEquals(0, pool.reservedBytes());
       assertEquals(rows.size(), summary.rows());
-      Map<Integer, List<List<Object>>> expected = byBucket(types, rows, sink.buckets());
+      Map<Integer, List<List<Object>>> expected = byBucket(types, rows, sink);
       assertEquals(expected.keySet(), run.blocks.keySet());
       expected.forEach(
           (bucket, own) -> {
-            assertEquals(own, run.read(bucket, types, task));
+            List<List<Object>> read = run.read(bucket, types, task);
+            assertEquals(sent ? counted(own) : own, sent ? counted(read) : read);
             assertEquals(own.size(), summary.bucketRows()[bucket]);
             assertEquals(
                 run.blocks.get(bucket).stream().mapToLong(block -> block.length).sum(),
@@ -225,14 +230,20 @@ class ExchangeTest {
     return rows.stream().map(row -> row.get(column)).distinct().count();
   }
 
+  private static Map<List<Object>, Long> counted(List<List<Object>> rows) {
+    return rows.stream().collect(Collectors.groupingBy(row -> row, Collectors.counting()));
+  }
+
   /** Hashes each row alone, in the plainest form. */
   private static Map<Integer, List<List<Object>>> byBucket(
-      List<Type> types, List<List<Object>> rows, int buckets) {
-    KeyHash hash = KeyHash.routing(new int[] {0, 1});
+      List<Type> types, List<List<Object>> rows, Sink.Hash sink) {
+    int buckets = sink.buckets();
+    KeyHash hash =
+        KeyHash.routing(IntStream.range(0, sink.keys().size()).toArray(), sink.reversible());
     int[] bucket = new int[1];
     Map<Integer, List<List<Object>>> groups = new TreeMap<>();
     for (List<Object> row : rows) {
-      Column[] keys = new Column[2];
+      Column[] keys = new Column[sink.keys().size()];
       Arrays.setAll(keys, i -> RandomRows.column(types.get(i), row.subList(i, i + 1), false));
       KeyHash.toBuckets(hash.hash(new Batch(1, keys)), 1, buckets, bucket);
       groups.computeIfAbsent(bucket[0], _ -> new ArrayList<>()).add(row);

@@ -1,7 +1,9 @@
 package dev.daybreak.plan.stage;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
@@ -27,6 +29,8 @@ public sealed interface Sink {
    * @param buckets a power of two
    * @param samples about how many values of the sampled columns each task reports
    * @param ownerCount null unless its buckets have {@link Owners}
+   * @param reversible whether a lone number is hashed so that its bucket implies some of its bits.
+   *     All of a job's stages agree on this
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record Hash(
@@ -34,10 +38,21 @@ public sealed interface Sink {
       int buckets,
       List<Symbol> sampled,
       int samples,
-      @Nullable Integer ownerCount)
+      @Nullable Integer ownerCount,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          boolean reversible)
       implements Sink {
     public Hash(List<Symbol> keys, int buckets, List<Symbol> sampled, int samples) {
       this(keys, buckets, sampled, samples, null);
+    }
+
+    public Hash(
+        List<Symbol> keys,
+        int buckets,
+        List<Symbol> sampled,
+        int samples,
+        @Nullable Integer ownerCount) {
+      this(keys, buckets, sampled, samples, ownerCount, false);
     }
 
     public Hash(List<Symbol> keys, int buckets) {
@@ -45,7 +60,11 @@ public sealed interface Sink {
     }
 
     public Hash ownedBy(int count) {
-      return new Hash(keys, buckets, sampled, samples, count);
+      return new Hash(keys, buckets, sampled, samples, count, reversible);
+    }
+
+    public Hash sampling(List<Symbol> columns, int perTask) {
+      return new Hash(keys, buckets, columns, perTask, ownerCount, reversible);
     }
 
     public @Nullable Owners owners() {
@@ -61,10 +80,25 @@ public sealed interface Sink {
    * @param replica null unless a shared exchange is gathered several times
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  record Refine(List<Symbol> keys, int buckets, List<Integer> starts, @Nullable Replica replica)
+  record Refine(
+      List<Symbol> keys,
+      int buckets,
+      List<Integer> starts,
+      @Nullable Replica replica,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          boolean reversible)
       implements Sink {
+    public Refine(List<Symbol> keys, int buckets, List<Integer> starts, @Nullable Replica replica) {
+      this(keys, buckets, starts, replica, false);
+    }
+
     public Refine(List<Symbol> keys, int buckets, List<Integer> starts) {
       this(keys, buckets, starts, null);
+    }
+
+    /** The same buckets, as any split could write them. */
+    public Hash asHash() {
+      return new Hash(keys, buckets, List.of(), 0, null, reversible);
     }
 
     /** The first split whose range starts at this bucket or after it. */

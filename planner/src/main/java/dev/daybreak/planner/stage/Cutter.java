@@ -126,12 +126,15 @@ public final class Cutter {
     return sharing;
   }
 
-  /** Notes that a stage which has just been cut is one of a shared exchange. */
-  void share(Node.Read read, Sharing.Source source) {
+  /** Makes a stage of a shared exchange. */
+  Node.Read cutShared(
+      Node node, Sink sink, List<Split> splits, int maxRange, Sharing.Source source) {
+    Node.Read read = addStage(node, sink, splits, maxRange, true);
     Map<Integer, Sharing.Source> shared = new TreeMap<>(sharing.stages());
     shared.put(read.stage(), source);
     sharing = new Sharing(sharing.uses(), List.of(), shared);
     estimator.learn(read.stage(), source.rows());
+    return read;
   }
 
   Remainder.Input input(Node.Read read) {
@@ -265,7 +268,18 @@ public final class Cutter {
         : cut(flow.node(), sampling, shares.splits(), shares.maxRange(), shared);
   }
 
+  boolean hashesReversibly() {
+    return Routing.isReversible(query, sharing);
+  }
+
   Node.Read cut(Node node, Sink sink, List<Split> splits, int maxRange, boolean shared) {
+    Sink routed = hashesReversibly() ? Routing.reversible(sink) : sink;
+    return addStage(node, routed, splits, maxRange, shared);
+  }
+
+  private Node.Read addStage(
+      Node node, Sink sink, List<Split> splits, int maxRange, boolean shared) {
+    Routing.requireOneHash(sink, inputs.values());
     Map<String, TableSchema> tables = new TreeMap<>();
     Nodes.find(node, Node.Scan.class)
         .forEach(scan -> tables.put(scan.table(), estimator.table(scan).schema()));

@@ -257,12 +257,13 @@ final class HotWindows {
             .values());
   }
 
-  private static int bucket(List<Literal> key, int buckets) {
+  private int bucket(List<Literal> key, int buckets) {
     int[] bucket = new int[1];
     if (buckets > 1) {
       Column[] columns =
           key.stream().map(v -> Constants.column(v.type(), List.of(v))).toArray(Column[]::new);
-      KeyHash hash = KeyHash.routing(IntStream.range(0, columns.length).toArray());
+      KeyHash hash =
+          KeyHash.routing(IntStream.range(0, columns.length).toArray(), cutter.hashesReversibly());
       KeyHash.toBuckets(hash.hash(new Batch(1, columns)), 1, buckets, bucket);
     }
     return bucket[0];

@@ -128,8 +128,13 @@ public final class SharedStages {
     double micros = cutter.costs().micros(rows, sink);
     List<Split> splits =
         new SplitLayout(cutter, rows, micros).splitsOf((double) laneRows * LANES_PER_SCAN);
-    Node.Read read = cutter.cut(rows, sink, splits, cutter.maxRange(splits.size(), micros), true);
-    cutter.share(read, new Sharing.Source(exchange, rows));
+    Node.Read read =
+        cutter.cutShared(
+            rows,
+            sink,
+            splits,
+            cutter.maxRange(splits.size(), micros),
+            new Sharing.Source(exchange, rows));
     return Nodes.select(Nodes.filter(read, scan.filters()), scan.outputs());
   }
 
@@ -188,8 +193,7 @@ public final class SharedStages {
             buckets,
             starts,
             replica.count() == 1 ? null : replica);
-    Node.Read gathered = cutter.cut(scattered, sink, splits, 1, true);
-    cutter.share(gathered, source);
+    Node.Read gathered = cutter.cutShared(scattered, sink, splits, 1, source);
     return gathered;
   }
 

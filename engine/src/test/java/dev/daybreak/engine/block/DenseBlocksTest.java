@@ -1,0 +1,134 @@
+package dev.daybreak.engine.block;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.LongColumn;
+import dev.daybreak.engine.hash.KeyHash;
+import dev.daybreak.engine.memory.MemoryPool;
+import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.Type;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DenseBlocksTest {
+  @TempDir Path folder;
+  private final SplittableRandom random = new SplittableRandom(5);
+
+  @Test
+  void aKeyLosesItsBucketsBitsAndThoseOfItsPlace() {
+    double bits = bitsPerRow(256, 1 << 17, List.of(_ -> (1L << 50) + random.nextLong(1L << 40)));
+    assertTrue(bits < 40 - 8 - 2, bits + " bits");
+  }
+
+  @Test
+  void aFewLargeSumsDoNotWidenTheOthers() {
+    IntToLongFunction sum = _ -> random.nextInt(100) == 0 ? random.nextLong() : random.nextInt(256);
+    IntToLongFunction signed = _ -> random.nextInt(100) == 0 ? -1L << 40 : random.nextInt(-8, 8);
+    double bits = bitsPerRow(16, 1 << 16, List.of(_ -> random.nextInt(1 << 20), sum, signed));
+    assertTrue(bits < 20 + 8 + 4 - 6, bits + " bits");
+  }
+
+  @Test
+  void anyNumbersComeBack() {
+    for (int round = 0; round < 150; round++) {
+      var columns = IntStream.rangeClosed(0, random.nextInt(5)).mapToObj(_ -> anyColumn()).toList();
+      bitsPerRow(
+          1 << random.nextInt(9), 1 + random.nextInt(round % 10 == 0 ? 60_000 : 5000), columns);
+    }
+  }
+
+  @Test
+  void theReversibleHashSpreadsRegularKeysEvenly() {
+    for (long step : new long[] {1, 3, 10, 1000, 1 << 10, 1 << 14, 86_400_000_000L, 1L << 40, -1}) {
+      int[] rows = new int[32];
+      KeyHash hash = KeyHash.routing(new int[] {0}, true);
+      long[] keys = IntStream.range(0, Batch.MAX_ROWS).mapToLong(i -> i * step).toArray();
+      for (long each :
+          hash.hash(new Batch(keys.length, new Column[] {new LongColumn(keys, null)}))) {
+        rows[KeyHash.bucket(each, rows.length)]++;
+      }
+      assertTrue(
+          Arrays.stream(rows).max().orElseThrow() < 100, step + ": " + Arrays.toString(rows));
+    }
+  }
+
+  private IntToLongFunction anyColumn() {
+    long base = random.nextLong() >> random.nextInt(64);
+    int usual = random.nextInt(64);
+    int rare = 1 + random.nextInt(300);
+    long drift = random.nextInt(3) == 0 ? random.nextLong() >> random.nextInt(30, 64) : 0;
+    int outlying = random.nextInt(64);
+    return row ->
+        base + row * drift + (random.nextLong() >> (random.nextInt(rare) == 0 ? outlying : usual));
+  }
+
+  /** Routes rows by their first column, and checks what each block gives back. */
+  private double bitsPerRow(int buckets, int rows, List<IntToLongFunction> values) {
+    Map<List<Long>, Integer> missing = new HashMap<>();
+    BlockDecoder decoder = new BlockDecoder(values.size());
+    long[] bytes = {0};
+    BlockSink sink =
+        (bucket, count, block, offset, length) -> {
+          bytes[0] += length;
+          Batch read =
+              decoder.decode(ByteBuffer.wrap(Arrays.copyOfRange(block, offset, offset + length)));
+          assertEquals(count, read.rows());
+          for (int row = 0; row < count; row++) {
+            missing.merge(rowOf(read, row, bucket), -1, Integer::sum);
+          }
+        };
+    List<Type> types = Collections.nCopies(values.size(), Type.BIGINT);
+    KeyHash hash = KeyHash.routing(new int[] {0}, true);
+    try (TaskContext task = new MemoryPool(1 << 26, 1).openTask(folder);
+        var writer =
+            new BlockWriter(
+                types,
+                buckets,
+                sink,
+                task,
+                new Shipping(9, Shipping.Words.SORTED, 0, 0, buckets))) {
+      int[] bucketOfRow = new int[Batch.MAX_ROWS];
+      for (int from = 0; from < rows; from += Batch.MAX_ROWS) {
+        int[] numbers = IntStream.range(from, Math.min(rows, from + Batch.MAX_ROWS)).toArray();
+        Column[] columns =
+            values.stream()
+                .map(
+                    value ->
+                        new LongColumn(Arrays.stream(numbers).mapToLong(value).toArray(), null))
+                .toArray(Column[]::new);
+        Batch batch = new Batch(numbers.length, columns);
+        KeyHash.toBuckets(hash.hash(batch), batch.rows(), buckets, bucketOfRow);
+        for (int row = 0; row < batch.rows(); row++) {
+          missing.merge(rowOf(batch, row, bucketOfRow[row]), 1, Integer::sum);
+        }
+        writer.write(batch, bucketOfRow);
+      }
+      writer.flush();
+    }
+    missing.values().removeIf(count -> count == 0);
+    assertEquals(0, missing.size());
+    return 8.0 * (double) bytes[0] / rows;
+  }
+
+  private static List<Long> rowOf(Batch batch, int row, long bucket) {
+    List<Long> values = new ArrayList<>(List.of(bucket));
+    for (Column column : batch.columns()) {
+      values.add(((LongColumn) column).values()[row]);
+    }
+    return values;
+  }
+}
