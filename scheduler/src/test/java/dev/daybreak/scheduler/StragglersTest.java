@@ -2,6 +2,7 @@ package dev.daybreak.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.daybreak.plan.Use;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.scheduler.core.Micros;
 import java.util.List;
@@ -41,14 +42,28 @@ class StragglersTest {
     assertThat(rig.on("w1")).hasSize(8);
   }
 
+  @Test
+  void veryLateScansAreLeftToTheirStoreOnlyIfTheyWaitForItAndOnlyForAWhile() {
+    Use waiting = Use.storeWait(Micros.SECOND);
+    assertThat(duplicatesIfLateOn(6, Use.NONE, 20)).isEqualTo(6);
+    assertThat(duplicatesIfLateOn(6, waiting, 20)).isZero();
+    assertThat(duplicatesIfLateOn(6, waiting, 31)).isEqualTo(6);
+  }
+
   private static int duplicatesIfLateOn(int workers) {
+    return duplicatesIfLateOn(workers, Use.NONE, 5);
+  }
+
+  private static int duplicatesIfLateOn(int workers, Use use, int seconds) {
     Rig rig = new Rig(WORKERS, 1);
     rig.submit("job", Rig.scan(0, WORKERS));
     List<Rig.Held> slow =
         IntStream.range(0, workers).mapToObj(i -> rig.on("w" + i).getFirst()).toList();
     slow.forEach(rig::begin);
     rig.finishWhile(task -> !slow.contains(task));
-    rig.pass(5 * Micros.SECOND);
+    var charge = new ToLeader.Charge("job", 0, false, use);
+    rig.say("w0", new ToLeader.Heartbeat(0, rig.disk, 0, 0, List.of(charge)));
+    rig.pass(seconds * Micros.SECOND);
     return rig.tasks.size() - workers;
   }
 }

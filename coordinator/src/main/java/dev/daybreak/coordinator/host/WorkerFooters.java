@@ -5,7 +5,7 @@ import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.storage.table.FooterFetcher;
 import dev.daybreak.wire.Link;
-import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,8 +24,10 @@ public final class WorkerFooters implements FooterFetcher {
   static final int MOST_OF_WORKER = 4;
   static final int MOST_AWAITED = 128;
 
-  /** After this a request no longer counts against the pool, but only against its worker. */
-  private static final Duration OVERDUE = Duration.ofSeconds(5);
+  private static final long LEAST_PATIENCE_NANOS = 1_000_000_000;
+  private static final long MOST_PATIENCE_NANOS = 5_000_000_000L;
+  private static final int TIMES_THE_USUAL_WAIT = 3;
+  private static final int ANSWERS_IN_MEAN = 8;
 
   private record Request(
       Link<ToWorker> link, long sentNanos, CompletableFuture<List<byte[]>> answer) {}
@@ -35,6 +37,7 @@ public final class WorkerFooters implements FooterFetcher {
 
   private final Map<Long, Request> owed = new HashMap<>();
   private long lastRequest;
+  private long usualWaitNanos;
 
   synchronized void opened(Link<ToWorker> link) {
     free.add(link);
@@ -50,6 +53,8 @@ public final class WorkerFooters implements FooterFetcher {
 
   synchronized void received(ToLeader.FootersRead answer) {
     if (owed.remove(answer.request()) instanceof Request request) {
+      long waited = Math.min(MOST_PATIENCE_NANOS, System.nanoTime() - request.sentNanos);
+      usualWaitNanos += (waited - usualWaitNanos) / ANSWERS_IN_MEAN;
       free.add(request.link);
       end(request, answer.tails());
     }
@@ -64,7 +69,7 @@ public final class WorkerFooters implements FooterFetcher {
   public synchronized Optional<CompletableFuture<List<byte[]>>> tryFetch(List<PinnedFile> files) {
     long now = System.nanoTime();
     if (free.isEmpty()
-        || owed.values().stream().filter(each -> now - each.sentNanos < OVERDUE.toNanos()).count()
+        || owed.values().stream().filter(each -> now - each.sentNanos < MOST_PATIENCE_NANOS).count()
             >= MOST_AWAITED) {
       return Optional.empty();
     }
@@ -75,6 +80,8 @@ public final class WorkerFooters implements FooterFetcher {
       free.add(request.link);
     }
     request.link.send(new ToWorker.ReadFooters(lastRequest, files));
-    return Optional.of(request.answer);
+    long patience =
+        Math.clamp(TIMES_THE_USUAL_WAIT * usualWaitNanos, LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS);
+    return Optional.of(request.answer.completeOnTimeout(List.of(), patience, TimeUnit.NANOSECONDS));
   }
 }

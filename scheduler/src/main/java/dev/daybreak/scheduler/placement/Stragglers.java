@@ -38,7 +38,7 @@ public final class Stragglers {
       }
       boolean sourceIsSlow =
           attempt.started
-              ? !late(attempt, false)
+              ? (!late(attempt, false) || mayStillQueueAtStore(attempt))
                   && slowStore.computeIfAbsent(attempt.stage, this::waitsForStore)
               : heldUp.computeIfAbsent(attempt.stage, this::waitsForHolders);
       if (!sourceIsSlow) {
@@ -66,7 +66,7 @@ public final class Stragglers {
 
   /** Whether a scan is late on many workers at once. A duplicate would ask the same slow server. */
   private boolean waitsForStore(StageState stage) {
-    if (!stage.inputs.isEmpty()) {
+    if (!stage.inputs.isEmpty() && !isBoundByStore(stage)) {
       return false;
     }
     long workers =
@@ -76,6 +76,15 @@ public final class Stragglers {
             .distinct()
             .count();
     return (double) workers > Math.max(Tuning.SAMPLES, Tuning.MINOR * state.pool.usable.size());
+  }
+
+  /** A full store can keep a task waiting for many times as long as it should take. */
+  private boolean mayStillQueueAtStore(Attempt attempt) {
+    return isBoundByStore(attempt.stage) && state.now - attempt.sinceMicros < Tuning.RETURN_MICROS;
+  }
+
+  private static boolean isBoundByStore(StageState stage) {
+    return stage.stats.use.storeWaitMicros() > stage.stats.use.cpuMicros();
   }
 
   private boolean late(Attempt attempt, boolean spare) {

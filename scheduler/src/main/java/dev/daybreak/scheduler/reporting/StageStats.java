@@ -10,7 +10,7 @@ public final class StageStats {
   private static final int MAX_SAMPLES = 512;
 
   SlotTime slotTime = SlotTime.NONE;
-  Use use = Use.NONE;
+  public Use use = Use.NONE;
 
   /** Pays for moving the stage's runs: the last stage that was added to read them, if any was. */
   public StageStats reader = this;

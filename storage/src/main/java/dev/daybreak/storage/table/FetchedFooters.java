@@ -16,12 +16,11 @@ import java.util.concurrent.TimeUnit;
  * The footers that one pin examines. Other machines fetch them from the last file backwards, while
  * the pin reads those at the front that nobody has been asked for. Thread-safe.
  *
- * <p>Invariant: it changes only who reads a footer. One that does not come soon is read here, so
+ * <p>Invariant: it changes only who reads a footer. One that does not come is read here, so
  * every failure is the pin's own.
  */
 final class FetchedFooters implements AutoCloseable {
   private static final int FILES_AT_ONCE = 16;
-  private static final long PATIENCE_MILLIS = 1000;
   private static final byte[] UNREAD = {};
 
   private final Footers footers;
@@ -61,10 +60,9 @@ final class FetchedFooters implements AutoCloseable {
     while (!unasked.isEmpty() && roomBytes > 0) {
       List<PinnedFile> some = unasked.reversed().stream().limit(FILES_AT_ONCE).toList().reversed();
       if (!(fetcher.tryFetch(some).orElse(null)
-          instanceof CompletableFuture<List<byte[]>> answer)) {
+          instanceof CompletableFuture<List<byte[]>> tails)) {
         return;
       }
-      var tails = answer.completeOnTimeout(List.of(), PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
       for (int i = 0; i < some.size(); i++) {
         int position = i;
         unasked.remove(some.get(i));

@@ -10,7 +10,7 @@ public interface FooterFetcher {
   FooterFetcher NONE = _ -> Optional.empty();
 
   /**
-   * Empty if nobody can be asked just now. The answer may never come. It has the last bytes of each
+   * Empty if nobody can be asked just now. The answer comes soon, or is given up. It has the last bytes of each
    * file, in order, which are none for one that was not read. A short answer lacks the rest.
    */
   Optional<CompletableFuture<List<byte[]>>> tryFetch(List<PinnedFile> files);

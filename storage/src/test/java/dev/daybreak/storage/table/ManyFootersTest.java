@@ -71,7 +71,7 @@ class ManyFootersTest {
     fetcher =
         files ->
             switch (requests.getAndIncrement()) {
-              case 0 -> Optional.of(new CompletableFuture<>());
+              case 0 -> Optional.of(sound.apply(List.of()));
               case 1 -> Optional.of(sound.apply(files.subList(0, 6)));
               case 2 -> Optional.of(sound.apply(files));
               default -> Optional.empty();
