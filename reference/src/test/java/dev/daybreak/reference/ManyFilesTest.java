@@ -4,9 +4,15 @@ import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.storage.table.Tables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileMetadata;
@@ -60,6 +66,26 @@ class ManyFilesTest {
 
   private static Path fileOf(TestTable t, int day, int number) {
     return t.root.resolve("data/%d-%d.parquet".formatted(day, number));
+  }
+
+  @Test
+  void aVersionIsReadOnceButEachPinPassesEveryCheckAndSeesEveryChange() throws IOException {
+    try (var t = new TestTable(folder)) {
+      build(t);
+      var tables = new Tables(ObjectStores.fromEnvironment());
+      TableSpec spec = TableSpec.of(IcebergUrl.of(t.root.toString()));
+      PinnedTable first = tables.pin(spec);
+      assertThat(tables.pin(spec)).isSameAs(first);
+
+      for (String closed : List.of("9-0.parquet", "-m0.avro")) {
+        assertThatThrownBy(() -> tables.pin(spec, url -> !url.endsWith(closed)))
+            .hasMessageContaining("may not read");
+      }
+      t.table().updateSchema().renameColumn("n", "renamed").commit();
+      assertThat(tables.pin(spec).schema().columns().getLast().name()).isEqualTo("renamed");
+      t.table().newDelete().deleteFile(fileOf(t, 9, 0).toString()).commit();
+      assertThat(tables.pin(spec).files()).hasSize(first.files().size() - 1);
+    }
   }
 
   @Test

@@ -5,7 +5,6 @@ import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.storage.table.FooterFetcher;
 import dev.daybreak.wire.Link;
-import java.util.concurrent.TimeUnit;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Has the linked workers, in turn, fetch footers for this coordinator.
@@ -81,7 +81,8 @@ public final class WorkerFooters implements FooterFetcher {
     }
     request.link.send(new ToWorker.ReadFooters(lastRequest, files));
     long patience =
-        Math.clamp(TIMES_THE_USUAL_WAIT * usualWaitNanos, LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS);
+        Math.clamp(
+            TIMES_THE_USUAL_WAIT * usualWaitNanos, LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS);
     return Optional.of(request.answer.completeOnTimeout(List.of(), patience, TimeUnit.NANOSECONDS));
   }
 }

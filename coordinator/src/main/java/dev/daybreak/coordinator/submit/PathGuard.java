@@ -23,15 +23,16 @@ public final class PathGuard {
   private static final Pattern ODD_SEGMENT = Pattern.compile("//|(^|/)\\.\\.?(/|$)");
 
   private static final Pattern IN_BUCKET = Pattern.compile("s3://[^/].*");
-  private static final Pattern HADOOP_SCHEME = Pattern.compile("^s3[an]://");
 
   private final List<String> allowed;
   private final List<String> denied;
+  private final List<String> deniedGlobs;
 
   /** Takes the local folders that are open, and the places, local or not, that are closed. */
   public PathGuard(List<String> allowed, List<String> denied) {
     this.allowed = allowed.stream().map(PathGuard::configured).toList();
     this.denied = denied.stream().map(PathGuard::configured).toList();
+    deniedGlobs = this.denied.stream().filter(ObjectStores.WILDCARD.asPredicate()).toList();
   }
 
   /** The local folders that are open, by their real paths. */
@@ -175,7 +176,7 @@ public final class PathGuard {
     }
     // An entry such as "hr-[2026]" may be a name or a glob, so it closes both.
     if (Grants.anyHolds(denied, place)
-        || denied.stream().anyMatch(entry -> Glob.covers(entry, place))) {
+        || deniedGlobs.stream().anyMatch(entry -> Glob.covers(entry, place))) {
       throw new JobException(
           ErrorCode.ACCESS_DENIED,
           "%s is closed to jobs: it is among the cluster's own files, or the operator has denied it."
@@ -222,7 +223,7 @@ public final class PathGuard {
 
   private static String remote(String url) {
     // Some stores tidy such keys, which would give one object two names.
-    if (ODD_SEGMENT.matcher(url.substring(url.indexOf("://") + "://".length())).find()) {
+    if (hasOddSegment(url.substring(url.indexOf("://") + "://".length()))) {
       throw new JobException(
           ErrorCode.INVALID_ARGUMENT,
           "Cannot use %s: write it without '//', '.' or '..' between slashes.".formatted(url));
@@ -230,9 +231,15 @@ public final class PathGuard {
     return canonical(url);
   }
 
+  /** It is asked about every file of a table, and few need the pattern. */
+  private static boolean hasOddSegment(String path) {
+    return (path.contains("//") || path.contains("/.") || path.startsWith("."))
+        && ODD_SEGMENT.matcher(path).find();
+  }
+
   /** Hadoop's schemes name the same objects. */
   private static String canonical(String url) {
-    return HADOOP_SCHEME.matcher(url).replaceFirst("s3://");
+    return IcebergUrl.withoutHadoopScheme(url);
   }
 
   /** Follows the links in as much of the path as exists. */

@@ -3,6 +3,7 @@ package dev.daybreak.plan.table;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +97,8 @@ public final class IcebergUrl {
 
   /** Hadoop's schemes name the same objects, but it reads a table only by the one that it has. */
   public static String withoutHadoopScheme(String location) {
-    return HADOOP_SCHEME.matcher(location).replaceFirst("s3://");
+    Matcher scheme = HADOOP_SCHEME.matcher(location);
+    return scheme.lookingAt() ? "s3://" + location.substring(scheme.end()) : location;
   }
 
   /** The same kind of URL, for another place. A bare name in the catalog has none. */

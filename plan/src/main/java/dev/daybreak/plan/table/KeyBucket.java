@@ -42,6 +42,9 @@ public record KeyBucket(List<String> keys, int index, int count) {
 
   /** Null unless the file's name has one. */
   public static @Nullable KeyBucket ofFile(String url) {
+    if (!url.contains("." + HASH + "-")) {
+      return null;
+    }
     Matcher name = NAME.matcher(url).region(url.lastIndexOf('/') + 1, url.length());
     if (!name.matches()) {
       return null;

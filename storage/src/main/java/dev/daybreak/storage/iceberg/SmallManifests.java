@@ -2,11 +2,14 @@ package dev.daybreak.storage.iceberg;
 
 import dev.daybreak.storage.source.BackgroundReads;
 import dev.daybreak.storage.store.ObjectContent;
+import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.storage.store.Transfer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.iceberg.ManifestFile;
 
 /**
@@ -17,6 +20,10 @@ import org.apache.iceberg.ManifestFile;
 final class SmallManifests {
   private static final int MAX_FILE_BYTES = 64 << 10;
   private static final int MAX_BYTES = 32 << 20;
+
+  private static final class TooLong extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
 
   private final Map<String, CompletableFuture<Optional<byte[]>>> started =
       new ConcurrentHashMap<>();
@@ -42,13 +49,25 @@ final class SmallManifests {
     }
   }
 
-  /** A list may misstate a manifest's length. */
+  /** A list may misstate a manifest's length, so a read that goes beyond it is broken off. */
   private static Optional<byte[]> read(String url, long length, StoreIo io) {
-    return io.store()
-        .head(url)
-        .filter(file -> file.size() <= length)
-        .flatMap(_ -> io.files().get(url))
-        .map(ObjectContent::bytes);
+    if (ObjectStores.isLocal(url)
+        && io.store().head(url).filter(file -> file.size() <= length).isEmpty()) {
+      return Optional.empty();
+    }
+    var left = new AtomicLong(length);
+    try {
+      return Transfer.observe(
+              bytes -> {
+                if (left.addAndGet(-bytes) < 0) {
+                  throw new TooLong();
+                }
+              },
+              () -> io.files().get(url))
+          .map(ObjectContent::bytes);
+    } catch (TooLong _) {
+      return Optional.empty();
+    }
   }
 
   /** Empty if the manifest must be read in the usual way. */

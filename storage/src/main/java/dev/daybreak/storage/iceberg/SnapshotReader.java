@@ -16,14 +16,17 @@ import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.Room;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -34,10 +37,13 @@ import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableScan;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.checksums.DefaultChecksumAlgorithm;
+import software.amazon.awssdk.checksums.SdkChecksum;
 
 /** Pins the current snapshot of a table, from its manifests. It opens no data file. */
 public final class SnapshotReader {
@@ -73,18 +79,27 @@ public final class SnapshotReader {
   }
 
   /**
+   * A version of a table, whose manifests have not been read yet.
+   *
+   * @param identity differs if the table's URL or any of its metadata does
+   */
+  public record Found(String identity, Supplier<LiveFiles> files) {}
+
+  /**
    * @param check throws for a file that may not be read, be it of data or of metadata
    * @param beforeFiles is told about how many files there are, before they are held
+   * @param use reads the files, if it needs them, before it returns
    */
-  public static LiveFiles read(
+  public static <T> T read(
       ObjectStore store,
       Catalog catalog,
       String url,
       Consumer<String> check,
-      LongConsumer beforeFiles) {
+      LongConsumer beforeFiles,
+      Function<Found, T> use) {
     String root = IcebergUrl.place(url);
     StoreIo io = new StoreIo(store, check);
-    Supplier<LiveFiles> reading =
+    Supplier<T> reading =
         () -> {
           if (IcebergUrl.catalogName(url) instanceof String name) {
             TableMetadata table = inCatalog(catalog, name);
@@ -92,11 +107,11 @@ public final class SnapshotReader {
             String folder = StoreIo.folderOf(table);
             var _ = Catalog.checkFolder(url, "read", () -> io.urlOf(folder + "/metadata"));
             requireFolder(url, name, folder);
-            return new SnapshotReader(io, table, url).read(folder, beforeFiles);
+            return use.apply(new SnapshotReader(io, table, url).found(folder, beforeFiles));
           }
           TableMetadata table =
               new TableFolder(io, root).current().orElseThrow(() -> noTable(root)).metadata();
-          return new SnapshotReader(io, table, url).read(root, beforeFiles);
+          return use.apply(new SnapshotReader(io, table, url).found(root, beforeFiles));
         };
     return Room.OF_PROCESS.keeping(root, () -> io.visiting(root, reading));
   }
@@ -130,6 +145,14 @@ public final class SnapshotReader {
         ErrorCode.TABLE_NOT_FOUND,
         "There is no Iceberg table at %s. Name the folder that holds its metadata folder, or create the table first. A catalog's table is named NAMESPACE.TABLE."
             .formatted(root));
+  }
+
+  private Found found(String root, LongConsumer beforeFiles) {
+    SdkChecksum digest = SdkChecksum.forAlgorithm(DefaultChecksumAlgorithm.SHA256);
+    digest.update(
+        (schema.url() + " " + TableMetadataParser.toJson(table)).getBytes(StandardCharsets.UTF_8));
+    return new Found(
+        HexFormat.of().formatHex(digest.getChecksumBytes()), () -> read(root, beforeFiles));
   }
 
   private LiveFiles read(String root, LongConsumer beforeFiles) {

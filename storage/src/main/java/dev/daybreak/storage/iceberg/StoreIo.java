@@ -95,7 +95,7 @@ final class StoreIo implements FileIO {
   }
 
   static String withoutFileScheme(String location) {
-    return FILE_SCHEME.matcher(location).replaceFirst("");
+    return location.startsWith("file:") ? FILE_SCHEME.matcher(location).replaceFirst("") : location;
   }
 
   /** The same, once it has passed the check. */

@@ -10,14 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The footers that one pin examines. Other machines fetch them from the last file backwards, while
  * the pin reads those at the front that nobody has been asked for. Thread-safe.
  *
- * <p>Invariant: it changes only who reads a footer. One that does not come is read here, so
- * every failure is the pin's own.
+ * <p>Invariant: it changes only who reads a footer. One that does not come is read here, so every
+ * failure is the pin's own.
  */
 final class FetchedFooters implements AutoCloseable {
   private static final int FILES_AT_ONCE = 16;
@@ -59,8 +58,7 @@ final class FetchedFooters implements AutoCloseable {
   private void askMore() {
     while (!unasked.isEmpty() && roomBytes > 0) {
       List<PinnedFile> some = unasked.reversed().stream().limit(FILES_AT_ONCE).toList().reversed();
-      if (!(fetcher.tryFetch(some).orElse(null)
-          instanceof CompletableFuture<List<byte[]>> tails)) {
+      if (!(fetcher.tryFetch(some).orElse(null) instanceof CompletableFuture<List<byte[]>> tails)) {
         return;
       }
       for (int i = 0; i < some.size(); i++) {

@@ -10,8 +10,9 @@ public interface FooterFetcher {
   FooterFetcher NONE = _ -> Optional.empty();
 
   /**
-   * Empty if nobody can be asked just now. The answer comes soon, or is given up. It has the last bytes of each
-   * file, in order, which are none for one that was not read. A short answer lacks the rest.
+   * Empty if nobody can be asked just now. The answer comes soon, or is given up. It has the last
+   * bytes of each file, in order, which are none for one that was not read. A short answer lacks
+   * the rest.
    */
   Optional<CompletableFuture<List<byte[]>>> tryFetch(List<PinnedFile> files);
 }

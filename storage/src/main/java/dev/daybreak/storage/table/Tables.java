@@ -85,6 +85,7 @@ public final class Tables {
   private final ObjectStore store;
   private final Catalog catalog;
   private final Footers footers;
+  private final SnapshotSurvey snapshots = new SnapshotSurvey(FOOTER_CACHE_BYTES);
   private final FooterFetcher fetcher;
   private final long littleBytes;
   private final FileMemo<SampleKey, TextSample> samples =
@@ -132,7 +133,7 @@ public final class Tables {
       Consumer<PinnedFile> beforeReading,
       Runnable beforeLongListing) {
     if (IcebergUrl.is(spec.url())) {
-      return SnapshotSurvey.pin(
+      return snapshots.pin(
           store, catalog, spec, url -> Listing.check(allowed, url), beforeLongListing);
     }
     var hasTurn = new AtomicBoolean();
