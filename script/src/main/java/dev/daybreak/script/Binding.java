@@ -141,7 +141,7 @@ public final class Binding {
 
   /** The same, where the query may also use these. */
   Script scriptOf(List<Statement.Temporary> own, Query query) {
-    var used = new UsedDefinitions(session, environment);
+    var used = new UsedDefinitions(session, environment, resources);
     own.forEach(definition -> used.add(new Script.Definition(origin, definition)));
     used.addThoseOf(query, origin);
     return new Script(origin, used.inOrder(), session.variables(), query);

@@ -50,6 +50,18 @@ final class CatalogNames {
         .orElseThrow(() -> missing("schema", wanted));
   }
 
+  /** The namespace after USE. Clients ask for {@code default} wherever they connect. */
+  static String used(Name name, Binding binding) {
+    String wanted = TableNames.schema(name);
+    if (NameCase.same(wanted, TableNames.CATALOG)) {
+      return binding.session().namespace();
+    }
+    if (NameCase.same(wanted, SessionState.INITIAL.namespace())) {
+      return SessionState.INITIAL.namespace();
+    }
+    return binding.resources().catalog().exists() ? schema(name, binding).name() : wanted;
+  }
+
   static JobException missing(String kind, String name) {
     return new JobException(
         ErrorCode.TABLE_NOT_FOUND,

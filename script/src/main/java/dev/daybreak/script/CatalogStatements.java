@@ -80,14 +80,18 @@ final class CatalogStatements {
           throw binding.text().unsupported(create, "A new LOCATION for a table that exists");
         }
         yield new CatalogIntent.AlterTable(
-            old.name(), old.url(), old.uuid(), old.receipt(), true, definitionOf(create));
+            old.name(),
+            resources.writable(old.url()),
+            old.uuid(),
+            old.receipt(),
+            true,
+            definitionOf(create));
       }
     };
   }
 
   private String newTable(String name, @Nullable String location) {
-    String located = resources.catalog().locate(IcebergUrl.inCatalog(name), location);
-    requireWritable(located);
+    String located = binding.locate(IcebergUrl.inCatalog(name), location);
     if (location != null) {
       // A folder of its own must not give a team a name in another's schema.
       requireWritable(resources.catalog().locate(IcebergUrl.inCatalog(name)));
@@ -103,14 +107,7 @@ final class CatalogStatements {
   }
 
   private void requireWritable(String url) {
-    var _ =
-        Catalog.checkFolder(
-            url,
-            "write",
-            () -> {
-              resources.checkWrite(IcebergUrl.place(url));
-              return url;
-            });
+    var _ = Catalog.checkFolder(url, "write", () -> resources.writable(url));
   }
 
   private List<TableEdit> definitionOf(CatalogStatement.CreateTable create) {
@@ -261,7 +258,7 @@ final class CatalogStatements {
   private void requireSchemaWritable(String name, @Nullable String folder) {
     if (folder != null) {
       requireWritable(IcebergUrl.of(folder));
-    } else {
+    } else if (!resources.needsNoGrants()) {
       throw new JobException(
           ErrorCode.ACCESS_DENIED,
           "Only an operator may create or change the schema %s: the catalog gives it no folder that a grant could cover."
@@ -270,12 +267,6 @@ final class CatalogStatements {
   }
 
   private Bound drop(CatalogStatement.Drop drop) {
-    var temporary =
-        drop.kind() == Kind.FUNCTION ? SessionState.Kind.FUNCTION : SessionState.Kind.VIEW;
-    String written = drop.name().toString();
-    if (drop.kind() != Kind.SCHEMA && binding.session().find(temporary, written).isPresent()) {
-      return new Bound.SessionChange(binding.session().without(temporary, written));
-    }
     if (drop.ifExists()
         && !resources.catalog().exists()
         && !CatalogNames.isTemporary(drop.name(), binding)) {
@@ -290,7 +281,7 @@ final class CatalogStatements {
     Optional<CatalogIntent> intent =
         switch (drop.kind()) {
           case SCHEMA -> lookup.schema(name).map(schema -> dropOf(schema, drop.cascade()));
-          case TABLE -> lookup.table(name).map(CatalogStatements::dropOf);
+          case TABLE -> lookup.table(name).map(this::dropOf);
           case VIEW ->
               lookup
                   .stored(StoredSql.Kind.VIEW, name)
@@ -328,8 +319,8 @@ final class CatalogStatements {
         : CatalogNames.missing(NameCase.fold(kind.name()), name);
   }
 
-  private static CatalogIntent dropOf(TableInfo table) {
-    return new CatalogIntent.DropTable(table.name(), table.url(), table.uuid());
+  private CatalogIntent dropOf(TableInfo table) {
+    return new CatalogIntent.DropTable(table.name(), resources.writable(table.url()), table.uuid());
   }
 
   private static CatalogIntent dropOf(StoredSql.Kind kind, CatalogLookup.Stored stored) {
@@ -369,7 +360,12 @@ final class CatalogStatements {
     String name = inCatalog(alter.name());
     if (alter.kind() == Kind.TABLE && lookup.table(name).orElse(null) instanceof TableInfo table) {
       return new CatalogIntent.AlterTable(
-          table.name(), table.url(), table.uuid(), table.receipt(), false, edits);
+          table.name(),
+          resources.writable(table.url()),
+          table.uuid(),
+          table.receipt(),
+          false,
+          edits);
     }
     CatalogLookup.Stored view =
         lookup.stored(StoredSql.Kind.VIEW, name).orElseThrow(() -> missing(alter.kind(), name));

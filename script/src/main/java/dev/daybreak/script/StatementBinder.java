@@ -92,7 +92,8 @@ public final class StatementBinder {
               text.at(setting, () -> Settings.after(setting, session, binding.environment())));
       case Statement.Temporary definition -> SessionStatements.define(definition, binding);
       case Statement.Reset reset -> new Bound.SessionChange(Settings.after(reset, session));
-      case Statement.Use use -> new Bound.SessionChange(session.using(use.namespace().toString()));
+      case Statement.Use use ->
+          new Bound.SessionChange(session.using(CatalogNames.used(use.namespace(), binding)));
       case Statement.DropTemporary drop -> SessionStatements.drop(drop, binding);
       case Statement.DropView(var at, var name, var ifExists) ->
           bind(
@@ -106,7 +107,7 @@ public final class StatementBinder {
       case RowChange change -> new RowChanges(binding).bind(change);
       case CatalogStatement.CreateTable create when create.query() instanceof Query query ->
           new RowChanges(binding).bind(create, query);
-      case CatalogStatement _ -> throw text.unsupported(statement, "A change of the catalog");
+      case CatalogStatement other -> CatalogStatements.bind(other, binding);
       case Statement.Command command -> throw text.unsupported(command, command.name());
     };
   }

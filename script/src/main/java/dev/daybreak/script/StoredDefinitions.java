@@ -222,6 +222,7 @@ final class StoredDefinitions {
     return new Statement.View(
         START,
         name,
+        false,
         sql.columns().stream().map(column -> new Name(START, column.name())).toList(),
         items.isEmpty() ? query : select(items, new Source.Derived(START, query)));
   }

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the views and functions that a statement uses, each after those that it uses itself. The
@@ -39,16 +38,12 @@ final class UsedDefinitions {
 
   private final SessionState session;
   private final Environment environment;
-  private final @Nullable Resources resources;
+  private final Resources resources;
   private final List<Script.Definition> inOrder = new ArrayList<>();
   private final Set<Key> done = new HashSet<>();
   private final Set<Key> open = new HashSet<>();
 
-  UsedDefinitions(SessionState session, Environment environment) {
-    this(session, environment, null);
-  }
-
-  UsedDefinitions(SessionState session, Environment environment, @Nullable Resources resources) {
+  UsedDefinitions(SessionState session, Environment environment, Resources resources) {
     this.session = session;
     this.environment = environment;
     this.resources = resources;
@@ -69,7 +64,6 @@ final class UsedDefinitions {
   void addThoseOf(Syntax user, Origin origin) {
     for (Name name : TableNames.within(user, origin.text())) {
       if (!useTemporary(SessionState.Kind.VIEW, name.toString(), name, origin)
-          && resources != null
           && !TableNames.isOutside(name, resources.tableNames(), origin)) {
         useStored(SessionState.Kind.VIEW, TableNames.qualified(name, origin), name, origin);
       }
@@ -95,7 +89,7 @@ final class UsedDefinitions {
   }
 
   private void useStored(SessionState.Kind kind, String name, Syntax use, Origin user) {
-    if (resources != null && resources.catalog().exists()) {
+    if (resources.catalog().exists()) {
       StoredSql.Kind stored =
           kind == SessionState.Kind.VIEW ? StoredSql.Kind.VIEW : StoredSql.Kind.FUNCTION;
       use(

@@ -104,7 +104,7 @@ final class SimScripts implements ScriptPlanning {
       case INSERT ->
           Bound.Writes.of(
               SimTable.URL, new RecipePlanning(world).compile(job.submission(), job.at(), null));
-      case ALTER -> new Bound.CatalogChange(new CatalogIntent.Nothing());
+      case ALTER -> new Bound.CatalogChange(new CatalogIntent.AlterSchema("lake", null, List.of()));
       case WRONG -> throw new JobException(ErrorCode.UNKNOWN_NAME, "There is no such table.");
     };
   }
