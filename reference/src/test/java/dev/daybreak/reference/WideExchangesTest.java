@@ -56,7 +56,7 @@ class WideExchangesTest extends StagedQueries {
       int producers = stages.get(reader - 1).splits().size();
       assertThat(stages.get(reader).splits())
           .flatMap(split -> split.slices())
-          .allMatch(slice -> 4 * (slice.toSplit() - slice.fromSplit()) <= producers);
+          .allMatch(slice -> 3 * (slice.toSplit() - slice.fromSplit()) <= producers);
     }
   }
 

@@ -26,6 +26,7 @@ import dev.daybreak.scheduler.lineage.StageState;
 import dev.daybreak.scheduler.lineage.Summaries;
 import dev.daybreak.scheduler.membership.Adoption;
 import dev.daybreak.scheduler.membership.Draining;
+import dev.daybreak.scheduler.membership.Introductions;
 import dev.daybreak.scheduler.membership.Laggards;
 import dev.daybreak.scheduler.membership.Liveness;
 import dev.daybreak.scheduler.membership.Member;
@@ -69,6 +70,7 @@ public final class Scheduler {
   private final Adoption adoption;
   private final Liveness liveness;
   private final Laggards laggards;
+  private final Introductions introductions;
   private final Quarantine quarantine;
   private final DiskTurns diskTurns;
   private final DiskPressure diskPressure;
@@ -103,6 +105,7 @@ public final class Scheduler {
     adoption = new Adoption(state, runs, attempts);
     liveness = new Liveness(state);
     laggards = new Laggards(state, attempts);
+    introductions = new Introductions(state);
     quarantine = new Quarantine(state, attempts);
     diskTurns = new DiskTurns(state, attempts);
     diskPressure = new DiskPressure(state, runs, quarantine, diskTurns);
@@ -447,6 +450,7 @@ public final class Scheduler {
       }
     }
     quarantine.releaseDue();
+    introductions.advance();
     state.fetchCost.sample(state.now);
     crashes.forgetOld();
 

@@ -7,28 +7,33 @@ import dev.daybreak.engine.memory.Effort;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.engine.memory.TaskScratch;
 import dev.daybreak.plan.stage.Program;
-import java.util.function.IntFunction;
 
 /** Combines some runs of a stage that {@linkplain Program#folds folds}, a bucket at a time. */
 public final class Folding {
-  private Folding() {}
+  private final StateMerger merger;
+  private final BlockSink output;
+  private final TaskContext context;
+  private long writtenBytes;
 
-  /** The output stands for all the blocks that {@code blocksOf} gave for each bucket. */
-  public static void run(
-      Program program,
-      int fromBucket,
-      int toBucket,
-      IntFunction<BlockSource> blocksOf,
-      BlockSink output,
-      TaskContext context) {
+  public Folding(Program program, BlockSink output, TaskContext context) {
+    this.output = output;
+    this.context = context;
+    merger = new StateMerger(program.root());
     ScratchNeed need = ScratchNeed.of(program.root());
     TaskScratch.of(context).prepare(need.perRow(), need.fixed());
-    var merger = new StateMerger(program.root());
-    for (int next = fromBucket; next < toBucket; next++) {
-      int bucket = next;
-      BlockSink inBucket =
-          (_, rows, bytes, offset, length) -> output.append(bucket, rows, bytes, offset, length);
-      Effort.in(context, () -> merger.rewrite(blocksOf.apply(bucket), inBucket, context));
-    }
+  }
+
+  /** Writes what stands for all these blocks of one bucket. */
+  public void fold(int bucket, BlockSource blocks) {
+    BlockSink inBucket =
+        (_, rows, bytes, offset, length) -> {
+          writtenBytes += length;
+          output.append(bucket, rows, bytes, offset, length);
+        };
+    Effort.in(context, () -> merger.rewrite(blocks, inBucket, context));
+  }
+
+  public long writtenBytes() {
+    return writtenBytes;
   }
 }

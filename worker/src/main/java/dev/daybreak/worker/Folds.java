@@ -13,6 +13,7 @@ import dev.daybreak.worker.store.FileStore;
 import dev.daybreak.worker.store.HeldRuns;
 import dev.daybreak.worker.store.Kind;
 import dev.daybreak.worker.store.RunDraft;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,6 +26,9 @@ import org.slf4j.LoggerFactory;
 final class Folds {
   private static final Logger LOG = LoggerFactory.getLogger(Folds.class);
   private static final int READ_WINDOWS = 16;
+
+  /** A fold that leaves more of its input is given up. Its first bucket speaks for the rest. */
+  private static final double WORTH_FOLDING = 0.7;
 
   private final MemoryPool memory;
   private final FileStore store;
@@ -75,13 +79,15 @@ final class Folds {
         ReadWindows ahead = new ReadWindows(READ_WINDOWS);
         RunDraft output = store.newFold(fold.file())) {
       List<RunBlocks.Part> parts = open(fold, inputs);
-      Folding.run(
-          fold.program(),
-          fold.fromBucket(),
-          fold.toBucket(),
-          bucket -> new RunBlocks(parts, bucket, bucket + 1, ahead),
-          output,
-          context);
+      var folding = new Folding(fold.program(), output, context);
+      long readBytes = 0;
+      for (int bucket = fold.fromBucket(); bucket < fold.toBucket(); bucket++) {
+        folding.fold(bucket, new RunBlocks(parts, bucket, bucket + 1, ahead));
+        readBytes += bytesOf(parts, bucket);
+        if ((double) folding.writtenBytes() > WORTH_FOLDING * (double) readBytes) {
+          return new Event.FoldFailed(fold.file());
+        }
+      }
       size =
           store.sealFold(
               fold.file(),
@@ -107,5 +113,16 @@ final class Folds {
     return inputs.groups().stream()
         .map(group -> group.part(fold.fromBucket(), fold.toBucket()))
         .toList();
+  }
+
+  private static long bytesOf(List<RunBlocks.Part> parts, int bucket) {
+    long bytes = 0;
+    for (RunBlocks.Part part : parts) {
+      bytes +=
+          Arrays.stream(part.index().select(bucket, bucket + 1, part.runs()))
+              .mapToLong(part.index()::length)
+              .sum();
+    }
+    return bytes;
   }
 }

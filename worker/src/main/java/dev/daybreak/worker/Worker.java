@@ -119,7 +119,12 @@ public final class Worker implements AutoCloseable {
     long incarnation = new SecureRandom().nextLong();
     var identity =
         new WorkerControl.Identity(
-            self, incarnation, config.slots(), config.poolBytes(), config.diskBytes());
+            self,
+            incarnation,
+            config.slots(),
+            config.poolBytes(),
+            config.blockBytes(),
+            config.diskBytes());
     host.start(new WorkerControl(identity), store.ledger(), this::execute);
     recovered.forEach(host::post);
     memoryWatch.start();

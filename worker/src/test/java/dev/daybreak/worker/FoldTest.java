@@ -19,29 +19,34 @@ import dev.daybreak.plan.stage.Program;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.task.Inputs;
 import dev.daybreak.task.TaskSlots;
+import dev.daybreak.task.run.RunBlocks;
 import dev.daybreak.wire.NodeCredentials;
 import dev.daybreak.worker.control.Command;
+import dev.daybreak.worker.store.FileStore;
+import dev.daybreak.worker.store.HeldRuns;
+import dev.daybreak.worker.store.Kind;
+import dev.daybreak.worker.store.RunDraft;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A real owner takes in partial counts from a real holder, and folds them as they come. */
-@Timeout(90)
+@Timeout(30)
 final class FoldTest implements Computation {
   private static final int KEYS = 40_000;
-  private static final int SPLITS = 24;
+  private static final int SPLITS = 30;
   private static final Symbol KEY = new Symbol(0, "key", Type.BIGINT);
 
   @TempDir Path dir;
@@ -50,14 +55,35 @@ final class FoldTest implements Computation {
   private final Map<Long, Long> counts = new ConcurrentHashMap<>();
   private volatile int rowsRead;
 
-  @ParameterizedTest
-  @ValueSource(ints = {64, 0})
-  void everyRowCountsOnceInMemoryAndOnDisk(int blockMegabytes) throws InterruptedException {
+  @Test
+  void aFoldOnDiskIsReadWithItsRunsAndIsGoneAfterARestart() {
+    List<Range> runs = List.of(new Range(2, 4), new Range(7, 8));
+    try (FileStore store = new FileStore(dir, "cluster", 0);
+        RunDraft draft = store.newFold(1)) {
+      draft.append(3, 1, new byte[100], 0, 100);
+      assertThat(store.sealFold(1, draft, Kind.fetched(Orders.PRODUCER, 0, 4), runs).diskBytes())
+          .isEqualTo(100);
+      store.dropIndexes();
+      try (HeldRuns held = new HeldRuns(store)) {
+        assertThat(runs).allMatch(run -> held.add(1, run));
+        var blocks =
+            new RunBlocks(held.groups().stream().map(group -> group.part(0, 4)).toList(), 0, 4);
+        assertThat(blocks.next().remaining()).isEqualTo(100);
+        assertThat(blocks.next()).isNull();
+      }
+    }
+    try (FileStore store = new FileStore(dir, "cluster", 0)) {
+      assertThat(store.recover()).isEmpty();
+    }
+  }
+
+  @Test
+  void everyRowCountsOnce() throws InterruptedException {
     try (TestPool pool =
         new TestPool(dir, NodeCredentials.create(dir.resolve("keys"), List.of()))) {
       pool.computation = this;
       pool.poolBytes = 16 << 20;
-      pool.blockBytes = blockMegabytes << 20;
+      pool.blockBytes = 16 << 20;
       TestPool.Node holder = pool.start("holder");
       TestPool.Node owner = pool.start("owner");
       var define = new ToWorker.DefineStage(Orders.PRODUCER, counting(), Map.of());
@@ -67,7 +93,7 @@ final class FoldTest implements Computation {
       for (int split = 0; split < SPLITS; split++) {
         holder.send(Orders.produce(split, split, split + 1));
         bytes += holder.next(ToLeader.TaskFinished.class).bytes();
-        if (split == 5 || split == 11 || split == 17) {
+        if (split % 8 == 7) {
           owner.send(
               new ToWorker.TakeIn(
                   Orders.PRODUCER, 0, List.of(new ToWorker.TakeIn.Offer(holder.peer, bytes))));

@@ -27,29 +27,35 @@ final class OwnedExchanges {
   /** Beyond this, keys that never repeat lose more than longer blocks save. */
   private static final int MAX_LANES_PER_BUCKET = 20;
 
+  /** A fold has one slot, and keeps up with what about this many others write. */
+  private static final int SLOTS_PER_OWNER = 4;
+
   private OwnedExchanges() {}
 
   /** The sink of rows that each task has combined, with owners if they fill the whole pool. */
   static Sink ofCombined(Cutter cutter, Node combined, Sink sink) {
     PoolShape pool = cutter.pool();
+    int owners =
+        pool.workers() * Math.max(1, pool.slots() / Math.max(1, pool.workers()) / SLOTS_PER_OWNER);
     double leastRows = (double) MIN_LANES_PER_OWNER * cutter.sizing().laneRows() * pool.workers();
     return sink instanceof Sink.Hash hash
-            && hash.buckets() >= MIN_BUCKETS_PER_OWNER * pool.workers()
+            && pool.workers() > 1
+            && hash.buckets() >= MIN_BUCKETS_PER_OWNER * owners
             && cutter.estimator().rows(combined) >= leastRows
             && cutter.sizing().partOf(pool, cutter.costs().micros(combined, sink)).equals(pool)
-        ? among(pool.workers(), inLongerBlocks(cutter, combined, hash))
+        ? among(owners, inLongerBlocks(cutter, combined, hash, owners))
         : sink;
   }
 
   /**
    * A row costs less to write and move in a longer block, and more to combine in a larger bucket.
    */
-  private static Sink.Hash inLongerBlocks(Cutter cutter, Node combined, Sink.Hash sink) {
+  private static Sink.Hash inLongerBlocks(
+      Cutter cutter, Node combined, Sink.Hash sink, int owners) {
     double fewest =
         cutter.cautiousRows(combined)
             / (double) (MAX_LANES_PER_BUCKET * cutter.sizing().laneRows());
-    int least =
-        Math.max(MIN_BUCKETS_PER_OWNER * cutter.pool().workers(), cutter.bucketed().mostBuckets());
+    int least = Math.max(MIN_BUCKETS_PER_OWNER * owners, cutter.bucketed().mostBuckets());
     int wanted = (int) Math.clamp(Math.max(fewest, least), AMPLE_BUCKETS, BucketCounts.MAX);
     return ENABLED
         ? new Sink.Hash(
@@ -57,8 +63,8 @@ final class OwnedExchanges {
         : sink;
   }
 
-  static Sink.Hash among(int workers, Sink.Hash sink) {
-    return ENABLED && workers > 1 && sink.buckets() >= workers ? sink.ownedBy(workers) : sink;
+  static Sink.Hash among(int owners, Sink.Hash sink) {
+    return ENABLED && owners > 1 && sink.buckets() >= owners ? sink.ownedBy(owners) : sink;
   }
 
   /** Whether so many rows are enough to give each owner splits of its own. */
@@ -71,7 +77,7 @@ final class OwnedExchanges {
    * has the same number for every one of its slots, so they all end together.
    */
   static BitSet seams(Owners owners, double wantedSplits, PoolShape pool) {
-    int slots = Math.max(1, pool.slots() / Math.max(1, pool.workers()));
+    int slots = Math.max(1, pool.slots() / Math.max(owners.count(), pool.workers()));
     long each = slots * Math.max(1, Math.round(wantedSplits / owners.count() / slots));
     BitSet seams = new BitSet();
     for (int owner = 0; owner < owners.count(); owner++) {

@@ -14,8 +14,10 @@ import dev.daybreak.scheduler.membership.Worker;
 import dev.daybreak.scheduler.sharing.Ranking;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -139,7 +141,7 @@ public final class IntakeRounds {
     double allBytes =
         (double) stage.madeBytes * stage.splits.count() / Math.max(1, stage.splits.coveredCount());
     double fitting =
-        (double) changed.getFirst().memoryBytes / MEMORY_DIVISOR * seats.workers.length;
+        (double) changed.getFirst().memoryBytes / MEMORY_DIVISOR * state.pool.usable.size();
     return fresh >= fitting || (perPair >= ROUND_BYTES_PER_PAIR && fresh >= allBytes / ROUNDS);
   }
 
@@ -180,23 +182,28 @@ public final class IntakeRounds {
 
   /**
    * Fills the empty seats, and returns the workers that took them. A lost owner's seat goes only to
-   * a worker with none, since one with two would end twice as late as the others.
+   * a worker with fewer than its share, since one with more would end later than all the others.
    */
   private Set<Worker> seat(StageState stage) {
     OwnerSeats seats = stage.seats;
     Owners owners = requireNonNull(stage.plan.program().owners());
     boolean first = !seats.anyTaken();
     List<Worker> usable = state.pool.usable;
-    Set<Worker> free = new LinkedHashSet<>(usable);
-    for (Worker taken : seats.workers) {
-      free.remove(taken);
-    }
+    int share = Math.max(1, Math.round((float) owners.count() / usable.size()));
     Set<Worker> seated = new HashSet<>();
+    Map<Worker, Integer> room = new LinkedHashMap<>();
+    usable.forEach(worker -> room.put(worker, share));
+    for (Worker taken : seats.workers) {
+      if (taken != null) {
+        room.computeIfPresent(taken, (_, left) -> left > 1 ? left - 1 : null);
+      }
+    }
     for (int owner = 0; owner < owners.count(); owner++) {
-      if (seats.workers[owner] == null && (first || !free.isEmpty())) {
+      if (seats.workers[owner] == null && (first || !room.isEmpty())) {
         Worker inPlace = usable.get(owners.place(owner, usable.size()));
-        Worker worker = first || free.contains(inPlace) ? inPlace : free.iterator().next();
-        free.remove(worker);
+        Worker worker =
+            first || room.containsKey(inPlace) ? inPlace : room.keySet().iterator().next();
+        room.computeIfPresent(worker, (_, left) -> left > 1 ? left - 1 : null);
         seats.set(owner, worker);
         seated.add(worker);
         attempts.instruct(worker, stage, new ToWorker.Own(stage.id, owner, stage.splits.count()));

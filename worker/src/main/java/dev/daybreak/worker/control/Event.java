@@ -93,7 +93,7 @@ public sealed interface Event {
   record Folded(long file, long bytes, long diskBytes, long slotMicros, long waitMicros)
       implements Event {}
 
-  /** A {@link Command.Fold} failed or was cancelled, and left no file. */
+  /** A {@link Command.Fold} failed, was cancelled or gained too little, and left no file. */
   record FoldFailed(long file) implements Event {}
 
   /** A {@link Command.Summarize} is taking long, and has just read another file. */

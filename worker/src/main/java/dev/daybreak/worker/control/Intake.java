@@ -51,8 +51,11 @@ final class Intake {
 
   long unfoldedBytes;
 
-  /** Whether its rows can be folded, and shrank the last time. */
-  boolean folds;
+  /** Whether its rows can be folded. */
+  final boolean folds;
+
+  /** The unfolded bytes of its last fold, if that came to nothing. */
+  long failedBytes;
 
   @Nullable Blob folding;
 

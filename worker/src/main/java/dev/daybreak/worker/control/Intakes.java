@@ -24,14 +24,22 @@ import java.util.function.Predicate;
  * stops when its share of memory is full, since blocks on disk would cost more than they save.
  */
 final class Intakes {
-  /** All intakes together hold at most this fraction of the worker's memory pool. */
-  private static final int MEMORY_DIVISOR = 3;
+  /** All intakes together hold at most this fraction of the worker's memory for blocks. */
+  private static final int MEMORY_DIVISOR = 2;
 
-  /** Rows are folded once they fill this fraction of that. */
-  private static final int FOLD_DIVISOR = 4;
+  /** Fewer rows than fill this part of that are not worth a fold. */
+  private static final double LEAST_FOLDED = 0.25;
 
-  /** A fold that leaves more of its input is the last. */
-  private static final double WORTH_FOLDING = 0.7;
+  /** The last fold's rows are read again, so the next waits for this many times their bytes. */
+  private static final int FRESH_PER_FOLDED = 6;
+
+  /**
+   * But it waits only until they fill this part of the room, which leaves some for more to come.
+   */
+  private static final double MOST_UNFOLDED = 0.6;
+
+  /** Keys repeat more among more rows, so a fold that failed is tried again with so many. */
+  private static final double RETRY_GROWTH = 1.5;
 
   /** A holder with so many times an even share has a hot bucket, which will be cut among tasks. */
   private static final int HOT_SHARES = 3;
@@ -53,12 +61,12 @@ final class Intakes {
   private final Map<Long, Ask> asks = new LinkedHashMap<>();
   private final Map<Long, Fold> folds = new LinkedHashMap<>();
 
-  Intakes(String self, long memoryBytes, Outbox out, Blobs blobs, Gathering gathering) {
+  Intakes(String self, long blockBytes, Outbox out, Blobs blobs, Gathering gathering) {
     this.self = self;
     this.out = out;
     this.blobs = blobs;
     this.gathering = gathering;
-    mostBytes = memoryBytes / MEMORY_DIVISOR;
+    mostBytes = blockBytes / MEMORY_DIVISOR;
   }
 
   void own(StageState stage, ToWorker.Own order) {
@@ -107,8 +115,7 @@ final class Intakes {
     fold.output.bytes = event.bytes();
     // An input may have been lost meanwhile, and its runs taken in again.
     if (intake.taken.blobs().containsAll(fold.inputs)) {
-      long inputBytes = fold.inputs.stream().mapToLong(input -> input.bytes).sum();
-      intake.folds = (double) event.bytes() <= WORTH_FOLDING * (double) inputBytes;
+      intake.failedBytes = 0;
       fold.inputs.forEach(intake::lose);
       intake.keep(fold.output, fold.runs);
     }
@@ -119,7 +126,8 @@ final class Intakes {
   /** If the rows are at fault, the task that reads them will say so. */
   void foldFailed(long file) {
     Fold fold = requireNonNull(folds.remove(file));
-    fold.intake.folds = false;
+    fold.intake.failedBytes =
+        fold.inputs.stream().filter(input -> !input.folded).mapToLong(input -> input.bytes).sum();
     close(fold);
   }
 
@@ -225,13 +233,22 @@ final class Intakes {
     }
   }
 
-  /** The last fold's rows are read again, so there must be more new ones than those. */
   private boolean isDueToFold(Intake intake) {
-    return intake.folds
-        && intake.folding == null
-        && intake.read.isEmpty()
-        && intake.unfoldedBytes
-            > Math.max(mostBytes / FOLD_DIVISOR / all.size(), intake.foldedBytes);
+    double fresh = (double) intake.unfoldedBytes;
+    if (!intake.folds
+        || intake.folding != null
+        || !intake.read.isEmpty()
+        || fresh <= RETRY_GROWTH * (double) intake.failedBytes) {
+      return false;
+    }
+    double share = (double) mostBytes / all.size();
+    double folded = (double) intake.foldedBytes;
+    boolean lacksRoom = !intake.offers.isEmpty() && intake.asking.isEmpty();
+    return lacksRoom
+        || fresh
+            > Math.min(
+                MOST_UNFOLDED * (share - folded),
+                Math.max(LEAST_FOLDED * share, FRESH_PER_FOLDED * folded));
   }
 
   private void fold(Intake intake) {

@@ -23,10 +23,15 @@ public final class WorkerControl {
   /**
    * What a worker is, for the life of one process.
    *
+   * @param blockBytes its memory for young runs and fetched blocks
    * @param diskBytes the most that its files may take
    */
   public record Identity(
-      Peer peer, long incarnation, int slots, long memoryBytes, long diskBytes) {}
+      Peer peer, long incarnation, int slots, long memoryBytes, long blockBytes, long diskBytes) {
+    public Identity(Peer peer, long incarnation, int slots, long memoryBytes, long diskBytes) {
+      this(peer, incarnation, slots, memoryBytes, memoryBytes * 2 / 3, diskBytes);
+    }
+  }
 
   private final Identity self;
   private final Outbox out = new Outbox();
@@ -51,7 +56,7 @@ public final class WorkerControl {
     gathering = new Gathering(self.peer.name(), out, blobs);
     needs = new Needs(blobs, gathering);
     greetings = new Greetings(self.peer, out);
-    intakes = new Intakes(self.peer.name(), self.memoryBytes, out, blobs, gathering);
+    intakes = new Intakes(self.peer.name(), self.blockBytes, out, blobs, gathering);
     holdings = new Holdings(self.peer.name(), out, blobs, gathering, needs, intakes);
     tasks = new Tasks(self.slots, out, blobs, needs, holdings);
     replicas = new IncomingReplicas(out, blobs, holdings);

@@ -118,6 +118,16 @@ class IntakesTest {
   }
 
   @Test
+  void aFoldThatGainedNothingIsTriedAgainOnlyWithHalfAsMuchMore() {
+    take(A, 80, r(0, 2));
+    step(new Event.FoldFailed(one(Command.Fold.class).file()));
+    take(B, 30, r(2, 4));
+    assertThat(all(Command.Fold.class)).isEmpty();
+    answer(offer(A, 100), 20, r(4, 6));
+    assertThat(one(Command.Fold.class).sources()).hasSize(3);
+  }
+
+  @Test
   void itStopsAskingWhileItsMemoryIsFull() {
     take(A, 140, r(0, 2));
     Command.Fold fold = one(Command.Fold.class);
