@@ -2,6 +2,7 @@
 
 import threading
 import time
+from bisect import bisect_right
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -29,6 +30,7 @@ class Listings:
         self.threads = ThreadPoolExecutor(4 * len(self.stores))
         self.latest: defaultdict[tuple[str, str, str, int], Latest] = defaultdict(Latest)
         self.inputs: dict[str, list[list[Entry]]] = {}
+        self.aliases: dict[tuple[str, str], list[Entry]] = {}
         self.asking: defaultdict[str, threading.Lock] = defaultdict(threading.Lock)
 
     def answer(self, query: dict[str, str]) -> bytes:
@@ -48,15 +50,15 @@ class Listings:
 
     def page(self, prefix: str, delimiter: str, after: str, most: int) -> bytes:
         if alias := alias_in(prefix):
-            found, more = self.aliased(alias, prefix, delimiter), False
-        else:
-            pages = list(self.threads.map(lambda store: store.page(prefix, delimiter, after, most), self.stores))
-            # Beyond the first end of a page, that store may have entries which it has not given.
-            ends = [entries[-1].key for entries, more in pages if more and entries]
-            found = {entry for entries, _ in pages for entry in entries if not ends or entry.key <= min(ends)}
-            more = bool(ends)
+            entries = self.aliased(alias, prefix, delimiter)
+            first = bisect_right(entries, after, key=lambda entry: entry.key)
+            return xml(prefix, entries[first : first + most], first + most < len(entries))
+        pages = list(self.threads.map(lambda store: store.page(prefix, delimiter, after, most), self.stores))
+        # Beyond the first end of a page, that store may have entries which it has not given.
+        ends = [entries[-1].key for entries, more in pages if more and entries]
+        found = {entry for entries, _ in pages for entry in entries if not ends or entry.key <= min(ends)}
         entries = sorted(entry for entry in found if entry.key > after)
-        return xml(prefix, entries[:most], more or len(entries) > most)
+        return xml(prefix, entries[:most], bool(ends) or len(entries) > most)
 
     def inputs_below(self, prefix: str) -> list[list[Entry]]:
         """Each store's. They are asked once for all of a folder's aliases."""
@@ -65,13 +67,16 @@ class Listings:
                 self.inputs[prefix] = list(self.threads.map(lambda store: list(store.entries(prefix)), self.stores))
             return self.inputs[prefix]
 
-    def aliased(self, alias: Alias, prefix: str, delimiter: str) -> set[Entry]:
+    def aliased(self, alias: Alias, prefix: str, delimiter: str) -> list[Entry]:
+        """In order. They are made once, or each page would take as long as the whole listing."""
+        if (prefix, delimiter) in self.aliases:
+            return self.aliases[prefix, delimiter]
         found = set()
         for real in self.inputs_below(alias.real_key(prefix)):
             for entry in (named for file in real for named in alias.entries(file) if named.key.startswith(prefix)):
                 end = entry.key.find(delimiter, len(prefix)) if delimiter else -1
                 found.add(entry if end < 0 else Entry(entry.key[: end + len(delimiter)]))
-        return found
+        return self.aliases.setdefault((prefix, delimiter), sorted(found, key=lambda entry: entry.key))
 
 
 def xml(prefix: str, entries: list[Entry], more: bool) -> bytes:
