@@ -70,3 +70,11 @@ Only the 220 were borrowed, since the trace answered the question. Every answer 
 **The pauses are one store.** Of the 70 refusals for which a worker was set aside, 65 were of one store in 22. Its machine took nearly twice the median CPU for the same part, and it sent
 9.4 GB in the second night, where another sent 6.5. That night's month scan was nearly done at 15 s, and ended at 44. In totals the pool stood idle for about 14 s of the scan, and 5 s before it.
 So a pool of 220 runs at the pace of its slowest store, and makes that store slower. The gather then took 15 s warm and 30 s cold, and the stages after it 20 to 30 s.
+
+A profiler keeps a JVM from using its cache, so those five nodes were colder than the rest. Nor was it checked that copying had kept the jars' times, which the caches need.
+
+## Owners, relays and a slow store
+
+Since then owners take in runs before the barrier, throttled reads queue, workers read footers, a table is shared from its first reader, and runs are denser.
+**Which of the direct exchange, owners and two levels is fastest on 220 workers, and what limits the pool then?** Loopback gives no cost to a peer, so it cannot rank them.
+The 30 workers then give the efficiency.
