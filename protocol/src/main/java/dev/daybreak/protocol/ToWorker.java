@@ -152,6 +152,19 @@ public sealed interface ToWorker {
    */
   record ReadFooters(long request, List<PinnedFile> files) implements ToWorker {}
 
+  /** On this link, these numbers stand for these peers from now on. It needs no session. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record KnownPeers(int[] numbers, List<Peer> peers) implements ToWorker {}
+
+  /**
+   * How a message with a list of peers crosses a link: see {@link PeerLists}.
+   *
+   * @param bare the message, with an empty list
+   * @param bytes of each peer, if the list has them
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Numbered(ToWorker bare, int[] peers, long[] bytes) implements ToWorker {}
+
   /** Only for another coordinator, which has asked: the workers that have links to this one. */
   record Linked(List<String> workers) implements ToWorker {}
 }

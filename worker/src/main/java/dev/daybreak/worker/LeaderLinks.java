@@ -7,6 +7,11 @@ import dev.daybreak.wire.Link;
 import dev.daybreak.worker.control.Command;
 import dev.daybreak.worker.control.Event;
 import java.util.List;
+import java.util.HashMap;
+import java.util.stream.IntStream;
+import dev.daybreak.protocol.Peer;
+import dev.daybreak.protocol.PeerLists;
+import static java.util.Objects.requireNonNull;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,10 +21,13 @@ import java.util.function.Function;
 
 /** Numbers a worker's links to the coordinators, and turns what they hear into events. */
 public final class LeaderLinks implements Link.Listener<ToWorker, ToLeader> {
+  /** Only the link's own thread uses its peers. */
+  private record Opened(long number, Map<Integer, Peer> peers) {}
+
   private final Consumer<Event> events;
   private final Function<List<PinnedFile>, List<byte[]>> footers;
   private final AtomicLong lastNumber = new AtomicLong();
-  private final Map<Link<ToLeader>, Long> numbers = new ConcurrentHashMap<>();
+  private final Map<Link<ToLeader>, Opened> opened = new ConcurrentHashMap<>();
   private final Map<Long, Link<ToLeader>> links = new ConcurrentHashMap<>();
 
   /** For a worker that has no store. */
@@ -42,17 +50,23 @@ public final class LeaderLinks implements Link.Listener<ToWorker, ToLeader> {
   @Override
   public void opened(Link<ToLeader> link) {
     long number = lastNumber.incrementAndGet();
-    numbers.put(link, number);
+    opened.put(link, new Opened(number, new HashMap<>()));
     links.put(number, link);
   }
 
   @Override
   public void received(Link<ToLeader> link, ToWorker message) {
-    if (message instanceof ToWorker.ReadFooters(long request, List<PinnedFile> files)) {
-      Thread.startVirtualThread(
-          () -> link.send(new ToLeader.FootersRead(request, footers.apply(files))));
-    } else if (numbers.get(link) instanceof Long number) {
-      events.accept(new Event.Received(number, message));
+    if (!(opened.get(link) instanceof Opened known)) {
+      return;
+    }
+    switch (message) {
+      case ToWorker.ReadFooters(long request, List<PinnedFile> files) ->
+          Thread.startVirtualThread(() -> link.send(new ToLeader.FootersRead(request, footers.apply(files))));
+      case ToWorker.KnownPeers(int[] numbers, List<Peer> peers) ->
+          IntStream.range(0, numbers.length).forEach(i -> known.peers.put(numbers[i], peers.get(i)));
+      case ToWorker.Numbered numbered ->
+          events.accept(new Event.Received(known.number, PeerLists.named(numbered, peer -> requireNonNull(known.peers.get(peer)))));
+      default -> events.accept(new Event.Received(known.number, message));
     }
   }
 
@@ -72,7 +86,7 @@ public final class LeaderLinks implements Link.Listener<ToWorker, ToLeader> {
 
   @Override
   public void closed(Link<ToLeader> link) {
-    if (numbers.remove(link) instanceof Long number) {
+    if (opened.remove(link) instanceof Opened(long number, _)) {
       links.remove(number);
       events.accept(new Event.LinkClosed(number));
     }

@@ -24,6 +24,7 @@ import dev.daybreak.coordinator.witness.WitnessSession;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.scheduler.Event;
 import dev.daybreak.scheduler.Tuning;
+import dev.daybreak.wire.Traffic;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -364,6 +365,11 @@ public final class Leadership {
   /** The time that the loop has spent at work in this term. */
   public Duration busy() {
     return Duration.ofNanos(busyNanos.get());
+  }
+
+  /** Of this process's links to workers, in any term. */
+  public Traffic traffic() {
+    return tools.links().traffic();
   }
 
   /** Logs the changes together, and gives the verdict on the first once it is witnessed. */

@@ -5,6 +5,7 @@ import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.scheduler.Event;
 import dev.daybreak.wire.Link;
 import dev.daybreak.wire.Shared;
+import dev.daybreak.wire.Traffic;
 import dev.daybreak.wire.Transport;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -28,13 +29,14 @@ public final class WorkerLinks implements Link.Listener<ToLeader, ToWorker> {
   private final Set<String> warned = new HashSet<>();
   private final Map<String, Link<ToWorker>> links = new ConcurrentHashMap<>();
   private final AtomicLong outrankedBy = new AtomicLong();
+  private final PeerNumbers numbers = new PeerNumbers();
   private final Transport transport;
   private final WorkerFooters footers;
   private @Nullable Consumer<Event> listener;
 
   /** Sends the messages of one step. One that goes to many workers is encoded once. */
   final class Sender {
-    private final IdentityHashMap<ToWorker, Shared<ToWorker>> shared = new IdentityHashMap<>();
+    private final PeerNumbers.Batch shared = numbers.batch();
 
     void send(String worker, List<ToWorker> messages) {
       if (links.get(worker) instanceof Link<ToWorker> link) {
@@ -42,9 +44,9 @@ public final class WorkerLinks implements Link.Listener<ToLeader, ToWorker> {
           switch (message) {
             case ToWorker.Ping _,
                 ToWorker.DefineStage _,
-                ToWorker.Holders _,
+                ToWorker.Holders _, ToWorker.TakeIn _, ToWorker.Peers _,
                 ToWorker.PeersLost _ ->
-                link.sendShared(shared.computeIfAbsent(message, Shared::new));
+                shared.send(link, message);
             default -> link.send(message);
           }
         }
@@ -78,6 +80,10 @@ public final class WorkerLinks implements Link.Listener<ToLeader, ToWorker> {
 
   List<String> names() {
     return List.copyOf(links.keySet());
+  }
+
+  Traffic traffic() {
+    return transport.traffic();
   }
 
   Sender sender() {

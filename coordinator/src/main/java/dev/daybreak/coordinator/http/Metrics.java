@@ -75,6 +75,12 @@ final class Metrics {
               "Time that the leader's loop has worked.",
               "",
               Map.of("", leader.busy().toNanos() / 1e9)));
+      metrics.add(
+          counter(
+              "leader_link_bytes",
+              "Messages between the leader and the workers.",
+              "direction",
+              Map.of("sent", (double) leader.traffic().sentBytes(), "received", (double) leader.traffic().receivedBytes())));
     } catch (NotLeading e) {
       // A follower's own metrics are all that it has.
     }
