@@ -59,6 +59,12 @@ The last row shows what the rule for pings gains by itself, since even bounded s
 
 ## What still grows
 
-- Each reader of a stage is sent all its holders. That is encoded once, but the bytes go with the square of the pool.
+- Each reader of a stage is sent all its holders, so the bytes go with the square of the pool. They cross as numbers (`PeerNumbers`), which makes about 1 MB a stage on 600 workers.
+  A set of bits would be smaller still, but loses their order, and grows with every worker that has ever joined.
 - A holder that its neighbour cannot reach answers the leader directly. If no worker reaches another, all of them do.
 - The leader names no cover to readers. That would be runs times readers: about 37 MB a stage on 600 workers, at two bytes a run. Readers still ask each holder what it has.
+
+## A barrier's cost
+
+In two nights on 220 machines, at db0c7c3a, a stage began a median of 70 and 28 ms after the summary of its last input was complete. That covers planning and the log; a step does not wait for the witness.
+A stage with under 0.3 slot-seconds of work took a median of 0.45 and 0.22 s in all, on a busy pool. Ten barriers thus cost the leader under a second of a night of 80 s, so nothing was changed.

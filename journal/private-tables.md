@@ -12,7 +12,7 @@ under 1 on parsing the footers. Of the reads, 8.8 s were inside the SDK's `getOb
 | Option | Verdict |
 |---|---|
 | Examine a small sample, and let workers read the rest | Not built. Types that drift among up to 2,048 files are reconciled today, and would be refused. A table of 300,000 files is sampled already |
-| Have workers fetch the footers | Not built. It needs a request to workers outside any job. It is the next thing to try, since the leader's cost below is still large |
+| Have workers fetch the footers | [Built later](#workers-fetch-the-footers) |
 | Send GETs with the SDK's signer and connections, without its pipeline (`PlainGets`) | Kept. The leader's reading threads took 8.1 s for 12.6. Four cold workers' reads took 15.4 s for 23.4, on a night of 175 |
 | Our own signer, on bare connections | Not built. It could save at most 8 more of those 175, and would have to repeat the SDK's proxies and TLS |
 | Earlier pins' reads first (`BackgroundReads.asSeries`) | Kept, and not enough: see below |
@@ -36,6 +36,22 @@ These are the seconds until the nth job was accepted, one run each, with all thr
 | | Three (2cbdf56a) | 1.2 | 2.2 | 3.9 | 8.2 |
 
 Three slowed the shared night's later jobs, so it is three for each core. The shared night was not timed with six.
+
+## Workers fetch the footers
+
+On 220 machines totals took 4.6 s to be accepted: 2.1 s to list 14,960 files, and 1.7 s to read 2,048 footers. Reads were half of a leader's samples under private tables.
+Workers now fetch footers, 16 to a request and from a table's end, while the leader reads any at the front that nobody has been asked for (`FetchedFooters`, `WorkerFooters`).
+They send bytes, which the leader parses as before, so a pinned table is the same whoever read it. A footer that does not come is read by the leader, which so meets every failure itself.
+
+| Twenty tables of 1,000 files at once, on a cold leader | The leader's CPU, s | First accepted, s | Last, s |
+|---|--:|--:|--:|
+| The leader reads all | 57 | 19.1 | 27.2 |
+| Three workers help | 32, 40 | 8.4, 14.2 | 21.4, 29.0 |
+
+The leader, the workers and MinIO shared four cores of a busy machine, so only the CPU says anything. Waiting a fixed second for each answer had the leader read many footers twice.
+Handing fetched footers to the cache was not tried, since a full one may turn new entries away.
+
+Submissions also waited for turns whose holders were only waiting for a full store: one night's took 21 s to be accepted. A turn now lapses after 50 ms in which the leader's cores were half idle.
 
 ## Fewer bytes
 

@@ -22,5 +22,13 @@ Now a table of over 1,000 files gets ETags after planning, and is cut down to th
 The first try at fetching ahead kept a window of 64 manifests in the list's order. It is in the second row, and gained nothing, most likely because the library opens them in another order.
 More parsing threads would have multiplied the memory that is set aside for large manifests.
 
-The aim of 2 s is missed. Every entry is still parsed, checked against the grants and given bounds before the query is planned; this was not profiled.
-Keeping parsed manifests between jobs, or planning first and skipping manifests by their partitions' ranges, would be next.
+A profile of the leader was flat: calls to the store 25%, parsing manifests 18%, the check of each URL 10%, and building entries and bounds most of the rest.
+So a large table's pinned form is now kept, under a digest of its URL and all its metadata. It has no ETags, and every pin repeats each check of a URL.
+A small manifest also takes one call in place of two, and the checks use their patterns only on odd paths.
+
+| | A cold leader | The same version again | Again, with the slow store |
+|---|--:|--:|--:|
+| Before, s | 9.3 | 5.1, 4.6 | 7.4 |
+| After, s | 8.6 | 1.1, 1.1 | 2.3 |
+
+The aim of 2 s is still missed by the first query of each version. Keeping each manifest's entries, or planning first and skipping manifests by their partitions' ranges, would be next.

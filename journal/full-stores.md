@@ -1,0 +1,43 @@
+# A store that is full
+
+## The problem
+
+On 220 machines one of 22 stores was somewhat slower than the rest, and took 96 requests at once. Totals' scan stood still twice, for 8 and 6 s, and in one night the pool idled from 15 to 44 s.
+That store sent 12.0 GB where the others sent 8.5, and those with its neighbouring files 11.3 and 11.8. The client had turned a queue into failures:
+
+1. A read was given up after eight refusals, which took 2.4 s. A full store refuses most tries, however well it is doing.
+2. The worker then tried every read of that folder only once, so more tasks failed, and their files were read again.
+3. Each failure paused the job, recalled its queued tasks and narrowed it.
+4. A worker whose split another had then done was set aside.
+
+The reads were spread well enough already: each worker begins at its own stretch of a table.
+
+## The rule
+
+A refusal is a place in a queue. Repeats for one folder go one after another, with a pause that doubles when one is refused again and halves when any call is served (`Throttles`).
+A refused call keeps its thread, so first tries slow down too. A process thus offers a few times what it is served, and three calls a second when it is served nothing.
+Only 20 s of that fails a call, and the leader holds it against no worker. A scan that mostly waits for the store, and is late on many workers, gets no duplicates for 30 s.
+
+| Option | Why not |
+|---|---|
+| More tries with the old back-off | 64 threads on each worker would each keep asking, and refusals cost the store CPU too |
+| Halve the window of reads at each refusal | A prefix of S3 serves 5,500 reads a second, which on 600 workers is less than one at a time each. It would also slow the files that lie elsewhere |
+| A queue for each file | It does nothing for many tiny files under one prefix |
+| Give up after 10 s | By arithmetic, a worker that is served one try in seven would then fail in one such spell of 160 |
+
+These were judged by reasoning, and not built.
+
+Five workers read 50 files from a MinIO that took three requests at once, through a relay with S3's latency. All shared four cores of a busy machine.
+
+| | Three jobs, s | Workers set aside |
+|---|---|---|
+| d1be0bf1 | 30.7, 26.2, 25.1 | At least three times |
+| Repeats paced, to 0.4 s | 23.8, 19.0, 18.1 | Never |
+| And fewer duplicates | 24.1, 19.5, 20.9 | Never |
+
+The rule for duplicates shows no gain there. It needs more than three late workers, and is meant for the tail of a large pool.
+
+## Reads that stand still
+
+A read that has been silent for 0.4 s, and for eight times the usual wait for a reply, is broken off. Its rest is asked for again (`StalledReads`). At most one read in twenty is.
+A second request beside the first would keep the first one's chance, but needs a buffer that nothing has counted. This has a test, and no measurement on S3.
