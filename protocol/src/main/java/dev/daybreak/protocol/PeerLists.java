@@ -28,7 +28,9 @@ public final class PeerLists {
               NO_BYTES);
       case ToWorker.Peers(List<Peer> workers) ->
           new Numbered(
-              new ToWorker.Peers(List.of()), workers.stream().mapToInt(numberOf).toArray(), NO_BYTES);
+              new ToWorker.Peers(List.of()),
+              workers.stream().mapToInt(numberOf).toArray(),
+              NO_BYTES);
       case TakeIn(StageId stage, int priority, List<TakeIn.Offer> offers) ->
           new Numbered(
               new TakeIn(stage, priority, List.of()),

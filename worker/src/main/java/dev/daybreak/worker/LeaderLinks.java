@@ -1,23 +1,24 @@
 package dev.daybreak.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.protocol.Peer;
+import dev.daybreak.protocol.PeerLists;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.wire.Link;
 import dev.daybreak.worker.control.Command;
 import dev.daybreak.worker.control.Event;
-import java.util.List;
 import java.util.HashMap;
-import java.util.stream.IntStream;
-import dev.daybreak.protocol.Peer;
-import dev.daybreak.protocol.PeerLists;
-import static java.util.Objects.requireNonNull;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Numbers a worker's links to the coordinators, and turns what they hear into events. */
 public final class LeaderLinks implements Link.Listener<ToWorker, ToLeader> {
@@ -61,11 +62,16 @@ public final class LeaderLinks implements Link.Listener<ToWorker, ToLeader> {
     }
     switch (message) {
       case ToWorker.ReadFooters(long request, List<PinnedFile> files) ->
-          Thread.startVirtualThread(() -> link.send(new ToLeader.FootersRead(request, footers.apply(files))));
+          Thread.startVirtualThread(
+              () -> link.send(new ToLeader.FootersRead(request, footers.apply(files))));
       case ToWorker.KnownPeers(int[] numbers, List<Peer> peers) ->
-          IntStream.range(0, numbers.length).forEach(i -> known.peers.put(numbers[i], peers.get(i)));
+          IntStream.range(0, numbers.length)
+              .forEach(i -> known.peers.put(numbers[i], peers.get(i)));
       case ToWorker.Numbered numbered ->
-          events.accept(new Event.Received(known.number, PeerLists.named(numbered, peer -> requireNonNull(known.peers.get(peer)))));
+          events.accept(
+              new Event.Received(
+                  known.number,
+                  PeerLists.named(numbered, peer -> requireNonNull(known.peers.get(peer)))));
       default -> events.accept(new Event.Received(known.number, message));
     }
   }

@@ -76,6 +76,7 @@ final class PeerNumbers {
 
   private Shared<ToWorker> introduction(BitSet some) {
     return new Shared<>(
-        new ToWorker.KnownPeers(some.stream().toArray(), some.stream().mapToObj(peers::get).toList()));
+        new ToWorker.KnownPeers(
+            some.stream().toArray(), some.stream().mapToObj(peers::get).toList()));
   }
 }

@@ -4,11 +4,9 @@ import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.scheduler.Event;
 import dev.daybreak.wire.Link;
-import dev.daybreak.wire.Shared;
 import dev.daybreak.wire.Traffic;
 import dev.daybreak.wire.Transport;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,7 +42,9 @@ public final class WorkerLinks implements Link.Listener<ToLeader, ToWorker> {
           switch (message) {
             case ToWorker.Ping _,
                 ToWorker.DefineStage _,
-                ToWorker.Holders _, ToWorker.TakeIn _, ToWorker.Peers _,
+                ToWorker.Holders _,
+                ToWorker.TakeIn _,
+                ToWorker.Peers _,
                 ToWorker.PeersLost _ ->
                 shared.send(link, message);
             default -> link.send(message);

@@ -80,7 +80,11 @@ final class Metrics {
               "leader_link_bytes",
               "Messages between the leader and the workers.",
               "direction",
-              Map.of("sent", (double) leader.traffic().sentBytes(), "received", (double) leader.traffic().receivedBytes())));
+              Map.of(
+                  "sent",
+                  (double) leader.traffic().sentBytes(),
+                  "received",
+                  (double) leader.traffic().receivedBytes())));
     } catch (NotLeading e) {
       // A follower's own metrics are all that it has.
     }

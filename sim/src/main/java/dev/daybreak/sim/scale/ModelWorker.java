@@ -98,7 +98,9 @@ final class ModelWorker {
 
   void receive(ToWorker message) {
     switch (message) {
-      case ToWorker.Linked _, ToWorker.KnownPeers _, ToWorker.Numbered _,
+      case ToWorker.Linked _,
+          ToWorker.KnownPeers _,
+          ToWorker.Numbered _,
           ToWorker.ReadFooters _,
           ToWorker.Peers _,
           ToWorker.Own _,

@@ -197,7 +197,10 @@ public final class WorkerControl {
       case ToWorker.TakeIn order -> intakes.offer(holdings.stage(order.stage()), order);
       case ToWorker.Disown(StageId stage, int owner) ->
           intakes.drop(intake -> intake.stage.id.equals(stage) && intake.owner == owner);
-      case ToWorker.Linked _, ToWorker.ReadFooters _ -> {}
+      case ToWorker.Linked _,
+          ToWorker.ReadFooters _,
+          ToWorker.KnownPeers _,
+          ToWorker.Numbered _ -> {}
       case ToWorker.MayStop() -> out.add(new Command.Stop());
       case ToWorker.DropRuns(List<RunId> runs) -> runs.forEach(holdings::drop);
       case ToWorker.DropJob(String name) -> {
