@@ -28,10 +28,10 @@ import java.util.Set;
  */
 public final class IntakeRounds {
   /** A round waits until each owner would get this much from each holder. */
-  private static final int ROUND_BYTES_PER_PAIR = 128 << 10;
+  private static final int ROUND_BYTES_PER_PAIR = 256 << 10;
 
   /** The same once all splits are under way, when links would otherwise stand idle. */
-  private static final int TAIL_BYTES_PER_PAIR = 32 << 10;
+  private static final int TAIL_BYTES_PER_PAIR = 64 << 10;
 
   /** A stage has about this many rounds, or more if each would fill too much memory. */
   private static final int ROUNDS = 8;
