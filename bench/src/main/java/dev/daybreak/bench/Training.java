@@ -29,7 +29,7 @@ public final class Training {
   /** A cache has the profiles of optimised methods only, so a short night must optimise early. */
   private static final String RECORDING =
       """
-      -XX:AOTCacheOutput=%p.aot -XX:CICompilerCount=6
+      -XX:AOTCacheOutput=%p.aot -XX:CICompilerCount=6 -Ddaybreak.distantPeers=true
       -XX:Tier3InvocationThreshold=100 -XX:Tier3MinInvocationThreshold=50
       -XX:Tier3CompileThreshold=1000 -XX:Tier4InvocationThreshold=1500
       -XX:Tier4MinInvocationThreshold=100 -XX:Tier4CompileThreshold=10000

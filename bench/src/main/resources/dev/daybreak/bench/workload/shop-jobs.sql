@@ -48,3 +48,7 @@ SELECT year(day) AS y, month(day) AS m, visit_id % 1000 AS part, sum(amount) AS 
 FROM (SELECT visit_id, click_day AS day, price AS amount FROM clicks WHERE score BETWEEN 10 AND 9000
       UNION ALL SELECT visit_id, visit_day, -spent FROM visits) t
 GROUP BY ALL HAVING sum(amount) > 0 ORDER BY balance DESC LIMIT 100;
+
+SELECT user_id, max(a.came_from) AS came_from, count(*) AS n
+FROM visits a JOIN (SELECT came_from, md5(token) AS digest FROM visits) b ON a.came_from = b.came_from AND md5(a.token) = digest
+GROUP BY user_id;

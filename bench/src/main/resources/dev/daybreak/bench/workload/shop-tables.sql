@@ -23,7 +23,8 @@ COPY (
          pick(i, 11, 40000)::INTEGER AS user_id,
          DATE '2020-03-01' + (i // 5000)::INTEGER AS visit_day,
          CASE WHEN pick(i, 12, 9) > 0 THEN 'campaign ' || pick(i, 13, 40) END AS campaign,
-         money(i, 14) AS spent
+         money(i, 14) AS spent,
+         'https://search.example/results?for=' || repeat('more+', 1 + pick(i, 16, 9)) || md5(pick(i, 17, 9000)::VARCHAR) AS came_from
   FROM range(300000) t(i)
 ) TO '{dir}/visits' (FORMAT parquet, COMPRESSION zstd, ROW_GROUP_SIZE 100000, ROW_GROUPS_PER_FILE 2);
 
