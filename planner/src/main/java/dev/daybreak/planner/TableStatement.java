@@ -110,14 +110,7 @@ public record TableStatement(TargetTable table, TableWrite.Mode mode, Set<String
 
   /** New rows lie by the keys that most of the table does. */
   private TableFit fitWithRemovals(Select select, TableWrite write, PinnedTable edited) {
-    for (TargetTable.Column column : table.columns()) {
-      if (column.type() == null) {
-        throw new JobException(
-            ErrorCode.NOT_SUPPORTED,
-            "The table's files cannot be rewritten: column \"%s\" is of a type that cannot be written."
-                .formatted(column.name()));
-      }
-    }
+    requireRewritable(table);
     if (!edited.schema().columns().equals(select.fields())) {
       throw new JobException(
           ErrorCode.WRITE_CONFLICT, "Another writer has just changed the table's columns.");
@@ -135,9 +128,6 @@ public record TableStatement(TargetTable table, TableWrite.Mode mode, Set<String
             write,
             table);
     Select fitted = fit.select();
-    TableOutput output = fit.output();
-    TableBuckets buckets =
-        TableBuckets.of(TableBuckets.apart(edited).stream().findFirst().orElse(edited));
     return new TableFit(
         new Select(
             fitted.root(),
@@ -145,8 +135,26 @@ public record TableStatement(TargetTable table, TableWrite.Mode mode, Set<String
             Nodes.concat(fitted.names(), List.of(RowEdit.ROW.name())),
             List.of(),
             fitted.nextId()),
-        buckets == null
-            ? output
-            : output.keyedBy(buckets.keys().stream().map(names::indexOf).toList()));
+        keyedAsMostOf(edited, fit.output()));
+  }
+
+  static TableOutput keyedAsMostOf(PinnedTable table, TableOutput output) {
+    TableBuckets buckets =
+        TableBuckets.of(TableBuckets.apart(table).stream().findFirst().orElse(table));
+    List<String> names = output.columns().stream().map(TableOutput.Column::name).toList();
+    return buckets == null
+        ? output
+        : output.keyedBy(buckets.keys().stream().map(names::indexOf).toList());
+  }
+
+  static void requireRewritable(TargetTable table) {
+    for (TargetTable.Column column : table.columns()) {
+      if (column.type() == null) {
+        throw new JobException(
+            ErrorCode.NOT_SUPPORTED,
+            "The table's files cannot be rewritten: column \"%s\" is of a type that cannot be written."
+                .formatted(column.name()));
+      }
+    }
   }
 }

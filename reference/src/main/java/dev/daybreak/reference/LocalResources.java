@@ -20,7 +20,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /** All that this process's user can reach, with no budget. */
-record LocalResources(ObjectStore store, Catalog catalog, Map<String, TableSpec> tables)
+public record LocalResources(ObjectStore store, Catalog catalog, Map<String, TableSpec> tables)
     implements Resources {
   @Override
   public Set<String> tableNames() {

@@ -2,17 +2,21 @@ package dev.daybreak.script;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableEdit;
 import dev.daybreak.sql.syntax.CatalogStatement.IfTaken;
 import dev.daybreak.storage.iceberg.Attempt;
 import dev.daybreak.storage.iceberg.CatalogWriter;
+import dev.daybreak.storage.iceberg.Expiry;
 import dev.daybreak.storage.iceberg.StoredSql;
+import dev.daybreak.storage.iceberg.TableNeeds;
 import dev.daybreak.storage.store.StoreException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** Carries out changes of the catalog. */
 public final class CatalogChanges {
@@ -23,8 +27,10 @@ public final class CatalogChanges {
   private final Resources resources;
   private final Attempt attempt;
   private final CatalogWriter writer;
+  private final Function<String, TableNeeds> use;
 
-  private CatalogChanges(Resources resources, Attempt attempt) {
+  private CatalogChanges(Resources resources, Attempt attempt, Function<String, TableNeeds> use) {
+    this.use = use;
     this.resources = resources;
     this.attempt = attempt;
     writer =
@@ -40,9 +46,15 @@ public final class CatalogChanges {
    *
    * @param job the statement's id, which no other statement has
    * @param again whether an earlier call for this job may have reached the catalog
+   * @param use what unfinished jobs need of the table in a folder
    */
-  public static void apply(CatalogIntent intent, String job, boolean again, Resources resources) {
-    var changes = new CatalogChanges(resources, new Attempt(job, again));
+  public static void apply(
+      CatalogIntent intent,
+      String job,
+      boolean again,
+      Resources resources,
+      Function<String, TableNeeds> use) {
+    var changes = new CatalogChanges(resources, new Attempt(job, again), use);
     try {
       changes.apply(intent);
     } catch (StoreException e) {
@@ -50,6 +62,11 @@ public final class CatalogChanges {
     } catch (JobException e) {
       throw changes.judged(e, intent);
     }
+  }
+
+  /** The same where no other job is known. */
+  public static void apply(CatalogIntent intent, String job, boolean again, Resources resources) {
+    apply(intent, job, again, resources, _ -> TableNeeds.NONE);
   }
 
   private JobException judged(JobException failure, CatalogIntent intent) {
@@ -83,6 +100,9 @@ public final class CatalogChanges {
           writer.dropTable(name, url, uuid);
       case CatalogIntent.RenameTable(var name, var uuid, var to) ->
           writer.renameTable(name, to, uuid);
+      case CatalogIntent.ExpireSnapshots(var _, var url, var uuid, var snapshots) ->
+          new Expiry(resources.catalog(), resources.store(), resources::checkWrite, url, uuid)
+              .run(snapshots, () -> use.apply(IcebergUrl.place(url)), attempt);
       case CatalogIntent.Store store ->
           writer.store(
               store.kind(),

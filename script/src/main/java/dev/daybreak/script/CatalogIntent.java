@@ -3,6 +3,7 @@ package dev.daybreak.script;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.daybreak.plan.table.TableEdit;
 import dev.daybreak.sql.syntax.CatalogStatement.IfTaken;
+import dev.daybreak.storage.iceberg.Expiry;
 import dev.daybreak.storage.iceberg.StoredSql;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,9 @@ public sealed interface CatalogIntent {
   record DropTable(String name, String url, String uuid) implements CatalogIntent {}
 
   record RenameTable(String name, String uuid, String to) implements CatalogIntent {}
+
+  record ExpireSnapshots(String name, String url, String uuid, List<Expiry.Expired> snapshots)
+      implements CatalogIntent {}
 
   /** Creates or replaces a view or a function. */
   record Store(

@@ -55,7 +55,7 @@ final class CatalogStatements {
       case CatalogStatement.Describe describe -> new Descriptions(binding).describe(describe);
       case CatalogStatement.DescribeQuery describe ->
           new Descriptions(binding).describe(describe.query());
-      case CatalogStatement.Call call -> throw binding.text().unsupported(call, "CALL");
+      case CatalogStatement.Call call -> new Procedures(binding).bind(call);
     };
   }
 

@@ -2,13 +2,16 @@ package dev.daybreak.script;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.syntax.CatalogStatement;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.TableNames;
 import dev.daybreak.storage.iceberg.CatalogLookup;
+import dev.daybreak.storage.iceberg.ListedFile;
 import dev.daybreak.storage.iceberg.StoredSql;
 import dev.daybreak.storage.iceberg.TableInfo;
 import java.util.List;
@@ -64,12 +67,7 @@ final class Listings {
                       .subject(requireNonNull(show.in())).columns().stream()
                           .map(TableInfo.Column::name));
           case PROPERTIES -> properties(requireNonNull(show.in()), show.pattern());
-          case PARTITIONS ->
-              column(
-                  "partition",
-                  CatalogNames.forReading(binding.resources())
-                      .partitions(table(requireNonNull(show.in())))
-                      .stream());
+          case PARTITIONS -> column("partition", partitions(table(requireNonNull(show.in()))));
           case CREATE_TABLE ->
               column("createtab_stmt", Stream.of(creation(requireNonNull(show.in()))));
         })
@@ -210,6 +208,17 @@ final class Listings {
   private TableInfo table(Name name) {
     String wanted = binding.tableName(name);
     return lookup.table(wanted).orElseThrow(() -> CatalogNames.missing("table", wanted));
+  }
+
+  private Stream<String> partitions(TableInfo table) {
+    if (table.partitioning().isEmpty()) {
+      throw new JobException(ErrorCode.INVALID_ARGUMENT, table.name() + " is not partitioned.");
+    }
+    return CatalogNames.forReading(binding.resources()).files(table).stream()
+        .filter(ListedFile::isData)
+        .map(ListedFile::partition)
+        .distinct()
+        .sorted();
   }
 
   private TextRows properties(Name name, @Nullable String key) {

@@ -99,7 +99,12 @@ final class UsedDefinitions {
           () ->
               CatalogNames.forReading(resources)
                   .stored(stored, name)
-                  .map(found -> StoredDefinitions.read(stored, found)));
+                  .map(found -> StoredDefinitions.read(stored, found))
+                  .or(
+                      () ->
+                          stored == StoredSql.Kind.VIEW
+                              ? MetadataTables.find(name, CatalogNames.forReading(resources))
+                              : Optional.empty()));
     }
   }
 

@@ -209,7 +209,7 @@ public sealed interface BlockingCall {
    *
    * @param again whether an earlier call, of any leader, may have made it
    */
-  record ChangeCatalog(String job, String team, Blob intent, boolean again)
+  record ChangeCatalog(String job, String team, Blob intent, boolean again, LoggedPlans others)
       implements BlockingCall {}
 
   /** What came of a call. */

@@ -193,7 +193,14 @@ public final class BlockingCalls {
     Query query =
         onDisk(
             job.output(),
-            _ -> disks.reading(tables, grants, () -> planning.compile(job, at, grants)));
+            _ ->
+                disks.reading(
+                    tables,
+                    grants,
+                    () ->
+                        plans
+                            .unlogged()
+                            .planning(() -> planning.compile(job, at, grants), List::of)));
     disks.requireMounted(job.tables(), query.tables());
     return query;
   }

@@ -39,6 +39,10 @@ public interface Planning {
     return Map.of();
   }
 
+  default UnloggedPlans unlogged() {
+    return UnloggedPlans.NONE;
+  }
+
   Stager stager();
 
   /** Where the tables that SQL calls {@code namespace.table} are found and committed. */

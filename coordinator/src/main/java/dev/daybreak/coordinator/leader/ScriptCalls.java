@@ -74,7 +74,12 @@ public final class ScriptCalls {
     for (int n = from; n < statements.size(); n++) {
       boolean wanted = n == statements.size() - 1 && !job.submission().output().isEmpty();
       try {
-        Bound bound = planning.bind(job, statements.get(n), session);
+        StatementText statement = statements.get(n);
+        SessionState before = session;
+        Bound bound =
+            plans
+                .unlogged()
+                .planning(() -> planning.bind(job, statement, before), ScriptCalls::queriesOf);
         switch (wanted ? bound : Discarded.rowsOf(bound, session)) {
           case Bound.SessionChange(SessionState next) -> session = next;
           case Bound work -> {
@@ -89,6 +94,15 @@ public final class ScriptCalls {
       }
     }
     return new Next(statements.size(), session, null, null);
+  }
+
+  private static List<Query> queriesOf(Bound bound) {
+    return switch (bound) {
+      case Bound.Rows(Query query) -> List.of(query);
+      case Bound.Assignment(var _, Query query) -> List.of(query);
+      case Bound.Writes(var writes) -> writes.stream().map(Bound.Write::query).toList();
+      case Bound.SessionChange _, Bound.Listing _, Bound.CatalogChange _ -> List.of();
+    };
   }
 
   /** A session as the log holds it. */
@@ -234,7 +248,13 @@ public final class ScriptCalls {
 
   BlockingCall.CatalogChanged change(BlockingCall.ChangeCatalog call) {
     Intent intent = call.intent().decode(Intent.class);
-    planning.change(call.team(), intent.change(), intent.id(), call.again(), intent.grants());
+    planning.change(
+        call.team(),
+        intent.change(),
+        intent.id(),
+        call.again(),
+        intent.grants(),
+        folder -> call.others().needsOf(folder, plans));
     return new BlockingCall.CatalogChanged();
   }
 

@@ -12,11 +12,13 @@ import dev.daybreak.script.Bound;
 import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.sql.syntax.StatementText;
+import dev.daybreak.storage.iceberg.TableNeeds;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** All that the leader needs of SQL, and of the catalog, to run scripts. Calls block. */
@@ -37,7 +39,13 @@ public interface ScriptPlanning {
   Bound bind(Job job, StatementText statement, SessionState session);
 
   /** As {@link dev.daybreak.script.CatalogChanges#apply}. */
-  void change(String team, CatalogIntent intent, String id, boolean again, @Nullable Grants grants);
+  void change(
+      String team,
+      CatalogIntent intent,
+      String id,
+      boolean again,
+      @Nullable Grants grants,
+      Function<String, TableNeeds> use);
 
   /** The ids of the script's statements that have left a trace in any table that these name. */
   Set<String> traces(Job job, String script, List<StatementText> statements, SessionState session);

@@ -96,7 +96,13 @@ final class ScriptRun extends JobRun {
       leader.awaitWitness(this);
     } else {
       calls.runAfterFailures(
-          new BlockingCall.ChangeCatalog(id, logged().team(), intent, inDoubt), failedChanges);
+          new BlockingCall.ChangeCatalog(
+              id,
+              logged().team(),
+              intent,
+              inDoubt,
+              LoggedPlans.in(leader.log(), leader.now().wall())),
+          failedChanges);
     }
   }
 

@@ -7,10 +7,12 @@ import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Query;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectContent;
 import dev.daybreak.storage.store.ObjectStore;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Keeps a job's plans and lists of files in the state store, where they are too large for the log.
@@ -29,6 +31,10 @@ public final class StoredPlans {
     this.planning = planning;
   }
 
+  UnloggedPlans unlogged() {
+    return planning.unlogged();
+  }
+
   /** Fails unless the store serves this node. */
   void requireServed() {
     var _ = state.call(() -> store.list(state.url() + PLANS, 1));
@@ -37,7 +43,11 @@ public final class StoredPlans {
   /** Encodes a value for the log. If it is large, it is in the state store when this returns. */
   public Blob keep(String job, Object value) {
     Blob blob = planning.aside(() -> Blob.of(value));
-    return blob.size() <= MAX_LOGGED_BYTES ? blob : keepInStore(job, blob);
+    Blob kept = blob.size() <= MAX_LOGGED_BYTES ? blob : keepInStore(job, blob);
+    if (value instanceof Query query) {
+      unlogged().kept(job, query, kept);
+    }
+    return kept;
   }
 
   Blob keepInStore(String job, Blob blob) {
@@ -61,20 +71,25 @@ public final class StoredPlans {
   }
 
   <T> T read(String job, Blob blob, Class<T> type) {
-    if (blob.bytes() != null) {
-      return planning.aside(() -> blob.decode(type));
-    }
-    String url = plansOf(job) + blob.digest();
-    return state
-        .call(() -> store.get(url))
-        .map(ObjectContent::bytes)
-        .filter(bytes -> Stored.digest(bytes).equals(blob.digest()))
-        .map(bytes -> planning.aside(() -> Stored.decode(bytes, type)))
+    return find(job, blob, type)
         .orElseThrow(
             () ->
                 new JobException(
                     ErrorCode.INTERNAL_ERROR,
-                    "The job's plan at %s is missing or damaged. Submit it again.".formatted(url)));
+                    "The job's plan at %s is missing or damaged. Submit it again."
+                        .formatted(plansOf(job) + blob.digest())));
+  }
+
+  /** Empty if it has been discarded, or is damaged. */
+  <T> Optional<T> find(String job, Blob blob, Class<T> type) {
+    if (blob.bytes() != null) {
+      return Optional.of(planning.aside(() -> blob.decode(type)));
+    }
+    return state
+        .call(() -> store.get(plansOf(job) + blob.digest()))
+        .map(ObjectContent::bytes)
+        .filter(bytes -> Stored.digest(bytes).equals(blob.digest()))
+        .map(bytes -> planning.aside(() -> Stored.decode(bytes, type)));
   }
 
   private String plansOf(String job) {

@@ -7,6 +7,7 @@ import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.coordinator.leader.PlanSize;
 import dev.daybreak.coordinator.leader.Planning;
+import dev.daybreak.coordinator.leader.UnloggedPlans;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.OutputFormat;
@@ -48,6 +49,7 @@ public final class SqlPlanning implements Planning {
   private final PathGuard guard;
   private final Pinning pinning;
   private final PlanningBudget budget;
+  private final UnloggedPlans unlogged = new RecentPlans();
   // The property lets small tables be cut as finely as large ones, to test a pool's limits.
   private final Stager stager =
       new AdaptiveStager(new Sizing(Long.getLong("daybreak.laneRows", Sizing.DEFAULT.laneRows())));
@@ -160,6 +162,11 @@ public final class SqlPlanning implements Planning {
   @Override
   public Catalog catalog() {
     return catalog;
+  }
+
+  @Override
+  public UnloggedPlans unlogged() {
+    return unlogged;
   }
 
   @Override

@@ -20,6 +20,7 @@ import dev.daybreak.script.StatementBinder;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.StatementText;
+import dev.daybreak.storage.iceberg.TableNeeds;
 import dev.daybreak.storage.store.ObjectStore;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Binds and carries out statements with the real compiler and catalog. */
@@ -61,9 +63,18 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
 
   @Override
   public void change(
-      String team, CatalogIntent intent, String id, boolean again, @Nullable Grants grants) {
+      String team,
+      CatalogIntent intent,
+      String id,
+      boolean again,
+      @Nullable Grants grants,
+      Function<String, TableNeeds> use) {
     CatalogChanges.apply(
-        intent, id, again, new TeamResources(store, planning, places, team, grants, Map.of(), id));
+        intent,
+        id,
+        again,
+        new TeamResources(store, planning, places, team, grants, Map.of(), id),
+        use);
   }
 
   @Override

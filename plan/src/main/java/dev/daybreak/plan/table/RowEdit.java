@@ -1,6 +1,8 @@
 package dev.daybreak.plan.table;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Field;
@@ -19,18 +21,34 @@ import org.jspecify.annotations.Nullable;
  *     last column is then the {@link #ROW} of one to remove, or null in a row to write. No row is
  *     removed twice
  * @param properties null unless it creates the table, or replaces it with its columns
+ * @param keepsRows whether it writes exactly the rows of the dropped files
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record RowEdit(
     Expr dependsOn,
     List<String> dropped,
     @Nullable TableSchema rewritten,
-    @Nullable Map<String, String> properties) {
+    @Nullable Map<String, String> properties,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean keepsRows) {
   /** The name under which a statement reads the rows that it may remove. */
   public static final String ROWS = "rows to change";
 
   /** That table's last column, which numbers the rows of all its files. */
   public static final Field ROW = new Field("$row number", Type.BIGINT);
+
+  public RowEdit(
+      Expr dependsOn,
+      List<String> dropped,
+      @Nullable TableSchema rewritten,
+      @Nullable Map<String, String> properties) {
+    this(dependsOn, dropped, rewritten, properties, false);
+  }
+
+  /** Of a compaction of these files. */
+  public static RowEdit rewriting(List<String> urls) {
+    return new RowEdit(Exprs.FALSE, urls, null, null, true);
+  }
 
   /** The part that workers need. */
   public RowEdit forWorkers() {

@@ -16,6 +16,7 @@ import dev.daybreak.script.Bound;
 import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.sql.syntax.StatementText;
+import dev.daybreak.storage.iceberg.TableNeeds;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -111,7 +113,12 @@ final class SimScripts implements ScriptPlanning {
 
   @Override
   public void change(
-      String team, CatalogIntent intent, String id, boolean again, @Nullable Grants grants) {
+      String team,
+      CatalogIntent intent,
+      String id,
+      boolean again,
+      @Nullable Grants grants,
+      Function<String, TableNeeds> use) {
     failAtWill();
     if (changesMade.add(id)) {
       tookEffect(id);

@@ -2,7 +2,6 @@ package dev.daybreak.storage.iceberg;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
-import dev.daybreak.storage.store.StoreException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,10 +54,5 @@ public final class Attempt {
         ? unknown(name)
         : new JobException(
             ErrorCode.WRITE_CONFLICT, "Another writer has dropped or replaced %s.".formatted(name));
-  }
-
-  static StoreException contended(String name) {
-    return new StoreException(
-        StoreException.Kind.TRY_AGAIN, "Other writers keep changing %s first.".formatted(name));
   }
 }

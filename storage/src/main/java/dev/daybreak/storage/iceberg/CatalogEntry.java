@@ -15,7 +15,9 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.UpdateRequirement;
 import org.apache.iceberg.UpdateRequirements;
@@ -129,7 +131,8 @@ final class CatalogEntry implements TableHome {
       return true;
     }
     TableMetadata reply = client.get().commit(name, update(base.metadata(), next));
-    if (reply.snapshot(next.metadata().currentSnapshot().snapshotId()) == null) {
+    if (next.metadata().currentSnapshot() instanceof Snapshot sent
+        && reply.snapshot(sent.snapshotId()) == null) {
       throw new StoreException(
           StoreException.Kind.DOUBTFUL,
           "The catalog's reply to a commit to %s lacks the new snapshot. Check what stands before it."
@@ -147,6 +150,14 @@ final class CatalogEntry implements TableHome {
         new ArrayList<>(UpdateRequirements.forUpdateTable(base, next.changes()));
     requirements.add(new UpdateRequirement.AssertCurrentSchemaID(base.currentSchemaId()));
     requirements.add(new UpdateRequirement.AssertDefaultSpecID(base.defaultSpecId()));
+    if (next.changes().stream().anyMatch(MetadataUpdate.RemoveSnapshots.class::isInstance)) {
+      // A rollback may have made one of them current.
+      base.refs()
+          .forEach(
+              (ref, at) ->
+                  requirements.add(
+                      new UpdateRequirement.AssertRefSnapshotID(ref, at.snapshotId())));
+    }
     return new UpdateTableRequest(requirements, next.changes());
   }
 

@@ -11,15 +11,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.apache.iceberg.FileContent;
-import org.apache.iceberg.ManifestFile;
-import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.view.ViewMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -88,20 +83,23 @@ public final class CatalogLookup {
 
   private Optional<TableInfo> tableSpelt(String name) {
     var io = new StoreIo(store, check);
-    return io.briefly(
+    return Races.steady(
         name,
         () ->
-            catalog
-                .directory(name)
-                .urlOf(name)
-                .flatMap(
-                    url -> {
-                      requireRight(name, IcebergUrl.place(url));
-                      return catalog
-                          .homeOf(url, io)
-                          .current()
-                          .map(found -> TableInfo.of(name, url, found.metadata()));
-                    }));
+            io.briefly(
+                name,
+                () ->
+                    catalog
+                        .directory(name)
+                        .urlOf(name)
+                        .flatMap(
+                            url -> {
+                              requireRight(name, IcebergUrl.place(url));
+                              return catalog
+                                  .homeOf(url, io)
+                                  .current()
+                                  .map(found -> TableInfo.of(name, url, found.metadata()));
+                            })));
   }
 
   private Optional<Stored> storedSpelt(StoredSql.Kind kind, String name) {
@@ -132,34 +130,19 @@ public final class CatalogLookup {
             });
   }
 
-  /** The partitions that have live files, as {@code day=2026-01-31/hub=Oslo}, in order. */
-  public List<String> partitions(TableInfo table) {
-    if (table.partitioning().isEmpty()) {
-      throw new JobException(ErrorCode.INVALID_ARGUMENT, table.name() + " is not partitioned.");
-    }
+  /** The live files that a table has now. */
+  public List<ListedFile> files(TableInfo table) {
     var io = new StoreIo(store, check);
     return io.briefly(
         table.name(),
         () -> {
-          TableMetadata now =
+          requireRight(table.name(), IcebergUrl.place(table.url()));
+          TableHome.Version now =
               catalog
                   .homeOf(table.url(), io)
                   .current()
-                  .orElseThrow(() -> Catalog.noTable(table.name()))
-                  .metadata();
-          Set<String> paths = new TreeSet<>();
-          for (ManifestFile manifest : Manifests.of(now, now.currentSnapshot(), io)) {
-            var _ =
-                Manifests.liveFiles(
-                    manifest,
-                    now,
-                    io,
-                    file ->
-                        file.content() == FileContent.DATA
-                            && paths.add(
-                                now.spec(file.specId()).partitionToPath(file.partition())));
-          }
-          return List.copyOf(paths);
+                  .orElseThrow(() -> Catalog.noTable(table.name()));
+          return ListedFile.allOf(now.metadata(), io);
         });
   }
 

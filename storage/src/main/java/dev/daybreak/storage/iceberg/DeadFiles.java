@@ -3,16 +3,18 @@ package dev.daybreak.storage.iceberg;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
@@ -26,24 +28,49 @@ import org.apache.iceberg.TableProperties;
  * after it, so work that was cut short can be done again.
  */
 record DeadFiles(StoreIo io, String root, TableMetadata table) {
-  /** How many of each kind have been deleted. */
-  record Count(int dataFiles, int deleteFiles, int manifests, int lists) {}
-
-  Count delete(Collection<Snapshot> gone, Collection<Snapshot> kept) {
+  void delete(List<Snapshot> gone, List<Snapshot> kept) {
     if (gone.isEmpty() || !table.propertyAsBoolean(TableProperties.GC_ENABLED, true)) {
-      return new Count(0, 0, 0, 0);
+      return;
     }
-    Map<String, ManifestFile> live =
-        byUrl(SideBySide.map(kept, each -> Manifests.of(table, each, io)));
-    Map<String, ManifestFile> dead =
-        byUrl(SideBySide.map(gone, each -> ifReadable(() -> each.allManifests(io))));
+    Map<String, ManifestFile> live = liveManifests(kept);
+    Map<String, ManifestFile> dead = byUrl(manifestsOf(gone));
     dead.keySet().removeAll(live.keySet());
-    int dataFiles = deleteAll(deadFiles(ManifestContent.DATA, dead, live));
-    int deleteFiles = deleteAll(deadFiles(ManifestContent.DELETES, dead, live));
-    int manifests = deleteAll(dead.keySet());
+    deleteAll(deadFiles(dead, live, _ -> true));
+    deleteAll(dead.keySet());
     Set<String> lists = listsOf(gone);
     lists.removeAll(listsOf(kept));
-    return new Count(dataFiles, deleteFiles, manifests, deleteAll(lists));
+    deleteAll(lists);
+  }
+
+  /** Those of the snapshots that have one of these files, which none of the kept ones has. */
+  List<Snapshot> holding(Set<String> urls, List<Snapshot> gone, List<Snapshot> kept) {
+    if (urls.isEmpty() || gone.isEmpty()) {
+      return List.of();
+    }
+    Map<String, ManifestFile> live = liveManifests(kept);
+    List<Collection<ManifestFile>> lists = manifestsOf(gone);
+    Map<String, ManifestFile> dead = byUrl(lists);
+    dead.keySet().removeAll(live.keySet());
+    Set<String> doomed = deadFiles(dead, live, urls::contains);
+    Set<String> holders = ConcurrentHashMap.newKeySet();
+    var _ =
+        SideBySide.map(
+            doomed.isEmpty() ? List.<ManifestFile>of() : dead.values(),
+            each ->
+                !Collections.disjoint(doomed, ifReadable(() -> filesOf(each)))
+                    && holders.add(each.path()));
+    return IntStream.range(0, gone.size())
+        .filter(i -> lists.get(i).stream().anyMatch(each -> holders.contains(each.path())))
+        .mapToObj(gone::get)
+        .toList();
+  }
+
+  private Map<String, ManifestFile> liveManifests(List<Snapshot> kept) {
+    return byUrl(SideBySide.map(kept, each -> Manifests.of(table, each, io)));
+  }
+
+  private List<Collection<ManifestFile>> manifestsOf(List<Snapshot> gone) {
+    return SideBySide.map(gone, each -> ifReadable(() -> each.allManifests(io)));
   }
 
   private static Map<String, ManifestFile> byUrl(List<? extends Collection<ManifestFile>> lists) {
@@ -60,19 +87,16 @@ record DeadFiles(StoreIo io, String root, TableMetadata table) {
   }
 
   private Set<String> deadFiles(
-      ManifestContent content, Map<String, ManifestFile> dead, Map<String, ManifestFile> live) {
+      Map<String, ManifestFile> dead, Map<String, ManifestFile> live, Predicate<String> sought) {
     Set<String> files = ConcurrentHashMap.newKeySet();
     var _ =
-        SideBySide.map(of(content, dead), each -> files.addAll(ifReadable(() -> filesOf(each))));
+        SideBySide.map(
+            dead.values(),
+            each -> files.addAll(ifReadable(() -> filesOf(each)).stream().filter(sought).toList()));
     if (!files.isEmpty()) {
-      var _ = SideBySide.map(of(content, live), each -> files.removeAll(filesOf(each)));
+      var _ = SideBySide.map(live.values(), each -> files.removeAll(filesOf(each)));
     }
     return files;
-  }
-
-  private static List<ManifestFile> of(
-      ManifestContent content, Map<String, ManifestFile> manifests) {
-    return manifests.values().stream().filter(each -> each.content() == content).toList();
   }
 
   private Set<String> filesOf(ManifestFile manifest) {
@@ -95,15 +119,15 @@ record DeadFiles(StoreIo io, String root, TableMetadata table) {
     }
   }
 
-  private int deleteAll(Set<String> urls) {
-    return SideBySide.map(
+  private void deleteAll(Set<String> urls) {
+    var _ =
+        SideBySide.map(
             urls.stream()
                 .filter(url -> url.startsWith(root + "/") && !url.contains("/../"))
                 .toList(),
             url -> {
               io.deleteWithChecksum(url);
               return url;
-            })
-        .size();
+            });
   }
 }

@@ -2,11 +2,9 @@ package dev.daybreak.storage.iceberg;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableEdit;
-import dev.daybreak.storage.store.StoreException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -94,23 +92,7 @@ final class DefinitionCommit {
 
   /** Looks and takes a step, until the table shows the job or the step says that it is done. */
   private void until(Predicate<TableHome.@Nullable Version> step) {
-    for (int races = 0; races <= Slot.MAX_RACES; races++) {
-      try {
-        if (io.briefly(root, () -> isDone(step))) {
-          return;
-        }
-      } catch (StoreException e) {
-        if (e.kind() != StoreException.Kind.CONDITION_FAILED) {
-          throw e;
-        }
-      } catch (JobException e) {
-        // Another writer may have cleaned up the version that was being read.
-        if (e.code() != ErrorCode.INPUT_CHANGED) {
-          throw e;
-        }
-      }
-    }
-    throw Attempt.contended(name);
+    Races.until(name, () -> io.briefly(root, () -> isDone(step)));
   }
 
   private boolean isDone(Predicate<TableHome.@Nullable Version> step) {

@@ -2,9 +2,6 @@ package dev.daybreak.storage.iceberg;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.daybreak.plan.ErrorCode;
-import dev.daybreak.plan.JobException;
-import dev.daybreak.storage.store.StoreException;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.TableMetadata;
@@ -17,23 +14,7 @@ import org.apache.iceberg.TableMetadata;
  */
 record FolderDrop(StoreIo io, String root, String uuid) {
   void run(Attempt attempt) {
-    for (int races = 0; races <= Slot.MAX_RACES; races++) {
-      try {
-        if (io.briefly(root, () -> isGone(attempt))) {
-          return;
-        }
-      } catch (StoreException e) {
-        if (e.kind() != StoreException.Kind.CONDITION_FAILED) {
-          throw e;
-        }
-      } catch (JobException e) {
-        // Another leader has deleted what was being read.
-        if (e.code() != ErrorCode.INPUT_CHANGED) {
-          throw e;
-        }
-      }
-    }
-    throw Attempt.contended(root);
+    Races.until(root, () -> io.briefly(root, () -> isGone(attempt)));
   }
 
   private boolean isGone(Attempt attempt) {
@@ -56,7 +37,7 @@ record FolderDrop(StoreIo io, String root, String uuid) {
       home.mark(tombstone);
       home.deleteVersions(tombstone, false);
       TableMetadata table = tombstone.metadata();
-      var _ = new DeadFiles(io, root, table).delete(table.snapshots(), List.of());
+      new DeadFiles(io, root, table).delete(table.snapshots(), List.of());
       home.deleteVersions(tombstone, true);
     }
     return true;

@@ -1,6 +1,7 @@
 package dev.daybreak.storage.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.plan.ErrorCode;
@@ -33,6 +34,7 @@ import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.ReplacePartitions;
+import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotUpdate;
@@ -278,6 +280,16 @@ final class NextVersion {
 
   private SnapshotUpdate<?> update(
       BaseTable table, List<DataFile> files, Collection<DataFile> removed) {
+    if (output.edit() instanceof RowEdit edit && edit.keepsRows()) {
+      // It fails if a row of those files has been deleted since, or if that cannot be told.
+      RewriteFiles rewrite = table.newRewrite();
+      if (requireNonNull(output.base()).snapshot() instanceof Long planned) {
+        rewrite.validateFromSnapshot(planned);
+      }
+      removed.forEach(rewrite::deleteFile);
+      files.forEach(rewrite::addFile);
+      return rewrite;
+    }
     if (!removed.isEmpty()) {
       OverwriteFiles overwrite = table.newOverwrite();
       removed.forEach(overwrite::deleteFile);

@@ -7,9 +7,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A place in a {@link Directory} for one view, function or schema. */
 interface Slot<T> {
-  /** How often a change is tried while others win the race, before its caller pauses. */
-  int MAX_RACES = 10;
-
   /** What a look finds. A value that has been removed may leave its receipts. */
   record Content<T>(Optional<T> value, Receipts receipts) {}
 
@@ -31,27 +28,21 @@ interface Slot<T> {
    */
   default void change(
       String name, Attempt attempt, @Nullable String base, UnaryOperator<Optional<T>> edit) {
-    for (int races = 0; races <= MAX_RACES; races++) {
-      Content<T> found = look();
-      if (found.receipts().has(attempt.job())) {
-        return;
-      }
-      Optional<T> next = edit.apply(found.value());
-      if (next.equals(found.value())) {
-        return;
-      }
-      if (found.value().isPresent()) {
-        attempt.requireTraceable(found.receipts(), base, name);
-      }
-      try {
-        send(new Content<>(next, found.receipts().and(attempt.job())));
-        attempt.accepted();
-      } catch (StoreException e) {
-        if (e.kind() != StoreException.Kind.CONDITION_FAILED) {
-          throw e;
-        }
-      }
-    }
-    throw Attempt.contended(name);
+    Races.until(
+        name,
+        () -> {
+          Content<T> found = look();
+          Optional<T> next =
+              found.receipts().has(attempt.job()) ? found.value() : edit.apply(found.value());
+          if (next.equals(found.value())) {
+            return true;
+          }
+          if (found.value().isPresent()) {
+            attempt.requireTraceable(found.receipts(), base, name);
+          }
+          send(new Content<>(next, found.receipts().and(attempt.job())));
+          attempt.accepted();
+          return false;
+        });
   }
 }

@@ -9,7 +9,6 @@ import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectContent;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.Room;
-import dev.daybreak.storage.store.StoreException;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Function;
@@ -48,16 +47,7 @@ final class SlotFile<T> implements Slot<T> {
 
   @Override
   public Content<T> look() {
-    for (int races = 0; ; races++) {
-      try {
-        return read();
-      } catch (StoreException e) {
-        // A local file was replaced as it was judged.
-        if (e.kind() != StoreException.Kind.CHANGED || races == MAX_RACES) {
-          throw e;
-        }
-      }
-    }
+    return Races.steady(url, this::read);
   }
 
   private Content<T> read() {

@@ -45,6 +45,9 @@ public record StoredSql(
 
   private static final String SETTING = "daybreak.setting.";
 
+  /** The text that they belong to. Another engine may replace that, and keep the properties. */
+  private static final String SETTINGS_OF = "daybreak.settings-of";
+
   /** Functions have names of their own, beside those of tables and views. */
   public enum Kind {
     VIEW,
@@ -77,10 +80,20 @@ public record StoredSql(
         version.defaultNamespace().isEmpty()
             ? Directory.schemaOf(name)
             : version.defaultNamespace().toString(),
-        PropertyUtil.propertiesWithPrefix(version.summary(), SETTING),
+        settingsOf(view, text.sql()),
         TableInfo.columnsOf(view.schema()),
         sources == null || sources.isEmpty() ? List.of() : List.of(sources.split(",", -1)),
         properties);
+  }
+
+  private static Map<String, String> settingsOf(ViewMetadata view, String sql) {
+    return digestOf(sql).equals(view.properties().get(SETTINGS_OF))
+        ? PropertyUtil.propertiesWithPrefix(view.properties(), SETTING)
+        : Map.of();
+  }
+
+  private static String digestOf(String sql) {
+    return NextVersion.uuidOf(sql).toString();
   }
 
   /** The view's next metadata, with this as its current version and with these properties only. */
@@ -93,8 +106,9 @@ public record StoredSql(
             .defaultNamespace(Namespace.of(namespace.split("\\.", -1)))
             .addRepresentations(
                 ImmutableSQLViewRepresentation.builder().sql(sql).dialect(dialect).build());
-    settings.forEach((key, value) -> version.putSummary(SETTING + key, value));
     Map<String, String> all = new TreeMap<>(properties);
+    settings.forEach((key, value) -> all.put(SETTING + key, value));
+    all.put(SETTINGS_OF, digestOf(sql));
     all.put(SOURCES_KEY, String.join(",", sources));
     ViewMetadata.Builder next =
         base == null
@@ -109,7 +123,7 @@ public record StoredSql(
       }
       next.removeProperties(
           base.properties().keySet().stream()
-              .filter(key -> !all.containsKey(key) && !TableInfo.isOwn(key))
+              .filter(key -> !all.containsKey(key) && !key.equals(Receipts.KEY))
               .collect(Collectors.toSet()));
     }
     return next.setProperties(all).setCurrentVersion(version.build(), schema()).build();

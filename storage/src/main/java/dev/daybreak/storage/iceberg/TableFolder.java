@@ -150,15 +150,7 @@ final class TableFolder implements TableHome {
     if (DropMarks.among(files).uuids().isEmpty()) {
       return !named(NUMBERED).isEmpty();
     }
-    for (int races = 0; ; races++) {
-      try {
-        return current().isPresent();
-      } catch (JobException e) {
-        if (e.code() != ErrorCode.INPUT_CHANGED || races == Slot.MAX_RACES) {
-          throw e;
-        }
-      }
-    }
+    return Races.steady(root, this::current).isPresent();
   }
 
   /** Whether the last look has shown that such a table was here. */

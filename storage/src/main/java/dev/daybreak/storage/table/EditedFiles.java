@@ -41,6 +41,11 @@ public record EditedFiles(List<String> dropped, PinnedTable mixed) {
         KeptFiles.only(table, file -> mixed.contains(file.url())));
   }
 
+  /** The table with only the files at these URLs. */
+  public static PinnedTable only(PinnedTable table, Set<String> urls) {
+    return KeptFiles.only(table, file -> urls.contains(file.url()));
+  }
+
   /** The table as {@link RowEdit#ROWS}. */
   public static PinnedTable numbered(PinnedTable table) {
     Map<Integer, List<Layout.Group>> layout = Layout.unpack(table);

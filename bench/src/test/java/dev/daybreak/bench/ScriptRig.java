@@ -1,0 +1,142 @@
+package dev.daybreak.bench;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.bench.cluster.EmbeddedCatalog;
+import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.OutputFormat;
+import dev.daybreak.plan.Query;
+import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.reference.LocalResources;
+import dev.daybreak.reference.Reference;
+import dev.daybreak.reference.ReferenceScript;
+import dev.daybreak.script.Bound;
+import dev.daybreak.script.CatalogChanges;
+import dev.daybreak.script.CatalogIntent;
+import dev.daybreak.script.Resources;
+import dev.daybreak.script.SessionState;
+import dev.daybreak.script.StatementBinder;
+import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.sql.syntax.StatementText;
+import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.iceberg.CatalogSettings;
+import dev.daybreak.storage.iceberg.TableNeeds;
+import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.ObjectStores;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/**
+ * A warehouse or a REST catalog with the schema {@code lake}, and scripts that run in this process.
+ */
+final class ScriptRig implements AutoCloseable {
+  enum Kind {
+    WAREHOUSE,
+    REST
+  }
+
+  final ObjectStores stores = ObjectStores.fromEnvironment();
+  final Path folder;
+  final Catalog catalog;
+  final Map<String, TableSpec> tables = new TreeMap<>();
+  final EmbeddedCatalog server;
+  private final Path scratch;
+
+  ScriptRig(Kind kind, Path scratch) throws Exception {
+    this.scratch = scratch;
+    folder = scratch.toRealPath().resolve("warehouse");
+    server = kind == Kind.REST ? new EmbeddedCatalog(folder.toString(), "lake", 0) : null;
+    catalog = catalogOver(stores);
+    run("CREATE SCHEMA IF NOT EXISTS lake");
+  }
+
+  Catalog catalogOver(ObjectStore store) {
+    return server == null
+        ? Catalog.warehouse(store, folder.toString())
+        : new Catalog(CatalogSettings.of(server.uri().toString()));
+  }
+
+  /** The last statement's rows as lines of CSV, without the header. */
+  List<String> run(String script) {
+    return run(Language.SPARK, script).stream().skip(1).toList();
+  }
+
+  /** The same, with the header. */
+  List<String> run(Language language, String script) {
+    Path rows = scratch.resolve(UUID.randomUUID() + ".csv");
+    var options =
+        Reference.Options.defaults()
+            .withPool(1, 2, 256L << 20)
+            .withCatalog(catalog)
+            .withEnvironment(new Environment(Instant.now(), ZoneOffset.UTC, Map.of(), language));
+    ReferenceScript.run(script, tables, rows.toString(), stores, options);
+    try {
+      return Files.exists(rows) ? Files.readAllLines(rows) : List.of();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  Bound bind(String statement) {
+    var environment = new Environment(Instant.now(), ZoneOffset.UTC, Map.of(), Language.SPARK);
+    return StatementBinder.bind(
+        new StatementText(statement, 1, 1),
+        SessionState.INITIAL,
+        environment,
+        resourcesOver(stores),
+        OutputFormat.CSV);
+  }
+
+  /** As it comes back from the log. */
+  CatalogIntent intent(String statement) {
+    return Stored.decode(
+        Stored.encode(((Bound.CatalogChange) bind(statement)).intent()), CatalogIntent.class);
+  }
+
+  /** Carries it out while these queries are running. */
+  void apply(CatalogIntent intent, String job, boolean again, Query... running) {
+    CatalogChanges.apply(
+        intent,
+        job,
+        again,
+        resourcesOver(stores),
+        folder -> TableNeeds.of(Stream.of(running), folder));
+  }
+
+  Resources resourcesOver(ObjectStore store) {
+    return new LocalResources(store, catalogOver(store), tables);
+  }
+
+  void refuses(String script, String cause) {
+    assertThatThrownBy(() -> run(script))
+        .as(script)
+        .isInstanceOf(JobException.class)
+        .hasMessageContaining(cause);
+  }
+
+  /** The names of the files in a table's folder. */
+  List<String> files(String table) {
+    return stores.list(folder + "/lake/" + table + "/", Integer.MAX_VALUE).stream()
+        .map(file -> file.url().substring(file.url().lastIndexOf('/') + 1))
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    if (server != null) {
+      server.close();
+    }
+    stores.close();
+  }
+}

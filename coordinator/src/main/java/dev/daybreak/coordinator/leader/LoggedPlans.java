@@ -1,0 +1,46 @@
+package dev.daybreak.coordinator.leader;
+
+import dev.daybreak.coordinator.log.Blob;
+import dev.daybreak.coordinator.log.JobLog;
+import dev.daybreak.coordinator.log.LoggedJob;
+import dev.daybreak.plan.Query;
+import dev.daybreak.storage.iceberg.TableNeeds;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * What the log said of jobs' plans when a call was made.
+ *
+ * @param pinned the queries of unfinished jobs
+ * @param ended the jobs that have ended, but may be among the {@link UnloggedPlans}
+ */
+public record LoggedPlans(Map<String, Blob> pinned, Set<String> ended) {
+  static LoggedPlans in(JobLog log, Instant now) {
+    var logged = new LoggedPlans(new HashMap<>(), new HashSet<>());
+    Instant lately = now.minus(UnloggedPlans.REMEMBERED.multipliedBy(2));
+    for (LoggedJob job : log.jobs().values()) {
+      if (job.ending() == null && job.query() != null) {
+        logged.pinned.put(job.id(), job.query());
+      } else if (job.ending() != null && job.ending().at().isAfter(lately)) {
+        logged.ended.add(job.id());
+      }
+    }
+    return logged;
+  }
+
+  /** What these jobs, and all that have been planned since, need of the table in a folder. */
+  TableNeeds needsOf(String folder, StoredPlans plans) {
+    UnloggedPlans.Seen later = plans.unlogged().await();
+    Map<String, Blob> blobs = new HashMap<>(later.kept());
+    blobs.keySet().removeAll(ended);
+    blobs.putAll(pinned);
+    Stream<Query> kept =
+        blobs.entrySet().stream()
+            .flatMap(job -> plans.find(job.getKey(), job.getValue(), Query.class).stream());
+    return TableNeeds.of(Stream.concat(later.made().stream(), kept), folder);
+  }
+}

@@ -1,0 +1,35 @@
+package dev.daybreak.coordinator.leader;
+
+import dev.daybreak.coordinator.log.Blob;
+import dev.daybreak.plan.Query;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Knows the plans that are being made, or are on their way to the log. No expiry may break them.
+ */
+public interface UnloggedPlans {
+  /** Far longer than a plan takes from being kept to being logged. */
+  Duration REMEMBERED = Duration.ofMinutes(5);
+
+  /** For planning that reads no real table. */
+  UnloggedPlans NONE = new UnloggedPlans() {};
+
+  /** Those that have no job yet, and those that jobs have lately kept. */
+  record Seen(List<Query> made, Map<String, Blob> kept) {}
+
+  /** Runs work that pins tables. */
+  default <T> T planning(Supplier<T> work, Function<T, List<Query>> plans) {
+    return work.get();
+  }
+
+  default void kept(String job, Query query, Blob blob) {}
+
+  /** It first waits for the planning that has begun, which may have read any snapshot. */
+  default Seen await() {
+    return new Seen(List.of(), Map.of());
+  }
+}

@@ -1,0 +1,168 @@
+package dev.daybreak.storage.iceberg;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.TargetTable;
+import dev.daybreak.storage.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.ExpireSnapshots;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.exceptions.ValidationException;
+import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Expires a table's snapshots. Which ones is decided first, and logged, so that a second try
+ * removes no others, and can finish deleting the files of those that the first has removed.
+ *
+ * <p>Invariant: a file is deleted only after a look has shown the table without its snapshot. A
+ * snapshot stays if an unfinished job has pinned a file that would go with it, or if it is not
+ * older than the base of an unfinished commit, which needs it to judge conflicts and its own
+ * outcome.
+ */
+public final class Expiry {
+  /** A snapshot, and the list that leads to its files. */
+  public record Expired(long id, @Nullable String manifestList) {}
+
+  /** What is null is as the table's properties say. */
+  public record Rule(
+      @Nullable Long olderThanMillis, @Nullable Integer retainLast, List<Long> snapshots) {}
+
+  private final StoreIo io;
+  private final String root;
+  private final String uuid;
+  private final TableHome home;
+
+  public Expiry(
+      Catalog catalog, ObjectStore store, Consumer<String> check, String url, String uuid) {
+    root = IcebergUrl.place(url);
+    io = StoreIo.below(root, store, check);
+    this.uuid = uuid;
+    home = catalog.homeOf(url, io);
+  }
+
+  private Optional<TableHome.Version> own(Optional<TableHome.Version> found) {
+    return found.filter(version -> uuid.equals(String.valueOf(version.metadata().uuid())));
+  }
+
+  /** The snapshots that the rule expires, by the library's reading of it. No tag or branch goes. */
+  public List<Expired> choose(Rule rule) {
+    return io.briefly(
+        root,
+        () ->
+            own(home.current()).stream().flatMap(found -> choose(rule, found.metadata())).toList());
+  }
+
+  private Stream<Expired> choose(Rule rule, TableMetadata table) {
+    try {
+      ExpireSnapshots expiry = new Draft(io, table).table().expireSnapshots();
+      if (rule.olderThanMillis != null) {
+        expiry.expireOlderThan(rule.olderThanMillis);
+      }
+      if (rule.retainLast != null) {
+        expiry.retainLast(rule.retainLast);
+      }
+      rule.snapshots.forEach(expiry::expireSnapshotId);
+      return expiry.apply().stream()
+          .map(each -> new Expired(each.snapshotId(), each.manifestListLocation()));
+    } catch (IllegalArgumentException | ValidationException e) {
+      throw new JobException(ErrorCode.INVALID_ARGUMENT, e.getMessage() + ".");
+    }
+  }
+
+  /**
+   * Removes those of the snapshots that nothing needs, and deletes their files.
+   *
+   * @param use asked before the commit, and again before any file is deleted
+   */
+  public void run(List<Expired> chosen, Supplier<TableNeeds> use, Attempt attempt) {
+    Races.until(root, () -> io.briefly(root, () -> isDone(chosen, use, attempt)));
+  }
+
+  private boolean isDone(List<Expired> chosen, Supplier<TableNeeds> use, Attempt attempt) {
+    TableHome.Version current = own(home.settled()).orElse(null);
+    if (current == null) {
+      // Its snapshots have gone with it.
+      return true;
+    }
+    if (Targets.obstacle(current, root) instanceof JobException obstacle) {
+      throw obstacle;
+    }
+    TableMetadata table = current.metadata();
+    var files = new DeadFiles(io, root, table);
+    TableNeeds needed = use.get();
+    List<Snapshot> removable = removable(chosen, table, needed, files);
+    if (!removable.isEmpty()) {
+      TableMetadata next = TableMetadata.buildFrom(table).removeSnapshots(removable).build();
+      var change = new TableHome.Next(next, next.changes());
+      home.prepare(
+          current,
+          change,
+          new JobTrace(io, root, attempt.job()),
+          NextVersion.uuidOf(attempt.job()));
+      var _ = home.commit(current, change);
+      attempt.accepted();
+      return false;
+    }
+    home.announce(current);
+    List<Snapshot> gone =
+        chosen.stream()
+            .filter(each -> table.snapshot(each.id) == null && each.manifestList != null)
+            .map(Expiry::snapshotOf)
+            .toList();
+    // A job that was being planned during the commit has since pinned its files.
+    List<Snapshot> pinned = files.holding(needed.files(), gone, table.snapshots());
+    files.delete(gone, Nodes.concat(table.snapshots(), pinned));
+    return true;
+  }
+
+  private List<Snapshot> removable(
+      List<Expired> chosen, TableMetadata table, TableNeeds use, DeadFiles files) {
+    Set<Long> ids = chosen.stream().map(Expired::id).collect(Collectors.toCollection(HashSet::new));
+    table.refs().values().stream().map(SnapshotRef::snapshotId).forEach(ids::remove);
+    for (TargetTable.Version base : use.bases()) {
+      if (base.uuid().equals(uuid)) {
+        // Version 1 of the format numbers no snapshot, so there all stay.
+        table.snapshots().stream()
+            .filter(
+                each ->
+                    each.sequenceNumber() >= base.sequence()
+                        || Objects.equals(each.snapshotId(), base.snapshot()))
+            .forEach(each -> ids.remove(each.snapshotId()));
+      }
+    }
+    Map<Boolean, List<Snapshot>> goes =
+        table.snapshots().stream()
+            .collect(Collectors.partitioningBy(each -> ids.contains(each.snapshotId())));
+    List<Snapshot> removable = new ArrayList<>(requireNonNull(goes.get(true)));
+    removable.removeAll(files.holding(use.files(), removable, requireNonNull(goes.get(false))));
+    return removable;
+  }
+
+  private static Snapshot snapshotOf(Expired expired) {
+    return SnapshotParser.fromJson(
+        JsonUtil.mapper()
+            .createObjectNode()
+            .put("snapshot-id", expired.id)
+            .put("timestamp-ms", 0)
+            .put("manifest-list", expired.manifestList)
+            .toString());
+  }
+}

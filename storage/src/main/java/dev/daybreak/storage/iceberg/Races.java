@@ -1,0 +1,47 @@
+package dev.daybreak.storage.iceberg;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.storage.store.StoreException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** Repeats a look and a conditional write while other writers get there first. */
+final class Races {
+  /** After so many, the caller pauses. */
+  private static final int MAX = 10;
+
+  private Races() {}
+
+  /** Takes a step that says whether its look has found the work done. */
+  static void until(String name, BooleanSupplier isDone) {
+    for (int races = 0; races <= MAX; races++) {
+      try {
+        if (isDone.getAsBoolean()) {
+          return;
+        }
+      } catch (StoreException e) {
+        if (e.kind() != StoreException.Kind.CONDITION_FAILED
+            && e.kind() != StoreException.Kind.CHANGED) {
+          throw e;
+        }
+      } catch (JobException e) {
+        // Another writer may have deleted what was being read.
+        if (e.code() != ErrorCode.INPUT_CHANGED || races == MAX) {
+          throw e;
+        }
+      }
+    }
+    throw new StoreException(
+        StoreException.Kind.TRY_AGAIN, "Other writers keep changing %s first.".formatted(name));
+  }
+
+  /** The same for a look alone. */
+  static <T> T steady(String name, Supplier<T> look) {
+    List<T> seen = new ArrayList<>();
+    until(name, () -> seen.add(look.get()));
+    return seen.getFirst();
+  }
+}
