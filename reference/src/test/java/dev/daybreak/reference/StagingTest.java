@@ -188,6 +188,17 @@ class StagingTest extends StagedQueries {
         .hasSize(workers == 8 ? 1 : 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {4, 600})
+  void norIfOneWorkerWouldTakeLongerToServeThem(int workers) {
+    String sql =
+        "SELECT count(*) AS n FROM calls JOIN (SELECT name FROM owners WHERE k < 3000) USING (name)";
+    List<Stage> stages = new ArrayList<>();
+    write(sql, "parquet", new Sizing(16), workers, stages);
+    assertThat(Nodes.find(scanning(stages, "calls").program().root(), Node.KeyFilter.class))
+        .hasSize(workers == 4 ? 1 : 0);
+  }
+
   @Test
   void aLargerSideFiltersTheScanUnderASmallerOne() {
     List<Stage> stages =

@@ -22,6 +22,9 @@ final class KeyFilters {
   /** No statistic counts the combinations of several keys, so a cheap filter of them is tried. */
   private static final double MIN_SCANNED_PER_GUESS = 8;
 
+  /** A filter's holder may serve this many times what the filter drops on one worker. */
+  private static final int SERVED_SHARES = 4;
+
   private static final int BITS_PER_KEY = 12;
 
   /** A bit for each number of a range is quicker to test, so it may take this many times more. */
@@ -73,7 +76,10 @@ final class KeyFilters {
     return pays ? (1 - share) * scanned : 0;
   }
 
-  /** Every worker that scans fetches the whole filter, which may be more than the dropped rows. */
+  /**
+   * Every worker that scans fetches the whole filter, which may be more than the dropped rows. And
+   * one worker serves all those copies, while the rows would have moved over everybody's links.
+   */
   private boolean repaysItsCopies(double droppedShare) {
     double bytes = 0;
     double micros = 0;
@@ -86,7 +92,12 @@ final class KeyFilters {
     double span = key.max() - key.min();
     double bits =
         join.keys().size() == 1 && span < bloomBits(keyCount()) ? span : bloomBits(keyCount());
-    return (workers - 1) * bits / Byte.SIZE <= droppedShare * bytes;
+    double served = (workers - 1) * bits / Byte.SIZE;
+    double dropped = droppedShare * bytes;
+    return served <= dropped
+        && served
+            <= Math.max(
+                (double) cutter.sizing().quicklyServedBytes(), SERVED_SHARES * dropped / workers);
   }
 
   private static int bloomBits(double keys) {

@@ -50,6 +50,11 @@ public record Sizing(long laneRows) {
     return scaled(32);
   }
 
+  /** What one busy worker serves in about the time that a stage takes to start. */
+  long quicklyServedBytes() {
+    return scaled(32L << 20);
+  }
+
   long maxSplitBytes() {
     return scaled(128L << 20);
   }
