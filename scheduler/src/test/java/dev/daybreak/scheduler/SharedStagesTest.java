@@ -13,6 +13,7 @@ import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.StageId;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.scheduler.core.Micros;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -194,6 +195,22 @@ class SharedStagesTest {
     rig.pass(2 * Micros.SECOND);
 
     assertThat(rig.tasks).doesNotContain(task);
+  }
+
+  @Test
+  void aSharedScanIsSpreadOverAsManyWorkersAsItHasSplits() {
+    List<Split> splits = Collections.nCopies(8, new Split(List.of(), List.of(), 1, 2000, null));
+    Stage scan = Rig.withSplits(0, splits, 1);
+    var shared = new Rig(8, 2);
+    shared.tell(
+        new Event.JobAdded("a", "team", null, false),
+        new Event.StagesAdded(
+            "a", List.of(new Event.LoggedStage(scan, "d", true)), List.of(0), 0, 0));
+    var alone = new Rig(8, 2);
+    alone.submit("a", scan);
+
+    assertThat(shared.tasks.stream().map(Rig.Held::worker).distinct()).hasSize(8);
+    assertThat(alone.tasks.stream().map(Rig.Held::worker).distinct()).hasSizeLessThan(4);
   }
 
   @Test

@@ -35,6 +35,7 @@ public final class SharedStages {
   private static final int BUCKETS_PER_WORKER = 4;
 
   private static final int MIN_LANES_PER_WORKER = 4;
+  private static final int MIN_LANES_PER_SCAN = 2;
   private static final int LANES_PER_SCAN = 8;
   private static final int MIN_LANES_PER_GATHER = 16;
   private static final int LANES_PER_GATHER = 48;
@@ -126,8 +127,13 @@ public final class SharedStages {
             ? OwnedExchanges.among(workers(exchange, table), byKey)
             : byKey;
     double micros = cutter.costs().micros(rows, sink);
-    List<Split> splits =
-        new SplitLayout(cutter, rows, micros).splitsOf((double) laneRows * LANES_PER_SCAN);
+    // A small table is served sooner by more holders.
+    long splitRows =
+        Math.clamp(
+            table.rows() / Math.max(1, exchange.pool().workers()),
+            laneRows * MIN_LANES_PER_SCAN,
+            laneRows * LANES_PER_SCAN);
+    List<Split> splits = new SplitLayout(cutter, rows, micros).splitsOf((double) splitRows);
     Node.Read read =
         cutter.cutShared(
             rows,

@@ -151,9 +151,10 @@ public final class Placement {
     }
   }
 
-  private void dealToOwners(Job job, Collection<Worker> workers, Predicate<Worker> hasRoom) {
-    if (job.runnable.stream().anyMatch(this::hasOwners)) {
-      deal(job, workers, hasRoom, this::hasOwners);
+  private void dealToPool(Job job, Collection<Worker> workers, Predicate<Worker> hasRoom) {
+    Predicate<StageState> ofPool = stage -> hasOwners(stage) || StageWidth.spreadsThin(stage);
+    if (job.runnable.stream().anyMatch(ofPool)) {
+      deal(job, workers, hasRoom, ofPool);
     }
   }
 
@@ -167,7 +168,7 @@ public final class Placement {
         crew.members().size() < open.size()
             ? crew.members().stream().filter(open::contains).toList()
             : open.stream().filter(crew::contains).toList();
-    dealToOwners(job, open, open::contains);
+    dealToPool(job, open, open::contains);
     deal(job, ready, open::contains, _ -> true);
     if (crew.hasVacancy()) {
       recruit(job, open);
@@ -228,7 +229,7 @@ public final class Placement {
     if (!job.standing.tier.goesAhead()) {
       return;
     }
-    dealToOwners(job, state.pool.usable, hasRoom);
+    dealToPool(job, state.pool.usable, hasRoom);
     for (Worker worker : state.pool.usable) {
       if (!job.crew.hasVacancy() || !hasWork(job)) {
         return;

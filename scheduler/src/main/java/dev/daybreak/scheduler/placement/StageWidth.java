@@ -46,7 +46,16 @@ public final class StageWidth {
    */
   public static int width(StageState stage, int slots) {
     long cost = stage.splits.totalCost();
-    return widthFor((double) cost, stage.micros(cost), (double) stage.inputBytes, slots);
+    int paidFor = widthFor((double) cost, stage.micros(cost), (double) stage.inputBytes, slots);
+    return spreadsThin(stage) ? Math.max(paidFor, stage.splits.count()) : paidFor;
+  }
+
+  /**
+   * Whether it is a shared scan. Its holders serve every row at once to each replica, while many
+   * jobs wait, so it needs their links more than their slots.
+   */
+  static boolean spreadsThin(StageState stage) {
+    return stage.job.shared != null && stage.inputs.isEmpty();
   }
 
   /** The workers among which a stage's work is expected to be divided. */
