@@ -179,6 +179,11 @@ public record Tuning(
   /** A job of under this part of the night's slot time is short. */
   public static final double SHORT_OF_NIGHT = 0.01;
 
+  /**
+   * Stages of under this part of the slot time that the night has left are brief (idle-pool.md).
+   */
+  public static final double BRIEF_OF_BACKLOG = 0.02;
+
   /** The part of the night that a team's short jobs may take whatever it owes. */
   public static final double SHORT_ALLOWANCE = 0.03;
 

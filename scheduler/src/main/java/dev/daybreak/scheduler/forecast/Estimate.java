@@ -18,6 +18,12 @@ public final class Estimate {
   /** The time after its last computing in which its output may still be on its way to the store. */
   public double tailMicros;
 
+  /** The slot time that its present stages still need, with the shared ones that it waits for. */
+  public double presentMicros;
+
+  /** The least time that its later stages and its upload will take once those have ended. */
+  public double afterMicros;
+
   /** About how many stages it has yet to wait for a slot for. */
   public int barriers;
 

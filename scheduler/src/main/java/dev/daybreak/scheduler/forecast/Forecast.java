@@ -46,13 +46,17 @@ public final class Forecast {
       }
     }
     double busy = Math.max(span - doubtful / laterSlots, longestSplit);
+    double present = remaining - later;
     for (int number : job.borrowedWanted) {
       if (!job.stage(number).satisfied()) {
+        present += job.stage(number).job.estimate.remainingMicros;
         span += job.stage(number).job.estimate.spanMicros;
         busy += job.stage(number).job.estimate.busyMicros;
       }
     }
     job.estimate.guessed = isGuessed(job);
+    job.estimate.presentMicros = present;
+    job.estimate.afterMicros = later / laterSlots + job.estimate.tailMicros;
     job.estimate.busyMicros = busy;
     job.estimate.likelyMicros = remaining - doubtful;
     job.estimate.remainingMicros = remaining;

@@ -35,7 +35,7 @@ public final class CrewSizes {
       }
       double rivalsMicros =
           switch (job.standing.tier) {
-            case DEADLINE, CRITICAL, LATE -> job.estimate.remainingMicros;
+            case DEADLINE, BRIEF, CRITICAL, LATE -> job.estimate.remainingMicros;
             // A job that is passing others gets more than its part, to find slots sooner.
             case SHORT -> Math.min(similarMicros, shortMicros) / Tuning.MARGIN;
             case OWED -> owedMicros / Tuning.CREW_SPARE;

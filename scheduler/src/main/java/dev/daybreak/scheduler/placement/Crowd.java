@@ -39,7 +39,7 @@ final class Crowd {
     double ofPool =
         switch (job.standing.tier) {
           case SHORT -> shortJobs >= Tuning.CROWD_SHORT_JOBS ? part : Double.POSITIVE_INFINITY;
-          case CRITICAL -> Tuning.MARGIN * part;
+          case BRIEF, CRITICAL -> Tuning.MARGIN * part;
           case OWED, ORDINARY -> part;
           case DEADLINE, LATE, FLOODING, HOGGING -> Double.POSITIVE_INFINITY;
         };

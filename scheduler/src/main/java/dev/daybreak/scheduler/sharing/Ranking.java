@@ -97,6 +97,9 @@ public final class Ranking {
     latencyBudget.update(jobs, state.now, slots, nightMicros());
     singleWorkerJobs.update(jobs);
     CrewSizes.set(jobs, state);
+    // Only now, since a brief stage goes sooner, but on no more workers.
+    jobs.stream().filter(this::isBrief).forEach(job -> job.standing.tier = Tier.BRIEF);
+    jobs.forEach(job -> job.standing.tier = leader(job).standing.tier);
 
     Map<Job, Job> leaders = new HashMap<>();
     jobs.forEach(job -> leaders.put(job, leader(job)));
@@ -134,6 +137,17 @@ public final class Ranking {
     return Math.max(Tuning.SHORT_OF_NIGHT * nightMicros(), Tuning.MINOR * squares / (sizes + 1));
   }
 
+  private boolean mayEndTheNight(Job job) {
+    double leftMicros = backlogMicros / state.pool.slots();
+    return job.estimate.spanMicros + job.estimate.tailMicros >= Tuning.SIGNIFICANT * leftMicros;
+  }
+
+  private boolean isBrief(Job job) {
+    return (job.standing.tier == Tier.OWED || job.standing.tier == Tier.CRITICAL)
+        && mayEndTheNight(job)
+        && job.estimate.presentMicros <= Tuning.BRIEF_OF_BACKLOG * backlogMicros;
+  }
+
   private Tier tier(Job job, boolean atRisk, double shortLimit) {
     job.standing.small = job.sizeMicros() <= shortLimit;
     if (job.team.hogs) {
@@ -155,8 +169,7 @@ public final class Ranking {
     if (job.standing.owed) {
       return Tier.OWED;
     }
-    double leftMicros = backlogMicros / state.pool.slots();
-    if (job.estimate.spanMicros + job.estimate.tailMicros >= Tuning.SIGNIFICANT * leftMicros) {
+    if (mayEndTheNight(job)) {
       return Tier.CRITICAL;
     }
     if (job.deadlineMicros != null && job.estimate.forecastMicros > job.deadlineMicros) {

@@ -9,11 +9,16 @@ public enum Tier {
   DEADLINE,
   /** It is too small to delay anyone. */
   SHORT,
+  /**
+   * It would be critical, and its present stages are too small to delay anyone. Left until last,
+   * their barriers would find the pool with nothing else to do.
+   */
+  BRIEF,
   /** It must not be passed, if it and those behind it are to end as their shares allow. */
   OWED,
   /**
-   * It may decide when the night ends. The longest upload goes first, as others can compute
-   * meanwhile.
+   * It may decide when the night ends. The one with the longest way to go after its present stages
+   * goes first, as others can compute meanwhile.
    */
   CRITICAL,
   /** Its deadline is out of reach, or at risk while its team has used up its credit. */
@@ -27,21 +32,21 @@ public enum Tier {
   private static final int PRIORITIES = 64;
 
   /**
-   * Repairs go before every tier, since the rest of their job waits for them. They and the two
-   * tiers that go ahead are below zero, so running tasks give way to them.
+   * Repairs go before every tier, since the rest of their job waits for them. They and the first
+   * two tiers are below zero, so running tasks give way to them.
    */
   public static final int REPAIR_PRIORITY = -2 * PRIORITIES - 1;
 
   /** Whether it passes even the teams that are owed time. */
   public boolean goesAhead() {
-    return this == DEADLINE || this == SHORT;
+    return this == DEADLINE || this == SHORT || this == BRIEF;
   }
 
   /** Orders the jobs of this tier. Unless it says otherwise, the one with least left goes first. */
   double key(Job job) {
     return switch (this) {
       case DEADLINE, LATE -> (double) Deadlines.deadline(job);
-      case CRITICAL -> -job.estimate.tailMicros;
+      case BRIEF, CRITICAL -> -job.estimate.afterMicros;
       case OWED, ORDINARY -> job.standing.fairEnd;
       case SHORT, FLOODING, HOGGING -> job.estimate.remainingMicros;
     };
@@ -57,7 +62,7 @@ public enum Tier {
         + switch (this) {
           case DEADLINE -> Math.min(job.standing.rank, PRIORITIES - 1);
           case SHORT, OWED, ORDINARY, FLOODING -> sizeClass;
-          case CRITICAL -> Math.max(0, PRIORITIES - 1 - halvings(job.estimate.tailMicros));
+          case BRIEF, CRITICAL -> Math.max(0, PRIORITIES - 1 - halvings(job.estimate.afterMicros));
           case LATE, HOGGING -> 0;
         };
   }

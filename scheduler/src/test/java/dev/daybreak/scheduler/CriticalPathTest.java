@@ -1,0 +1,34 @@
+package dev.daybreak.scheduler;
+
+import static dev.daybreak.scheduler.core.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The order of the jobs that may each end the night. One team has them all, so no share counts. */
+class CriticalPathTest {
+  private final Rig rig = new Rig(2, 1);
+
+  @Test
+  void aBriefStageGoesBeforeALongOneWithMoreBehindIt() {
+    assertThat(firstOf(job("long", 100, 200), job("brief", 2, 150))).isEqualTo("brief");
+  }
+
+  @Test
+  void ofLongStagesThatWithMostBehindItGoesFirst() {
+    assertThat(firstOf(job("less", 100, 100), job("more", 100, 200))).isEqualTo("more");
+  }
+
+  private String firstOf(List<Event> one, List<Event> other) {
+    rig.tell(one.getFirst(), other.getFirst(), one.getLast(), other.getLast());
+    return rig.tasks.getFirst().job();
+  }
+
+  private static List<Event> job(String name, int splits, long laterSeconds) {
+    var stage = new Event.LoggedStage(Rig.scan(0, splits), name);
+    return List.of(
+        new Event.JobAdded(name, "team", null, false),
+        new Event.StagesAdded(name, List.of(stage), List.of(0), laterSeconds * SECOND, 0));
+  }
+}
