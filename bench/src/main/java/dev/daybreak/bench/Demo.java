@@ -35,6 +35,16 @@ final class Demo implements Callable<Integer> {
   private static final String HUBS_SQL =
       "SELECT scan_date, hub_id, count(*) AS scans FROM %s WHERE scan_date >= DATE '%s' GROUP BY ALL";
 
+  private static final String LAST_SCANS =
+      "SELECT shipment_id, max_by(status, scan_id) AS status, count(*) AS scans FROM %s GROUP BY shipment_id";
+  private static final String MERGE_SCRIPT =
+      """
+    CREATE TABLE parcels AS %s;
+    MERGE INTO parcels p USING (%s) feed ON p.shipment_id = feed.shipment_id
+    WHEN MATCHED THEN UPDATE SET status = feed.status, scans = p.scans + feed.scans
+    WHEN NOT MATCHED THEN INSERT *;
+    DELETE FROM parcels WHERE status = 'DELIVERED';"""
+          .formatted(LAST_SCANS.formatted("week"), LAST_SCANS.formatted("today"));
   private static final String WEEKS_FIRST_DAY = "2026-01-31";
   private static final String WEEKS_LAST_DAY = "2026-02-06";
 
@@ -61,7 +71,16 @@ final class Demo implements Callable<Integer> {
       Terminal.note(
           "2. Starting 3 coordinators and %d workers, each a process.".formatted(WORKERS));
       cluster.up(
-          "--workers", WORKERS, "--slots", 2, "--memory", "1g", "--state", BUCKET + "/state");
+          "--workers",
+          WORKERS,
+          "--slots",
+          2,
+          "--memory",
+          "1g",
+          "--state",
+          BUCKET + "/state",
+          "--warehouse",
+          BUCKET + "/warehouse");
       ClusterFile access = ClusterFile.read(cluster.clusterFile());
       Terminal.note("   The web UI is at " + access.coordinators().getFirst());
 
@@ -82,10 +101,18 @@ final class Demo implements Callable<Integer> {
       Terminal.note("5. Writing a week to the table %s, then its last day again.".formatted(TABLE));
       boolean tableIsRight = runDayAgain(cluster, night, duckDb, folder);
       Terminal.print(tableIsRight ? "The table has each day once." : "The table is wrong.");
+      Terminal.note("6. Running a script that merges a feed of changes into a table.");
+      boolean mergeIsRight = mergeFeed(cluster, night, duckDb, folder);
+      Terminal.print(
+          mergeIsRight
+              ? "The table has the last scan of each parcel under way."
+              : "The merged table is wrong.");
       if (stay) {
         stayUp(cluster, access);
       }
-      return succeeded && problems.isEmpty() && tableIsRight ? Exit.SUCCESS : Exit.FAILED;
+      return succeeded && problems.isEmpty() && tableIsRight && mergeIsRight
+          ? Exit.SUCCESS
+          : Exit.FAILED;
     }
   }
 
@@ -148,6 +175,34 @@ final class Demo implements Callable<Integer> {
     String scans = DuckDb.quote(night.data().resolve("scans_week/*.parquet"));
     return duckDb
         .difference(HUBS_SQL.formatted(scans, WEEKS_FIRST_DAY), "FROM " + DuckDb.quote(rows))
+        .isEmpty();
+  }
+
+  private static boolean mergeFeed(RealCluster cluster, Workload night, DuckDb duckDb, Path folder)
+      throws IOException, InterruptedException {
+    Terminal.note(MERGE_SCRIPT.indent(3).stripTrailing());
+    Path sql = Files.writeString(folder.resolve("parcels.sql"), MERGE_SCRIPT);
+    cluster
+        .run(
+            "submit",
+            sql,
+            "--dialect=spark",
+            "--table=week=" + BUCKET + "/data/scans_week",
+            "--table=today=" + BUCKET + "/data/scans_day",
+            "--wait")
+        .orThrow();
+    Path rows = folder.resolve("parcels.parquet");
+    Files.writeString(sql, "FROM default.parcels");
+    cluster.run("submit", sql, "--output=" + rows, "--wait").orThrow();
+    String scans =
+        "read_parquet([%s, %s])"
+            .formatted(
+                DuckDb.quote(night.data().resolve("scans_week/*.parquet")),
+                DuckDb.quote(night.data().resolve("scans_day/*.parquet")));
+    return duckDb
+        .difference(
+            LAST_SCANS.formatted(scans) + " HAVING max_by(status, scan_id) <> 'DELIVERED'",
+            "FROM " + DuckDb.quote(rows))
         .isEmpty();
   }
 

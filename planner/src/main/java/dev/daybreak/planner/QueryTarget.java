@@ -1,11 +1,14 @@
 package dev.daybreak.planner;
 
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.Select;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
+import dev.daybreak.plan.table.Transform;
 import dev.daybreak.planner.rewrite.StrayFiles;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,14 @@ public record QueryTarget(
   public Query queryOf(Select select, Map<String, PinnedTable> tables) {
     Map<String, PinnedTable> pinned = EmptyRows.guard(select, tables);
     TableFit fit = write == null ? null : TableFit.of(select, write, table);
+    if (fit != null
+        && fit.output().mode() == TableWrite.Mode.OVERWRITE_PARTITIONS
+        && fit.output().partitionFields().stream()
+            .allMatch(field -> field.transform().kind() == Transform.Kind.VOID)) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The table has no partitions to overwrite. Give a new one --partition-by, or use --overwrite.");
+    }
     return StrayFiles.setApart(
         fit == null
             ? new Query(Optimizer.optimize(select, pinned), pinned, format)

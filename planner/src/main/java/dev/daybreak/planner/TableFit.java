@@ -39,10 +39,7 @@ record TableFit(Select select, TableOutput output) {
     }
     List<Integer> partition = partitioning.positions();
     TableWrite.Mode mode = requireNonNull(write.mode());
-    if (mode == TableWrite.Mode.OVERWRITE_PARTITIONS && partitioning.inUse().isEmpty()) {
-      throw invalid(
-          "The table has no partitions to overwrite. Give a new one --partition-by, or use --overwrite.");
-    }
+
     return new TableFit(
         partitioning.withDerived(cast(select, columns)),
         new TableOutput(

@@ -147,6 +147,20 @@ final class SparkRecord {
   private static List<String> ask(SparkDialect session, Path queries, Path scratch)
       throws IOException, InterruptedException {
     Path answers = scratch.resolve("answers");
+    run(
+        "SqlAnswers.java",
+        List.of(
+            "-Dspark.sql.ansi.enabled=" + session.ansi(),
+            "-Dspark.sql.session.timeZone=" + session.zone().getId().replaceAll("^Z$", "UTC")),
+        scratch,
+        queries.toString(),
+        answers.toString());
+    return Files.readAllLines(answers);
+  }
+
+  /** Runs a program of bench/spark on real Spark, in a folder. */
+  static void run(String program, List<String> settings, Path scratch, String... arguments)
+      throws IOException, InterruptedException {
     Path log = scratch.resolve("log");
     ProcessBuilder spark =
         new ProcessBuilder(
@@ -160,12 +174,10 @@ final class SparkRecord {
             "--add-opens=java.base/java.nio=ALL-UNNAMED",
             "-Dspark.master=local[1]",
             "-Dspark.ui.enabled=false",
-            "-Dspark.sql.shuffle.partitions=1",
-            "-Dspark.sql.ansi.enabled=" + session.ansi(),
-            "-Dspark.sql.session.timeZone=" + session.zone().getId().replaceAll("^Z$", "UTC"),
-            Path.of("../bench/spark/SqlAnswers.java").toAbsolutePath().toString(),
-            queries.toString(),
-            answers.toString());
+            "-Dspark.sql.shuffle.partitions=1");
+    spark.command().addAll(settings);
+    spark.command().add(Path.of("../bench/spark", program).toAbsolutePath().toString());
+    spark.command().addAll(List.of(arguments));
     spark.environment().put("SPARK_LOCAL_IP", "127.0.0.1");
     int code =
         spark
@@ -175,6 +187,5 @@ final class SparkRecord {
             .start()
             .waitFor();
     assertThat(code).as(new String(Files.readAllBytes(log), UTF_8)).isZero();
-    return Files.readAllLines(answers);
   }
 }

@@ -3,11 +3,8 @@ package dev.daybreak.script;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.sql.Environment;
-import dev.daybreak.sql.syntax.CatalogStatement;
-import dev.daybreak.sql.syntax.Change;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Origin;
-import dev.daybreak.sql.syntax.RowChange;
 import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.sql.syntax.TableNames;
@@ -70,7 +67,7 @@ public final class ScriptTraces {
     for (StatementText written : statements) {
       StatementText source = Settings.fill(written, session, environment);
       Statement statement = source.parse(environment.language(), environment.parameters());
-      for (Name name : targetsOf(statement)) {
+      for (Name name : Foresight.targetsOf(statement)) {
         resources.tableNames().stream()
             .filter(NameCase.sameAs(name.toString()))
             .map(given -> resources.table(given).url())
@@ -83,27 +80,8 @@ public final class ScriptTraces {
                       name, new Origin(source.placed(), null, session.namespace()))));
         }
       }
-      session =
-          switch (statement) {
-            case Statement.Setting setting -> Settings.after(setting, session, environment);
-            case Statement.Reset reset -> Settings.after(reset, session);
-            case Statement.Use use -> session.using(use.namespace().toString());
-            default -> session;
-          };
+      session = Foresight.after(statement, session, environment);
     }
     return urls;
-  }
-
-  private static List<Name> targetsOf(Statement statement) {
-    return switch (statement) {
-      case RowChange change -> change.changes().stream().map(Change::table).toList();
-      case CatalogStatement.CreateTable create -> List.of(create.name());
-      case CatalogStatement.Alter alter when alter.kind() == CatalogStatement.Kind.TABLE ->
-          List.of(alter.name());
-      case CatalogStatement.Rename rename -> List.of(rename.name(), rename.to());
-      case CatalogStatement.Drop drop when drop.kind() == CatalogStatement.Kind.TABLE ->
-          List.of(drop.name());
-      default -> List.of();
-    };
   }
 }

@@ -3,16 +3,24 @@ package dev.daybreak.script;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.planner.QueryTarget;
+import dev.daybreak.sql.scalar.spark.SparkTypes;
 import dev.daybreak.sql.syntax.CatalogStatement;
+import dev.daybreak.sql.syntax.Expression;
+import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.Names;
+import dev.daybreak.sql.syntax.Parser;
+import dev.daybreak.sql.syntax.Position;
 import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.Script;
+import dev.daybreak.sql.syntax.Source;
 import dev.daybreak.sql.syntax.SparkSettings;
 import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.StatementText;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -110,6 +118,47 @@ final class SessionStatements {
             Variables.assign(
                 binding.session(), variable.name(), known.rows().getFirst().getFirst()))
         : new Bound.Assignment(variable.name(), query);
+  }
+
+  /** They get one struct, of values that are cast to their types. With no row, each is null. */
+  static Bound assign(Statement.SetVariables several, Binding binding) {
+    Position at = several.at();
+    List<Expression> fields = new ArrayList<>();
+    for (Expression.Name name : several.names()) {
+      Literal old = binding.session().variables().get(Names.fold(name.toString()));
+      if (old == null) {
+        throw binding
+            .text()
+            .unknown(name, "variable", name.toString(), binding.session().variables().keySet());
+      }
+      fields.add(new Expression.Text(at, name.last()));
+      fields.add(
+          new Expression.Cast(
+              at, name, Parser.type(SparkTypes.name(old.type()), Language.SPARK), false, false));
+    }
+    if (binding.check(binding.scriptOf(several.row())).columns().size() != several.names().size()) {
+      throw binding
+          .text()
+          .error(
+              ErrorCode.TYPE_MISMATCH,
+              several.row(),
+              "This must give one value for each variable.");
+    }
+    Source row =
+        new Source.Renamed(
+            at,
+            new Source.Derived(at, several.row()),
+            new Expression.Name(at, "row"),
+            several.names());
+    Expression value =
+        new Expression.Subquery(
+            at, Query.selecting(at, List.of(Invocation.function(at, "named_struct", fields)), row));
+    Query query =
+        Query.selecting(
+            at, List.of(new Expression.Aliased(at, value, new Expression.Name(at, "value"))), null);
+    return new Bound.Assignment(
+        Variables.SEVERAL,
+        binding.plan(binding.scriptOf(query), new QueryTarget(OutputFormat.PARQUET, null, null)));
   }
 
   private static Query query(String template, String name, Binding binding) {

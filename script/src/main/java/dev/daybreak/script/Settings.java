@@ -3,6 +3,7 @@ package dev.daybreak.script;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.syntax.Identifiers;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.SparkSettings;
 import dev.daybreak.sql.syntax.Statement;
@@ -58,7 +59,9 @@ final class Settings {
 
   static StatementText fill(StatementText written, SessionState session, Environment environment) {
     return environment.language() == Language.SPARK
-        ? written.filled(session.settings(), environment.parameters())
+        ? Identifiers.fill(
+            written.filled(session.settings(), environment.parameters()),
+            name -> Variables.textOf(session, name))
         : written;
   }
 }

@@ -45,10 +45,10 @@ public final class StatementBinder {
       StatementText source = Settings.fill(written, session, environment);
       SqlText text = source.placed();
       SessionState before = session;
-      switch (source.parse(environment.language(), environment.parameters())) {
-        case Statement.Setting setting ->
-            session = text.at(setting, () -> Settings.after(setting, before, environment));
-        case Statement.Reset reset -> session = Settings.after(reset, before);
+      Statement statement = source.parse(environment.language(), environment.parameters());
+      Foresight.requireKnownTargets(statement, text);
+      session = text.at(statement, () -> Foresight.after(statement, before, environment));
+      switch (statement) {
         case Statement.Command command -> throw text.unsupported(command, command.name());
         case RowChange _ -> writes = true;
         case CatalogStatement.CreateTable table -> writes |= table.query() != null;
@@ -95,6 +95,7 @@ public final class StatementBinder {
       case Statement.Use use ->
           new Bound.SessionChange(session.using(CatalogNames.used(use.namespace(), binding)));
       case Statement.DropTemporary drop -> SessionStatements.drop(drop, binding);
+      case Statement.SetVariables several -> SessionStatements.assign(several, binding);
       case Statement.DropView(var at, var name, var ifExists) ->
           bind(
               new CatalogStatement.Drop(

@@ -11,6 +11,7 @@ import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Ids;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
@@ -23,6 +24,7 @@ import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.table.Tables;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /** Gives variables their values. */
 public final class Variables {
@@ -31,7 +33,20 @@ public final class Variables {
 
   private static final long READ_MEMORY_BYTES = 64L << 20;
 
+  /** In place of a name, it gives each field of a struct to the variable of the field's name. */
+  static final String SEVERAL = "";
+
   private Variables() {}
+
+  /** As a part of a name, if it is a string or an integer. */
+  static Optional<String> textOf(SessionState session, String name) {
+    return switch (session.variables().get(name)) {
+      case Literal.Text text -> Optional.of(text.value());
+      case Literal.Exact number when number.type().integral() ->
+          Optional.of(number.value().toString());
+      case null, default -> Optional.empty();
+    };
+  }
 
   public static SessionState assign(SessionState session, String name, Literal value) {
     int length =
@@ -43,7 +58,17 @@ public final class Variables {
     if (length > MAX_BYTES) {
       throw tooLarge();
     }
-    return session.withVariable(name, value);
+    if (!name.equals(SEVERAL)) {
+      return session.withVariable(name, value);
+    }
+    SessionState next = session;
+    for (int i = 0; i < value.type().children().size(); i++) {
+      next =
+          next.withVariable(
+              value.type().children().get(i).name(),
+              Constants.evaluate(NestedExprs.field(value, i)));
+    }
+    return next;
   }
 
   /** The value that an assignment's query has written to this object. */

@@ -3,16 +3,13 @@ package dev.daybreak.engine.spark;
 import dev.daybreak.engine.nested.NestedReader;
 import dev.daybreak.plan.Type;
 import java.math.BigDecimal;
-import java.time.LocalDate;
-import java.time.format.DateTimeFormatter;
 import tools.jackson.core.JsonGenerator;
 
-/** Spark's to_json. It takes a nested value, whether null fields are left out, and the zone. */
+/**
+ * Spark's to_json. It takes a nested value, whether null fields are left out, the zone, and any
+ * options.
+ */
 final class JsonPrinter implements SparkKernels.Body {
-  private static final DateTimeFormatter INSTANT =
-      DatePatterns.compile("yyyy-MM-dd'T'HH:mm:ss.SSSXXX", false);
-  private static final DateTimeFormatter LOCAL =
-      DatePatterns.compile("yyyy-MM-dd'T'HH:mm:ss.SSS", false);
 
   private final JavaValues values = new JavaValues();
   private long nameChars;
@@ -67,12 +64,8 @@ final class JsonPrinter implements SparkKernels.Body {
       case DECIMAL, HUGEINT -> out.writeNumber((BigDecimal) value);
       case VARCHAR -> out.writeString((String) value);
       case BINARY -> out.writeBinary((byte[]) value);
-      case DATE -> out.writeString(LocalDate.ofEpochDay((long) value).toString());
-      case TIMESTAMP ->
-          out.writeString(
-              type.zoned()
-                  ? INSTANT.format(SparkTimes.inZone((long) value, args.zone(2)))
-                  : LOCAL.format(SparkTimes.local((long) value)));
+      case DATE, TIMESTAMP ->
+          out.writeString(DocumentOptions.of(args, 3).print(type, (long) value, args.zone(2)));
       default -> out.writeNumber((long) value);
     }
   }

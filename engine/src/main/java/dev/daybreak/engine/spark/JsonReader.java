@@ -18,11 +18,11 @@ import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonReadFeature;
 
 /**
- * Spark's from_json in its permissive mode. It takes the text and the zone. A field whose value has
- * another type is null, and a malformed text gives a struct of nulls.
+ * Spark's from_json. It takes the text, the zone and any options. A field whose value has another
+ * type is null, and a malformed text gives a struct of nulls.
  */
 final class JsonReader implements SparkKernels.Body {
-  private static final JsonFactory JSON =
+  static final JsonFactory JSON =
       JsonFactory.builder()
           .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
           .enable(JsonReadFeature.ALLOW_SINGLE_QUOTES, JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
@@ -32,11 +32,30 @@ final class JsonReader implements SparkKernels.Body {
   private static final int BYTES_PER_VALUE = 8;
 
   private long values;
+  private boolean malformed;
 
   @Override
   public @Nullable Object apply(Args args) {
-    Type type = args.resultType();
     values = 0;
+    malformed = false;
+    Object value = parse(args);
+    if (!malformed) {
+      return value;
+    }
+    DocumentOptions options = DocumentOptions.of(args, 2);
+    options.requireLenient(args.text(0));
+    int corrupt =
+        args.resultType().kind() == Type.Kind.STRUCT ? options.corruptField(args.resultType()) : -1;
+    if (corrupt < 0 || !(value instanceof List<?> fields)) {
+      return value;
+    }
+    List<@Nullable Object> marked = new ArrayList<>(fields);
+    marked.set(corrupt, args.text(0));
+    return marked;
+  }
+
+  private @Nullable Object parse(Args args) {
+    Type type = args.resultType();
     try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), args.text(0))) {
       if (parser.nextToken() == null) {
         return null;
@@ -51,6 +70,7 @@ final class JsonReader implements SparkKernels.Body {
         | IllegalArgumentException
         | ArithmeticException
         | DateTimeException _) {
+      malformed = true;
       return type.kind() == Type.Kind.STRUCT
           ? Arrays.asList(new Object[type.children().size()])
           : null;
@@ -114,6 +134,7 @@ final class JsonReader implements SparkKernels.Body {
     try {
       return read(type, parser, args);
     } catch (IllegalArgumentException | ArithmeticException | DateTimeException _) {
+      malformed = true;
       while (parser.streamReadContext().getNestingDepth() > depth) {
         parser.nextToken();
       }
@@ -150,8 +171,8 @@ final class JsonReader implements SparkKernels.Body {
   private static Object fromString(Type type, String text, Args args) {
     return switch (type.kind()) {
       case DECIMAL -> JavaValues.rounded(CastKernels.decimal(text.replace(",", "")), type);
-      case DATE -> Long.valueOf(SparkTimes.parseDate(text));
-      case TIMESTAMP -> Long.valueOf(SparkTimes.parseTimestamp(text, args.zone(1), type.zoned()));
+      case DATE, TIMESTAMP ->
+          Long.valueOf(DocumentOptions.of(args, 2).parse(type, text, args.zone(1)));
       case BINARY -> Base64.getDecoder().decode(text);
       default -> {
         expect(type.floating() && text.matches("NaN|[+-]INF|[+-]?Infinity"));

@@ -33,6 +33,8 @@ public final class SparkKernels {
     NumberFormats.define(this);
     Urls.define(this);
     JsonQueries.define(this);
+    CsvRows.define(this);
+    define("schema_of_json", JsonSchemas::of);
     defineWithState("hash", () -> new Hashes(false));
     defineWithState("xxhash64", () -> new Hashes(true));
     defineWithState("to_json", JsonPrinter::new);

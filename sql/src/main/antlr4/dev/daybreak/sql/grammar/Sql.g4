@@ -146,7 +146,7 @@ queryRest : (setOperator queryTerm)* orderBy? placement* rowLimit* ;
 setOperator : kind=(UNION | INTERSECT | EXCEPT | MINUS) (ALL | DISTINCT)? (BY NAME)? ;
 simpleQuery
   : select from? clauses
-  | from (select? clauses | (insert select lateralView* clauses queryRest)+)
+  | from ((insert select lateralView* clauses queryRest)+ | select? clauses)
   | VALUES row (',' row)* (',' | AS anyName names?)?
   | TABLE path
   ;

@@ -14,6 +14,7 @@ import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.WindowFunction;
 import dev.daybreak.sql.scalar.Accumulator;
+import dev.daybreak.sql.scalar.Arithmetic;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Comparisons;
 import dev.daybreak.sql.scalar.Ordering;
@@ -124,6 +125,17 @@ final class Aggregation {
         return overGroup(
             Windows.Request.of(AggregateFunction.COUNT, List.of(value)),
             new Windows.Spec(among, List.of(), Windows.WHOLE_PARTITION));
+      }
+
+      @Override
+      public Expr meanOfGroup(Expr value) {
+        Expr count = countAmong(List.of(), value);
+        return Arithmetic.divide(
+            ranks.add(
+                Windows.Request.of(AggregateFunction.SUM, List.of(value)),
+                new Windows.Spec(List.of(), List.of(), Windows.WHOLE_PARTITION),
+                Type.DOUBLE),
+            count);
       }
 
       private Expr overGroup(Windows.Request request, Windows.Spec spec) {

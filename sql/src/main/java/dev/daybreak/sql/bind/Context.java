@@ -1,5 +1,7 @@
 package dev.daybreak.sql.bind;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Sets;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
@@ -20,6 +22,7 @@ import dev.daybreak.sql.scalar.Nested;
 import dev.daybreak.sql.scalar.TimeFunctions;
 import dev.daybreak.sql.scalar.Unrounded;
 import dev.daybreak.sql.syntax.Expression.Name;
+import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Limits;
 import dev.daybreak.sql.syntax.Origin;
 import dev.daybreak.sql.syntax.Script;
@@ -62,6 +65,9 @@ final class Context {
 
   final LateColumns lateColumns = new LateColumns();
   final Laterals laterals = new Laterals(this);
+
+  /** The calls that {@link TimeWindows} has made a column for. */
+  final Set<Invocation> timeWindows = Sets.newIdentityHashSet();
 
   /** The parameters whose values are written as numbers are, by identity. */
   final Set<Expr> numberParameters = Sets.newIdentityHashSet();
@@ -108,7 +114,7 @@ final class Context {
     now = settings == null ? now : now.withZoneSameInstant(settings.zone());
   }
 
-  /** The value of a function without arguments, if it reads the pinned clock. */
+  /** The value of a function without arguments, if it reads the pinned clock or the session. */
   Optional<Expr> clock(String name) {
     if (!spark) {
       return TimeFunctions.clock(name, now.toLocalDateTime());
@@ -118,6 +124,8 @@ final class Context {
       case "localtimestamp" -> TimeFunctions.clock(name, now.toLocalDateTime());
       case "current_timestamp", "now" ->
           TimeFunctions.clock(name, LocalDateTime.ofInstant(now.toInstant(), ZoneOffset.UTC));
+      case "current_database", "current_schema" ->
+          Optional.of(Literal.of(requireNonNullElse(origin.namespace(), "default")));
       case "unix_timestamp" -> Optional.of(Build.bigint(now.toEpochSecond()));
       default -> Optional.empty();
     };

@@ -497,6 +497,13 @@ final class ExprBinder {
       }
       return columns.getFirst().value();
     }
+    if (context.spark && call.name().equals(TimeWindows.NAME)) {
+      if (!context.timeWindows.contains(call)) {
+        throw text.unsupported(
+            call, "A window outside the select list and GROUP BY (use the column window)");
+      }
+      return column(new Name(call.at(), TimeWindows.NAME));
+    }
     Optional<String> advice = Advice.forFunction(call.name());
     if (advice.isPresent() && !context.spark) {
       throw text.error(ErrorCode.NOT_SUPPORTED, call, advice.get());

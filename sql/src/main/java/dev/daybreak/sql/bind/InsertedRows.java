@@ -48,7 +48,15 @@ record InsertedRows(
     Streams.forEachPair(
         given.stream(),
         rows.values().stream(),
-        (column, value) -> values.put(column, target.assign(value, column, insert.byName())));
+        (column, value) ->
+            values.put(
+                column,
+                target.assign(
+                    insert.columns().isEmpty()
+                        ? value
+                        : StoreAssignment.withFieldsOf(ChangedTable.typeOf(column), value, context),
+                    column,
+                    insert.byName() || !insert.columns().isEmpty())));
     return new Table(
         rows.node(),
         target.columns.stream()

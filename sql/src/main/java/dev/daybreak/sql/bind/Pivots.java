@@ -3,6 +3,8 @@ package dev.daybreak.sql.bind;
 import com.google.common.collect.Streams;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
@@ -36,6 +38,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** PIVOT, which is a grouping with a filter for each new column, and UNPIVOT. */
@@ -177,28 +180,52 @@ final class Pivots {
 
   /** Gives each row once for every column in the list. */
   Table unpivot(Table source, Source.Unpivot unpivot) {
-    List<Column> turned =
-        unpivot.columns().stream()
-            .map(name -> FromBinder.column(source, name, context.text))
-            .toList();
+    int width = unpivot.measures().size();
+    List<List<Column>> entries = new ArrayList<>();
+    for (List<Name> names : unpivot.columns()) {
+      if (names.size() != width) {
+        throw context.text.error(
+            ErrorCode.SYNTAX_ERROR,
+            names.getFirst(),
+            "This entry must have %d column(s).".formatted(width));
+      }
+      entries.add(
+          names.stream().map(name -> FromBinder.column(source, name, context.text)).toList());
+    }
+    if (width > 1 && !context.spark) {
+      throw context.text.unsupported(unpivot, "UNPIVOT into several columns of values");
+    }
+    List<Column> turned = entries.stream().flatMap(List::stream).toList();
     List<String> labels =
         Streams.zip(
                 unpivot.labels().stream(),
-                turned.stream(),
-                (label, column) -> label.map(this::nameOf).orElse(column.name()))
+                entries.stream(),
+                (label, columns) ->
+                    label
+                        .map(this::nameOf)
+                        .orElse(
+                            columns.stream().map(Column::name).collect(Collectors.joining("_"))))
             .toList();
     List<Column> kept =
         source.columns().stream()
             .filter(column -> !column.qualifiedOnly() && !turned.contains(column))
             .toList();
     Relation rows = new Relation(context, source.node());
-    List<Symbol> values =
-        rows.compute(context.dialect.unify(turned.stream().map(Column::value).toList()));
+    List<List<Symbol>> measures =
+        IntStream.range(0, width)
+            .mapToObj(
+                i ->
+                    rows.compute(
+                        context.dialect.unify(
+                            entries.stream().map(entry -> entry.get(i).value()).toList())))
+            .toList();
     List<List<Expr>> projections = new ArrayList<>();
-    for (int i = 0; i < values.size(); i++) {
+    for (int i = 0; i < entries.size(); i++) {
       List<Expr> row = new ArrayList<>(kept.stream().map(Column::value).toList());
       row.add(Literal.of(labels.get(i)));
-      row.add(values.get(i));
+      for (List<Symbol> values : measures) {
+        row.add(values.get(i));
+      }
       if (!source.order().isEmpty()) {
         source.order().forEach(key -> row.add(key.symbol()));
         row.add(Build.bigint(i));
@@ -209,12 +236,24 @@ final class Pivots {
     List<Symbol> outputs = context.symbolsLike(projections.getFirst());
     Node node = new Node.Expand(rows.node(), outputs, projections);
     if (!unpivot.includeNulls()) {
-      node = Nodes.filter(node, List.of(Build.isNotNull(outputs.get(kept.size() + 1))));
+      node =
+          Nodes.filter(
+              node,
+              List.of(
+                  Exprs.connect(
+                      Function.OR,
+                      outputs.stream()
+                          .skip(kept.size() + 1L)
+                          .limit(width)
+                          .map(Build::isNotNull)
+                          .toList())));
     }
     List<String> names =
         Nodes.concat(
             kept.stream().map(Column::name).toList(),
-            List.of(unpivot.axis().toString(), unpivot.measure().toString()));
+            Stream.concat(Stream.of(unpivot.axis()), unpivot.measures().stream())
+                .map(Name::toString)
+                .toList());
     // The source's order lasts, and within each of its rows that of the list counts.
     List<SortKey> order =
         Streams.zip(

@@ -110,9 +110,11 @@ public final class QueryBinder {
   }
 
   private Table from(Query.Block select, Scope scope) {
-    return select.from() == null
-        ? new Table(FromBinder.ONE_ROW, List.of())
-        : new FromBinder(context).bind(select.from(), scope);
+    Table source =
+        select.from() == null
+            ? new Table(FromBinder.ONE_ROW, List.of())
+            : new FromBinder(context).bind(select.from(), scope);
+    return context.spark ? new TimeWindows(context).addTo(source, select, scope) : source;
   }
 
   private Scope declare(Query.With with, Scope scope) {

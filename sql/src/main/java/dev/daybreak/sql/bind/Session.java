@@ -137,7 +137,8 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
     return more;
   }
 
-  Optional<Expr> variable(String name, Context context) {
+  Optional<Expr> variable(String written, Context context) {
+    String name = written.replaceFirst("^(system\\.)?session\\.", "");
     return variables.get(name)
             instanceof Defined(Statement.Variable variable, var type, var before, var origin)
         ? Optional.of(

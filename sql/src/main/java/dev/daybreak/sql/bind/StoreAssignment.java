@@ -1,5 +1,6 @@
 package dev.daybreak.sql.bind;
 
+import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Field;
@@ -46,6 +47,25 @@ record StoreAssignment(Context context, boolean lenient) {
               .formatted(column, SparkTypes.name(type), SparkTypes.name(value.type())));
     }
     return caster().cast(Function.CAST, aligned, type);
+  }
+
+  /**
+   * Under a list of columns, Spark renames the fields of structs, but not those in arrays or maps.
+   */
+  static Expr withFieldsOf(Type type, Expr value, Context context) {
+    Type renamed = withFieldsOf(type, value.type());
+    return !context.spark || renamed.equals(value.type())
+        ? value
+        : Call.of(Function.REINTERPRET, renamed, value);
+  }
+
+  private static Type withFieldsOf(Type type, Type own) {
+    return type.kind() == Type.Kind.STRUCT && NestedExprs.alike(own, type)
+        ? type.holding(
+            IntStream.range(0, type.children().size())
+                .mapToObj(i -> withFieldsOf(type.child(i), own.child(i)))
+                .toList())
+        : own;
   }
 
   /** The value of {@code PARTITION (column = value)}, which Spark takes for text. */

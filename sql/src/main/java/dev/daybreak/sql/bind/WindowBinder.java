@@ -452,6 +452,12 @@ final class WindowBinder {
           Windows.Request.of(AggregateFunction.COUNT, List.of(value)), among, Type.BIGINT);
     }
 
+    @Override
+    public Expr meanOfGroup(Expr value) {
+      Expr count = countAmong(List.of(), value);
+      return Arithmetic.divide(aggregate(AggregateFunction.SUM, List.of(value)), count);
+    }
+
     private List<Expr> wholePartition() {
       boolean whole =
           spec.frame().equals(Windows.WHOLE_PARTITION)

@@ -2,13 +2,17 @@ package dev.daybreak.sql.syntax;
 
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
-import dev.daybreak.plan.table.Transform;
 import dev.daybreak.sql.syntax.Expression.Name;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A statement, or a part of one, that gives rows. */
 public sealed interface Query extends Statement {
+  /** A SELECT with no other clause. */
+  static Query selecting(Position at, List<Expression> items, @Nullable Source from) {
+    return new Block(at, false, List.of(), items, from, null, null, null, List.of(), null);
+  }
+
   /** One SELECT with its clauses, up to QUALIFY. */
   record Block(
       Position at,
@@ -70,16 +74,12 @@ public sealed interface Query extends Statement {
     /** What becomes of the table's rows, apart from those that the query removes. */
     public TableWrite.Mode mode() {
       return switch (change) {
-        case Change.Insert insert when insert.overwrite() -> {
-          long constants = insert.partition().stream().filter(each -> each.value() != null).count();
-          long fields =
-              table.partition().stream()
-                  .filter(field -> field.transform().kind() != Transform.Kind.VOID)
-                  .count();
-          yield settings.dynamic() && fields > constants
-              ? TableWrite.Mode.OVERWRITE_PARTITIONS
-              : constants == 0 ? TableWrite.Mode.OVERWRITE : TableWrite.Mode.APPEND;
-        }
+        case Change.Insert insert when insert.overwrite() && settings.dynamic() ->
+            TableWrite.Mode.OVERWRITE_PARTITIONS;
+        case Change.Insert insert
+            when insert.overwrite()
+                && insert.partition().stream().allMatch(each -> each.value() == null) ->
+            TableWrite.Mode.OVERWRITE;
         case Change.Delete delete when delete.where() == null && delete.partitions().isEmpty() ->
             TableWrite.Mode.OVERWRITE;
         default -> TableWrite.Mode.APPEND;

@@ -258,17 +258,8 @@ final class QueryReader {
   }
 
   private static Query allOf(Source source) {
-    return new Query.Block(
-        source.at(),
-        false,
-        List.of(),
-        List.of(new Star(source.at(), null, List.of(), List.of())),
-        source,
-        null,
-        null,
-        null,
-        List.of(),
-        null);
+    return Query.selecting(
+        source.at(), List.of(new Star(source.at(), null, List.of(), List.of())), source);
   }
 
   Query.Values values(Position at, List<RowContext> rows) {

@@ -62,7 +62,10 @@ public record Script(
           }
         }
         case Statement.Tuning _ -> {}
-        case Statement.Reset _, Statement.Use _, Statement.DropTemporary _ ->
+        case Statement.Reset _,
+            Statement.SetVariables _,
+            Statement.Use _,
+            Statement.DropTemporary _ ->
             throw text.unsupported(statement, "In a job that has an output, this statement");
         case RowChange _ ->
             throw text.unsupported(

@@ -48,14 +48,14 @@ public sealed interface Source extends Syntax {
       List<Expression> entries)
       implements Source {}
 
-  /** A column that has no label goes by its name. */
+  /** Each entry has a column for each measure. One that has no label goes by their names. */
   record Unpivot(
       Position at,
       Source source,
       boolean includeNulls,
-      Name measure,
+      List<Name> measures,
       Name axis,
-      List<Name> columns,
+      List<List<Name>> columns,
       List<Optional<Expression>> labels)
       implements Source {}
 }

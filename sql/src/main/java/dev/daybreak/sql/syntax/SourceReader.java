@@ -208,9 +208,9 @@ final class SourceReader {
         Position.of(rule),
         source,
         rule.INCLUDE() != null,
-        only(rule.paths(0)),
+        terminals.paths(rule.paths(0)),
         only(rule.paths(1)),
-        rule.unpivoted().stream().map(entry -> only(entry.paths())).toList(),
+        rule.unpivoted().stream().map(entry -> terminals.paths(entry.paths())).toList(),
         rule.unpivoted().stream().map(this::label).toList());
   }
 
@@ -223,7 +223,7 @@ final class SourceReader {
   private Name only(PathsContext rule) {
     List<Name> names = terminals.paths(rule);
     if (names.size() > 1) {
-      throw text.unsupported(Position.of(rule), "UNPIVOT into several columns of values");
+      throw text.unsupported(Position.of(rule), "UNPIVOT into several columns of names");
     }
     return names.getFirst();
   }

@@ -80,7 +80,11 @@ public final class SparkColumnNames {
     }
     return inner instanceof Name name && (inner.equals(node) || isColumn.test(name))
         ? name.last()
-        : new SparkColumnNames(isColumn).print(node);
+        : node instanceof Member field
+                && field.owner() instanceof Invocation call
+                && call.name().equals("window")
+            ? field.name()
+            : new SparkColumnNames(isColumn).print(node);
   }
 
   private String print(Expression node) {
@@ -162,6 +166,9 @@ public final class SparkColumnNames {
   }
 
   private String printFunction(Invocation call) {
+    if (call.name().equals("window")) {
+      return call.name();
+    }
     if (call.name().equals("if")) {
       return "(IF(" + print(call.args()) + "))";
     }

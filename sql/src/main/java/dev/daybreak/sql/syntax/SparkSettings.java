@@ -4,6 +4,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.time.DateTimeException;
 import java.time.ZoneId;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -19,9 +20,35 @@ public record SparkSettings(boolean ansi, ZoneId zone) {
   private static final Pattern ONLY_TUNE =
       Pattern.compile(
           "spark\\.sql\\.((adaptive|cbo|codegen|exchange|inMemoryColumnarStorage|join|objectHashAggregate|optimizer|shuffle|statistics|ui|windowExec)\\..*"
-              + "|autoBroadcastJoinThreshold|broadcastTimeout"
+              + "|autoBroadcastJoinThreshold|broadcastTimeout|constraintPropagation\\.enabled|debug\\.maxToStringFields"
+              + "|(execution|planChangeLog|sources\\.(bucketing|v2\\.bucketing))\\..*|hive\\.(convertMetastore.*|metastorePartitionPruning|manageFilesourcePartitions)"
+              + "|iceberg\\.(vectorization\\.enabled|planning\\.preserve-data-grouping)|parquet\\.writeLegacyFormat|maxPlanStringLength"
               + "|files\\.(maxPartitionBytes|maxRecordsPerFile|openCostInBytes|m..PartitionNum)"
               + "|(parquet|orc)\\.(compression\\.codec|enableVectorizedReader|filterPushdown))");
+
+  /** By name, the value that Daybreak behaves by. */
+  private static final Map<String, String> DEFAULTS =
+      Map.of(
+          "spark.sql.caseSensitive",
+          "false",
+          "spark.sql.crossJoin.enabled",
+          "true",
+          "spark.sql.decimalOperations.allowPrecisionLoss",
+          "true",
+          "spark.sql.groupByAliases",
+          "true",
+          "spark.sql.groupByOrdinal",
+          "true",
+          "spark.sql.legacy.timeParserPolicy",
+          "CORRECTED",
+          "spark.sql.mapKeyDedupPolicy",
+          "EXCEPTION",
+          "spark.sql.parquet.mergeSchema",
+          "true",
+          "spark.sql.parser.escapedStringLiterals",
+          "false",
+          "spark.sql.variable.substitute",
+          "true");
 
   /** Refuses a setting that could change an answer, and is not followed. */
   public SparkSettings with(String name, String value) {
@@ -43,7 +70,9 @@ public record SparkSettings(boolean ansi, ZoneId zone) {
       var _ = WriteSettings.of(asked -> Optional.of(value).filter(_ -> asked.equals(name)));
       return this;
     }
-    if (MAY_CHANGE_ANSWERS.matcher(name).matches() && !ONLY_TUNE.matcher(name).matches()) {
+    if (MAY_CHANGE_ANSWERS.matcher(name).matches()
+        && !value.equalsIgnoreCase(DEFAULTS.get(name))
+        && !ONLY_TUNE.matcher(name).matches()) {
       throw new JobException(
           ErrorCode.NOT_SUPPORTED,
           "The setting %s may change an answer, and is not supported.".formatted(name));

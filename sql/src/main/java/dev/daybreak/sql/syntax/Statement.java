@@ -13,6 +13,7 @@ public sealed interface Statement extends Syntax
         Statement.Temporary,
         Statement.Reset,
         Statement.Use,
+        Statement.SetVariables,
         Statement.DropTemporary,
         Statement.DropView,
         Statement.Tuning,
@@ -22,6 +23,9 @@ public sealed interface Statement extends Syntax
 
   /** Takes back one SET, or all. */
   record Reset(Position at, @Nullable String name) implements Statement {}
+
+  /** Gives several variables the values of a query's one row. */
+  record SetVariables(Position at, List<Name> names, Query row) implements Statement {}
 
   /** Chooses the namespace of bare names. */
   record Use(Position at, Name namespace) implements Statement {}

@@ -1,6 +1,7 @@
 package dev.daybreak.sql.syntax;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Streams;
 import dev.daybreak.sql.grammar.SqlParser.AlterContext;
 import dev.daybreak.sql.grammar.SqlParser.CacheContext;
 import dev.daybreak.sql.grammar.SqlParser.ColumnDefinitionsContext;
@@ -22,6 +23,7 @@ import dev.daybreak.sql.grammar.SqlParser.TypeContext;
 import dev.daybreak.sql.grammar.SqlParser.UncacheContext;
 import dev.daybreak.sql.grammar.SqlParser.UseContext;
 import dev.daybreak.sql.grammar.SqlParser.UtilityContext;
+import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Expression.Null;
 import dev.daybreak.sql.syntax.Expression.Subquery;
 import java.util.List;
@@ -136,9 +138,32 @@ final class StatementReader {
       case ShowContext show -> catalog.show(show);
       case DescribeContext describe -> catalog.describe(describe);
       case ProcedureContext call -> catalog.call(call);
-      case SetVariableContext _ -> new Statement.Command(at, "SET VARIABLE of several names");
+      case SetVariableContext set -> several(set);
       default -> new Statement.Command(at, Ascii.toUpperCase(command.getStart().getText()));
     };
+  }
+
+  private Statement several(SetVariableContext rule) {
+    terminals.require(Language.SPARK, rule, "SET VARIABLE of several names");
+    Position at = Position.of(rule);
+    if (rule.assignments() != null) {
+      // As in Spark, a later value sees the earlier ones.
+      List<Name> names = rule.assignments().path().stream().map(terminals::path).toList();
+      List<Expression> values =
+          Streams.<Name, Expression, Expression>zip(
+                  names.stream(),
+                  rule.assignments().expr().stream().map(queries.exprs::expr),
+                  (name, value) -> new Expression.Aliased(at, value, name))
+              .toList();
+      return new Statement.SetVariables(at, names, Query.selecting(at, values, null));
+    }
+    if (rule.group().bareQuery() == null) {
+      throw terminals
+          .text()
+          .malformed(Position.of(rule.group()), "Several variables need a query here.");
+    }
+    return new Statement.SetVariables(
+        at, terminals.names(rule.names()), queries.query(rule.group().bareQuery()));
   }
 
   private Statement setting(SetContext rule) {

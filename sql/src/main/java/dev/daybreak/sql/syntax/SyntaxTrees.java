@@ -53,6 +53,7 @@ public final class SyntaxTrees {
           case RowChange n -> parts.add(n.parts());
           case CatalogStatement n -> parts.add(n.parts());
           case Statement.View n -> parts.add(n.columns()).add(n.query());
+          case Statement.SetVariables n -> parts.add(n.row());
           case Statement.Variable n -> parts.add(n.value());
           case Statement.ValueFunction n -> parts.addDefaults(n.parameters()).add(n.body());
           case Statement.TableFunction n -> parts.addDefaults(n.parameters()).add(n.body());
@@ -106,7 +107,11 @@ public final class SyntaxTrees {
           case Source.Pivot n ->
               parts.add(n.source()).add(n.aggregates()).add(n.axes()).add(n.entries());
           case Source.Unpivot n ->
-              parts.add(n.source()).add(n.measure()).add(n.axis()).add(n.columns());
+              parts
+                  .add(n.source())
+                  .add(n.measures())
+                  .add(n.axis())
+                  .add(n.columns().stream().flatMap(List::stream).toList());
         })
         .all;
   }

@@ -2,18 +2,28 @@ package dev.daybreak.sql.scalar.spark;
 
 import static dev.daybreak.sql.scalar.spark.SparkCall.kernel;
 
-import dev.daybreak.engine.expr.Constants;
+import dev.daybreak.engine.spark.DocumentOptions;
+import dev.daybreak.engine.spark.SparkTimes;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Type;
+import dev.daybreak.sql.scalar.Build;
+import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.Parser;
+import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
-/** Spark's functions of JSON, XML and URLs. */
+/** Spark's functions of JSON, CSV, XML and URLs. */
 final class DocumentFunctions {
   private static final Type TEXTS = Type.array(Type.VARCHAR);
+  private static final String READING = "mode|columnNameOfCorruptRecord";
+  private static final String CSV =
+      "sep|delimiter|quote|escape|nullValue|ignore(Leading|Trailing)WhiteSpace";
 
   private DocumentFunctions() {}
 
@@ -23,6 +33,12 @@ final class DocumentFunctions {
     functions.define("json_object_keys", "string", c -> c.own(false, TEXTS));
     functions.define("to_json", "any any?", DocumentFunctions::toJson);
     functions.define("from_json", "string string any?", DocumentFunctions::fromJson);
+    functions.define(
+        "schema_of_json",
+        "string",
+        c -> kernel(true, c.name(), Type.VARCHAR, Literal.of(c.args().constantText(0))));
+    functions.define("from_csv", "string string any?", DocumentFunctions::fromCsv);
+    functions.define("to_csv", "any any?", DocumentFunctions::toCsv);
     functions.define(
         "parse_url,try_parse_url",
         "string string string?",
@@ -59,32 +75,101 @@ final class DocumentFunctions {
 
   private static Expr toJson(SparkCall c) {
     requireJson(c, c.type(0), key -> key.equals(Type.VARCHAR) || key.integral());
-    Expr keepsNulls = c.call("map", Literal.of("ignoreNullFields"), Literal.of("false"));
-    if (c.size() > 1 && !Constants.fold(c.get(1)).equals(Constants.fold(keepsNulls))) {
-      throw c.unsupported("with options other than map('ignoreNullFields', 'false')");
-    }
+    Map<String, String> options = options(c, 1, "ignoreNullFields");
     return kernel(
         false,
         "to_json",
         Type.VARCHAR,
         c.get(0),
-        Literal.of(c.size() == 1),
-        c.session().zoneName());
+        Literal.of(Boolean.parseBoolean(options.getOrDefault("ignorenullfields", "true"))),
+        zone(c, options),
+        packed(options));
   }
 
   private static Expr fromJson(SparkCall c) {
-    if (c.size() > 2) {
-      throw c.unsupported("with options");
-    }
-    String schema = c.args().constantText(1);
-    Type type =
-        c.session()
-            .type(
-                schema.matches("(?is)\\s*(array|map|struct)\\s*<.*")
-                    ? Parser.type(schema, Language.SPARK)
-                    : Parser.fields(schema, Language.SPARK));
+    Type type = schema(c);
     requireJson(c, type, Type.VARCHAR::equals);
-    return kernel(false, "from_json", type, c.get(0), c.session().zoneName());
+    return read(c, type, options(c, 2, READING + "|multiLine"));
+  }
+
+  private static Expr fromCsv(SparkCall c) {
+    return read(c, requireRow(c, schema(c)), options(c, 2, READING + "|" + CSV));
+  }
+
+  private static Expr toCsv(SparkCall c) {
+    var _ = requireRow(c, c.type(0));
+    Map<String, String> options = options(c, 1, CSV + "|quoteAll");
+    return kernel(false, "to_csv", Type.VARCHAR, c.get(0), zone(c, options), packed(options));
+  }
+
+  private static Expr read(SparkCall c, Type type, Map<String, String> options) {
+    String mode = options.getOrDefault("mode", "PERMISSIVE");
+    if (!mode.matches("(?i)PERMISSIVE|FAILFAST")) {
+      throw c.unsupported("in the mode " + mode);
+    }
+    return kernel(
+        mode.matches("(?i)FAILFAST"), c.name(), type, c.get(0), zone(c, options), packed(options));
+  }
+
+  private static Type schema(SparkCall c) {
+    String schema = c.args().constantText(1);
+    return c.session()
+        .type(
+            schema.matches("(?is)\\s*(array|map|struct)\\s*<.*")
+                ? Parser.type(schema, Language.SPARK)
+                : Parser.fields(schema, Language.SPARK));
+  }
+
+  /**
+   * Those of a constant map, if the call has one. They are those of times, or match the pattern.
+   */
+  private static Map<String, String> options(SparkCall c, int index, String others) {
+    Map<String, String> options = new TreeMap<>();
+    long count =
+        index < c.size() ? Literals.whole(c.call("size", c.args().map(index)), "The options") : 0;
+    for (int i = 0; i < count; i++) {
+      Expr entry = NestedExprs.element(NestedExprs.entries(c.get(index)), Build.bigint(i));
+      String name = Literals.text(NestedExprs.field(entry, 0), "An option's name");
+      if (!name.matches("(?i)timeZone|(date|timestamp|timestampNTZ)Format|" + others)) {
+        throw c.unsupported("with the option " + name);
+      }
+      options.put(
+          name.toLowerCase(Locale.ROOT),
+          Literals.text(NestedExprs.field(entry, 1), "An option's value"));
+    }
+    if (options.entrySet().stream()
+        .anyMatch(
+            option ->
+                option.getKey().matches("ignore.*|quoteall")
+                    && !option.getValue().matches("(?i)true|false"))) {
+      throw c.unsupported("with a flag that is neither true nor false");
+    }
+    return options;
+  }
+
+  private static Literal zone(SparkCall c, Map<String, String> options) {
+    return options.get("timezone") instanceof String zone
+        ? Literal.of(SparkTimes.zone(zone).getId())
+        : c.session().zoneName();
+  }
+
+  private static Literal packed(Map<String, String> options) {
+    return Literal.of(DocumentOptions.pack(options));
+  }
+
+  private static Type requireRow(SparkCall c, Type type) {
+    if (type.kind() != Type.Kind.STRUCT
+        || type.children().stream()
+            .map(Field::type)
+            .anyMatch(
+                field ->
+                    field.nested()
+                        || field.interval()
+                        || field.equals(Type.BINARY)
+                        || field.equals(Type.TIME))) {
+      throw c.unsupported("for " + SparkTypes.name(type));
+    }
+    return type;
   }
 
   private static void requireJson(SparkCall c, Type type, Predicate<Type> isKey) {

@@ -13,6 +13,7 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Accumulator;
 import dev.daybreak.sql.scalar.Aggregates;
 import dev.daybreak.sql.scalar.Arguments;
+import dev.daybreak.sql.scalar.Arithmetic;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Literals;
@@ -82,6 +83,9 @@ final class SparkAggregates {
               List.of(Build.onlyIf(Build.isNotNull(c.get(1 - own)), c.get(own))),
               rows);
         });
+    define("skewness", "double", (c, rows) -> standardMoment(3, c, rows));
+    define(
+        "kurtosis", "double", (c, rows) -> c.call("-", standardMoment(4, c, rows), Build.real(3)));
     define("corr", "double double", SparkAggregates::correlation);
     define("array_agg", "any", (c, rows) -> rows.shared("collect_list", c.get(0)));
     define(
@@ -158,6 +162,20 @@ final class SparkAggregates {
           name.endsWith("sum") ? args.getFirst().type() : Type.DAY_AND_TIME_INTERVAL,
           Coercion.to(Type.BIGINT, result));
     }
+    if (!args.isEmpty()
+        && args.getFirst().type().interval()
+        && name.matches("median|percentile")
+        && !args.getLast().type().nested()) {
+      Expr between =
+          call(
+              session,
+              name,
+              Nodes.concat(
+                  List.of(TimeArithmetic.micros(args.getFirst())), args.subList(1, args.size())),
+              rows);
+      return Call.of(
+          Function.REINTERPRET, Type.DAY_AND_TIME_INTERVAL, session.to(Type.BIGINT, between));
+    }
     Entry entry = Objects.requireNonNull(ENTRIES.get(name), name);
     return entry.definition.apply(entry.signature.bind(session, new Arguments(name, args)), rows);
   }
@@ -208,6 +226,17 @@ final class SparkAggregates {
     return Build.onlyIf(
         Build.and(c.call("<>", first, SparkCall.ZERO), c.call("<>", second, SparkCall.ZERO)),
         rows.shared("corr", c.get(0), c.get(1)));
+  }
+
+  /** The mean is taken off first, since sums of raw powers would cancel. */
+  private static Expr standardMoment(int power, SparkCall c, Rows rows) {
+    Expr deviation = c.call("-", c.get(0), rows.group.meanOfGroup(rows.counted(c.get(0))));
+    Expr variance = rows.shared("var_pop", c.get(0));
+    return Build.onlyIf(
+        c.call("<>", variance, SparkCall.ZERO),
+        Arithmetic.divide(
+            rows.shared("avg", c.call("pow", deviation, Build.real(power))),
+            c.call("pow", variance, Build.real(power / 2.0))));
   }
 
   private static Expr extreme(AggregateFunction end, SparkCall c, Rows rows) {

@@ -1,7 +1,9 @@
 package dev.daybreak.sql.scalar.spark;
 
+import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.sql.scalar.Arguments;
 import dev.daybreak.sql.scalar.Build;
@@ -17,6 +19,11 @@ import java.util.Set;
 final class SparkFunctions {
   private static final Set<String> TAKE_MONTHS =
       Set.of("+", "-", "*", "try_add", "try_subtract", "sequence", "date_part", "datepart");
+
+  /** These take an interval as its microseconds. */
+  private static final Set<String> OF_LENGTHS =
+      Set.of("abs", "positive", "negative", "sign", "signum");
+
   private static final SparkFunctions ALL = new SparkFunctions();
 
   private final Map<String, Entry> entries = new HashMap<>();
@@ -54,6 +61,12 @@ final class SparkFunctions {
       throw new JobException(
           ErrorCode.NOT_SUPPORTED,
           "An interval of months is supported only where it is added to a date or a timestamp.");
+    }
+    if (args.size() == 1 && args.getFirst().type().interval() && OF_LENGTHS.contains(name)) {
+      Expr value = call(session, name, List.of(TimeArithmetic.micros(args.getFirst())));
+      return name.startsWith("sign")
+          ? value
+          : Call.of(Function.REINTERPRET, args.getFirst().type(), value);
     }
     Entry entry = Objects.requireNonNull(ALL.entries.get(name), name);
     return entry.definition.apply(entry.signature.bind(session, new Arguments(name, args)));

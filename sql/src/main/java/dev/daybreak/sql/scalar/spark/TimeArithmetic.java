@@ -171,9 +171,20 @@ final class TimeArithmetic {
       return Call.of(
           operator, SparkTypes.wider(left.type(), SparkTypes.of(right), true), left, right);
     }
-    if (!right.type().integral()
+    if (operator == Function.INTEGER_DIVIDE && right.type().interval()) {
+      return c.call("div", micros(left), micros(right));
+    }
+    if (!(right.type().exact() || right.type().floating())
         || (operator != Function.MULTIPLY && operator != Function.DIVIDE)) {
-      throw c.unsupported("for an interval and anything but an integer");
+      throw c.unsupported("for an interval and anything but a number");
+    }
+    if (!right.type().integral()) {
+      SparkDialect strict = new SparkDialect(true, c.session().zone());
+      Expr scaled = strict.call(operator == Function.MULTIPLY ? "*" : "/", micros(left), right);
+      return Call.of(
+          Function.REINTERPRET,
+          Type.DAY_AND_TIME_INTERVAL,
+          strict.to(Type.BIGINT, strict.call("round", scaled)));
     }
     Expr micros =
         operator == Function.MULTIPLY

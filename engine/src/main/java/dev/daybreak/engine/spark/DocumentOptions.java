@@ -1,0 +1,110 @@
+package dev.daybreak.engine.spark;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.daybreak.engine.text.Civil;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Type;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The options of a call that reads or writes JSON or CSV, and the values that follow from them.
+ *
+ * @param given by name, in lower case
+ */
+public record DocumentOptions(Map<String, String> given, Map<String, DateTimeFormatter> patterns) {
+  private static final DocumentOptions NONE = unpack("");
+  private static final String SEPARATOR = "\0";
+  private static final DateTimeFormatter INSTANT =
+      DatePatterns.compile("yyyy-MM-dd'T'HH:mm:ss.SSSXXX", false);
+  private static final DateTimeFormatter LOCAL =
+      DatePatterns.compile("yyyy-MM-dd'T'HH:mm:ss.SSS", false);
+
+  /** As one argument of a kernel. */
+  public static String pack(Map<String, String> options) {
+    return options.entrySet().stream()
+        .map(option -> option.getKey() + "=" + option.getValue())
+        .collect(Collectors.joining(SEPARATOR));
+  }
+
+  /** Those in an argument, which the call may lack. */
+  static DocumentOptions of(Args args, int arg) {
+    return arg < args.size() ? args.compiled(arg, DocumentOptions::unpack) : NONE;
+  }
+
+  private static DocumentOptions unpack(String packed) {
+    return new DocumentOptions(
+        Stream.of(packed.split(SEPARATOR, -1))
+            .filter(option -> !option.isEmpty())
+            .map(option -> option.split("=", 2))
+            .collect(Collectors.toMap(option -> option[0], option -> option[1])),
+        new HashMap<>());
+  }
+
+  String text(String name, String otherwise) {
+    return given.getOrDefault(name, otherwise);
+  }
+
+  boolean flag(String name, boolean otherwise) {
+    return Boolean.parseBoolean(text(name, Boolean.toString(otherwise)));
+  }
+
+  /** Where a struct has the field that gets a malformed text, or -1. */
+  int corruptField(Type struct) {
+    return struct
+        .children()
+        .indexOf(new Field(text("columnnameofcorruptrecord", "_corrupt_record"), Type.VARCHAR));
+  }
+
+  /** Called for a text that is malformed. */
+  void requireLenient(String text) {
+    if (text("mode", "").equalsIgnoreCase("FAILFAST")) {
+      throw new JobException(
+          ErrorCode.BAD_DATA,
+          "'%.100s' does not fit its schema, and the mode is FAILFAST.".formatted(text));
+    }
+  }
+
+  /** Reads a date or a timestamp. */
+  long parse(Type type, String text, ZoneId zone) {
+    if (patternOf(type, true) instanceof DateTimeFormatter pattern) {
+      long micros = DatePatterns.parse(pattern, text, zone, type.zoned());
+      return type.equals(Type.DATE) ? Math.floorDiv(micros, Civil.MICROS_PER_DAY) : micros;
+    }
+    return type.equals(Type.DATE)
+        ? SparkTimes.parseDate(text)
+        : SparkTimes.parseTimestamp(text, zone, type.zoned());
+  }
+
+  /** Prints a date or a timestamp. */
+  String print(Type type, long value, ZoneId zone) {
+    DateTimeFormatter pattern = patternOf(type, false);
+    if (type.equals(Type.DATE)) {
+      return requireNonNullElse(pattern, DateTimeFormatter.ISO_LOCAL_DATE)
+          .format(LocalDate.ofEpochDay(value));
+    }
+    return type.zoned()
+        ? requireNonNullElse(pattern, INSTANT).format(SparkTimes.inZone(value, zone))
+        : requireNonNullElse(pattern, LOCAL).format(SparkTimes.local(value));
+  }
+
+  private @Nullable DateTimeFormatter patternOf(Type type, boolean parses) {
+    String pattern =
+        given.get(
+            type.equals(Type.DATE)
+                ? "dateformat"
+                : type.zoned() ? "timestampformat" : "timestampntzformat");
+    return pattern == null
+        ? null
+        : patterns.computeIfAbsent(pattern, _ -> DatePatterns.compile(pattern, parses));
+  }
+}

@@ -1,0 +1,94 @@
+package dev.daybreak.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.store.ObjectStores;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Compares the statements that change rows with the tables that they left in real Spark. */
+class SparkChangesTest {
+  private static final String GIVEN = "given ";
+  private static final Environment ENVIRONMENT =
+      new Environment(Instant.EPOCH, ZoneOffset.UTC, Map.of(), Language.SPARK);
+
+  @TempDir Path folder;
+
+  @TestFactory
+  Stream<DynamicTest> eachScriptLeavesSparksRows() throws IOException {
+    List<String> all = ExpectedRows.lines("spark/changes.txt").toList();
+    String given =
+        all.stream()
+            .filter(line -> line.startsWith(GIVEN))
+            .map(line -> line.substring(GIVEN.length()) + ";\n")
+            .collect(Collectors.joining());
+    return Lists.partition(all.stream().filter(line -> !line.startsWith(GIVEN)).toList(), 2)
+        .stream()
+        .map(
+            pair ->
+                DynamicTest.dynamicTest(
+                    pair.getFirst(), () -> check(given, pair.getFirst(), pair.getLast().strip())));
+  }
+
+  @Test
+  void theManualsExampleGivesWhatItShows() throws IOException {
+    List<String> blocks =
+        Splitter.onPattern("```\\w*\n")
+            .splitToList(Files.readString(Path.of("../docs/changing-tables.md")));
+    assertThat(run(blocks.get(1))).hasContent(blocks.get(3));
+  }
+
+  private void check(String given, String script, String expected) throws IOException {
+    if (expected.equals("fails") || script.endsWith("-- refused")) {
+      assertThatThrownBy(() -> answer(given + script), "%s", script)
+          .isInstanceOf(JobException.class);
+    } else {
+      // CSV does not show the types.
+      assertThat(answer(given + script))
+          .as("%s", script)
+          .isEqualTo(expected.replaceFirst(" \\| .*? \\| ", " | "));
+    }
+  }
+
+  private Path run(String sql) throws IOException {
+    Path own = Files.createTempDirectory(folder, "case");
+    Path output = own.resolve("out.csv");
+    try (ObjectStores store = ObjectStores.fromEnvironment()) {
+      ReferenceScript.run(
+          sql,
+          Map.of(),
+          output.toString(),
+          store,
+          TestTable.options()
+              .withEnvironment(ENVIRONMENT)
+              .withCatalog(Catalog.warehouse(store, own.resolve("lake").toString())));
+    }
+    return output;
+  }
+
+  private String answer(String sql) throws IOException {
+    List<String> lines =
+        Files.readAllLines(run(sql)).stream().map(line -> line.replace("\"", "")).toList();
+    return lines.getFirst()
+        + " | "
+        + lines.stream().skip(1).sorted().collect(Collectors.joining(";", "[", "]"));
+  }
+}

@@ -1,0 +1,82 @@
+package dev.daybreak.script;
+
+import dev.daybreak.plan.Literal;
+import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.syntax.CatalogStatement;
+import dev.daybreak.sql.syntax.Change;
+import dev.daybreak.sql.syntax.Expression;
+import dev.daybreak.sql.syntax.Expression.Name;
+import dev.daybreak.sql.syntax.Invocation;
+import dev.daybreak.sql.syntax.Names;
+import dev.daybreak.sql.syntax.RowChange;
+import dev.daybreak.sql.syntax.SqlText;
+import dev.daybreak.sql.syntax.Statement;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Follows a session through a script that has not run, as far as the text alone tells. */
+final class Foresight {
+  /** Stands for a variable's value that only running can tell. It can be part of a name. */
+  private static final String UNKNOWN = "daybreak_unknown_value";
+
+  private static final int MAX_NAME_CHARS = 4096;
+
+  private Foresight() {}
+
+  /** Settings, the namespace and the variables that may spell names are as they will be. */
+  static SessionState after(Statement statement, SessionState session, Environment environment) {
+    return switch (statement) {
+      case Statement.Setting setting -> Settings.after(setting, session, environment);
+      case Statement.Reset reset -> Settings.after(reset, session);
+      case Statement.Use use -> session.using(use.namespace().toString());
+      case Statement.Variable variable ->
+          session.withVariable(variable.name(), Literal.of(textOf(variable.value(), session)));
+      case Statement.SetVariables several -> {
+        SessionState next = session;
+        for (Name name : several.names()) {
+          next = next.withVariable(name.last(), Literal.of(UNKNOWN));
+        }
+        yield next;
+      }
+      default -> session;
+    };
+  }
+
+  private static String textOf(Expression value, SessionState session) {
+    String text =
+        switch (value) {
+          case Expression.Text written -> written.value();
+          case Expression.Numeral number when number.isInteger() -> number.written();
+          case Name name -> Variables.textOf(session, Names.fold(name.toString())).orElse(UNKNOWN);
+          case Invocation call when call.name().equals("||") || call.name().equals("concat") ->
+              call.args().stream().map(part -> textOf(part, session)).collect(Collectors.joining());
+          default -> UNKNOWN;
+        };
+    return text.length() > MAX_NAME_CHARS ? UNKNOWN : text;
+  }
+
+  /** The tables that a statement changes. After a restore, they show whether it has run. */
+  static List<Name> targetsOf(Statement statement) {
+    return switch (statement) {
+      case RowChange change -> change.changes().stream().map(Change::table).toList();
+      case CatalogStatement.CreateTable create -> List.of(create.name());
+      case CatalogStatement.Alter alter when alter.kind() == CatalogStatement.Kind.TABLE ->
+          List.of(alter.name());
+      case CatalogStatement.Rename rename -> List.of(rename.name(), rename.to());
+      case CatalogStatement.Drop drop when drop.kind() == CatalogStatement.Kind.TABLE ->
+          List.of(drop.name());
+      default -> List.of();
+    };
+  }
+
+  /** Refuses a statement whose target only running could tell. */
+  static void requireKnownTargets(Statement statement, SqlText text) {
+    for (Name name :
+        statement instanceof Statement.Use use ? List.of(use.namespace()) : targetsOf(statement)) {
+      if (name.toString().contains(UNKNOWN)) {
+        throw text.unsupported(
+            name, "In the name of what is changed, a variable that is more than joined strings");
+      }
+    }
+  }
+}

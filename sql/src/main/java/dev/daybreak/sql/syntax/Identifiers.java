@@ -1,0 +1,46 @@
+package dev.daybreak.sql.syntax;
+
+import com.google.common.base.Ascii;
+import dev.daybreak.sql.grammar.SqlParser;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.antlr.v4.runtime.Token;
+
+/** Puts the values of variables into Spark's {@code IDENTIFIER(...)}, which is read as a name. */
+public final class Identifiers {
+  private Identifiers() {}
+
+  /** Takes the text of each variable that has one, by its folded name. */
+  public static StatementText fill(
+      StatementText statement, Function<String, Optional<String>> variables) {
+    String sql = statement.sql();
+    if (!Ascii.toLowerCase(sql).contains("identifier")) {
+      return statement;
+    }
+    List<Token> tokens = Lexer.scan(new SqlText(sql), Language.SPARK);
+    StringBuilder filled = new StringBuilder();
+    int copied = 0;
+    for (int i = 1, depth = 0; i < tokens.size() - 1; i++) {
+      Token token = tokens.get(i);
+      if (token.getType() == SqlParser.OPEN
+          && (depth > 0 || tokens.get(i - 1).getType() == SqlParser.IDENTIFIER)) {
+        depth++;
+      } else if (depth > 0 && token.getType() == SqlParser.CLOSE) {
+        depth--;
+      } else if (depth > 0
+          && token.getText().matches("[\\p{L}_]\\w*|`[^`]+`")
+          && tokens.get(i + 1).getType() != SqlParser.OPEN
+          && variables.apply(Names.fold(token.getText().replace("`", ""))).orElse(null)
+              instanceof String value) {
+        filled
+            .append(sql, copied, token.getStartIndex())
+            .append('\'')
+            .append(value.replace("\\", "\\\\").replace("'", "\\'"))
+            .append('\'');
+        copied = token.getStopIndex() + 1;
+      }
+    }
+    return new StatementText(filled + sql.substring(copied), statement.line(), statement.column());
+  }
+}
