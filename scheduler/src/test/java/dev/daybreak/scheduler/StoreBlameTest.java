@@ -111,6 +111,24 @@ class StoreBlameTest {
   }
 
   @Test
+  void aThrottledScanGivesUpItsOtherTasksOnlyIfNoneHasBeenServed() {
+    for (boolean served : List.of(false, true)) {
+      Rig rig = new Rig(3, 1);
+      rig.submit("job", Rig.scan(0, 100));
+      List.copyOf(rig.tasks).forEach(rig::begin);
+      if (served) {
+        rig.finish(rig.on("w2").getFirst());
+      }
+      Held other = rig.on("w1").getFirst();
+      rig.fail(rig.on("w0").getFirst(), ErrorCode.STORE_UNAVAILABLE, JobException.THROTTLED);
+      rig.pass(SECOND);
+
+      assertThat(rig.tasks.contains(other)).isEqualTo(served);
+      assertThat(rig.tasks.size() > 1).isEqualTo(served);
+    }
+  }
+
+  @Test
   void aWorkerThatAloneIsThrottledIsNotSetAside() {
     Rig rig = new Rig(3, 1);
     rig.submit("job", Rig.scan(0, 100));

@@ -7,6 +7,7 @@ import dev.daybreak.scheduler.core.State;
 import dev.daybreak.scheduler.lineage.Attempt;
 import dev.daybreak.scheduler.lineage.Attempts;
 import dev.daybreak.scheduler.lineage.Job;
+import dev.daybreak.scheduler.lineage.StageState;
 import dev.daybreak.scheduler.membership.Member;
 import dev.daybreak.scheduler.membership.Worker;
 import java.util.ArrayList;
@@ -49,7 +50,11 @@ public final class StoreBlame {
     access.lastFailure = state.now;
     job.crew.remove(worker);
     worker.unstarted().stream().filter(other -> other.job() == job).forEach(attempts::recall);
-    if (isSuspect(worker.member)
+    if (isThrottled(fault) && hasNothingToLose(attempt.stage)) {
+      // Its other tasks would only sit out the same wait, in places that other jobs could use.
+      List.copyOf(attempt.stage.attempts).forEach(attempts::cancel);
+      access.mostTasks = 1;
+    } else if (isSuspect(worker.member)
         && worker.member.suspectedOfDenials == denied
         && !isThrottled(fault)) {
       convict(worker, fault);
@@ -254,6 +259,13 @@ public final class StoreBlame {
   /** The worker has reached the store, which serves whoever comes when it has room. */
   private static boolean isThrottled(Fault fault) {
     return fault.message().contains(JobException.THROTTLED);
+  }
+
+  /** Whether it is a plain scan that the store has served on no worker. */
+  private static boolean hasNothingToLose(StageState stage) {
+    return stage.inputs.isEmpty()
+        && stage.stats.use.storeReadBytes() == 0
+        && stage.splits.coveredCount() == 0;
   }
 
   private static boolean isOver(Fault fault) {
