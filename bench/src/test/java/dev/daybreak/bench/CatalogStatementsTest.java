@@ -254,6 +254,7 @@ class CatalogStatementsTest {
         .containsExactly("4,0", "6,0");
     assertThat(rig.run(Language.DUCKDB, "SELECT lake.twice(n) AS d FROM lake.t WHERE n = 3"))
         .containsExactly("d", "6");
+    assertThat(rig.run("SELECT m FROM lake.above(2)")).containsExactly("6");
     assertThat(rig.run("SHOW USER FUNCTIONS IN lake")).containsExactly("lake.above", "lake.twice");
     assertThat(rig.run("SHOW TABLES IN lake")).containsExactly("lake,t,false");
     rig.refuses("CREATE FUNCTION lake.row_number() RETURNS INT RETURN 1", "built-in");

@@ -2,6 +2,7 @@ package dev.daybreak.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.script.Bound;
 import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.sql.syntax.Language;
@@ -90,6 +91,55 @@ class UpkeepTest {
         "ALTER TABLE lake.t REPLACE PARTITION FIELD p WITH truncate(4, n); CALL system.rewrite_data_files('lake.t')");
     assertThat(rig.run("SHOW PARTITIONS lake.t")).containsExactly("n_trunc_4=0", "n_trunc_4=4");
     assertThat(rig.run("SELECT count(*) FROM lake.t")).containsExactly("10");
+  }
+
+  @Test
+  void anEarlierSnapshotHasItsOwnRowsAndColumns() {
+    List<String> second =
+        List.of(
+            rig.run(
+                    "SELECT snapshot_id, CAST(committed_at AS STRING) FROM lake.t.snapshots ORDER BY committed_at LIMIT 2")
+                .getLast()
+                .split(",", -1));
+    rig.run(
+        "ALTER TABLE lake.t RENAME COLUMN n TO m; ALTER TABLE lake.t ADD COLUMN k INT; ALTER TABLE lake.t ADD PARTITION FIELD k");
+
+    assertThat(
+            rig.run(
+                "USE lake; SELECT max(t.n), max(now.m) FROM t VERSION AS OF %s, t AS now"
+                    .formatted(second.getFirst())))
+        .containsExactly("2,5");
+    assertThat(
+            rig.run(
+                "SELECT count(*) FROM lake.t FOR SYSTEM_TIME AS OF '%s' AS old"
+                    .formatted(second.getLast())))
+        .containsExactly("4");
+    assertThat(
+            rig.run(
+                "SET TIME ZONE 'Asia/Tokyo'; SELECT count(*) FROM lake.t TIMESTAMP AS OF '%s+00:00'"
+                    .formatted(second.getLast())))
+        .containsExactly("4");
+    assertThat(
+            rig.run(
+                Language.DUCKDB,
+                "FROM lake.t AT (VERSION => %s) LIMIT 1".formatted(second.getFirst())))
+        .containsExactly("n,p", "1,a");
+    assertThat(rig.run("SELECT count(k), count(*) FROM lake.t VERSION AS OF 'main'"))
+        .containsExactly("0,10");
+    rig.refuses(
+        "SET TIME ZONE 'Asia/Tokyo'; SELECT * FROM lake.t TIMESTAMP AS OF '%s'"
+            .formatted(second.getLast()),
+        "has no snapshot as of");
+    rig.refuses(
+        "SELECT * FROM lake.t TIMESTAMP AS OF '2026-01-01'",
+        "has no snapshot as of 2026-01-01T00:00:00Z");
+    rig.refuses("SELECT * FROM lake.t TIMESTAMP AS OF now()", "no plain literal");
+    rig.tables.put("own", TableSpec.of("catalog:lake.t"));
+    assertThat(rig.run("SELECT count(*) FROM own VERSION AS OF " + second.getFirst()))
+        .containsExactly("4");
+    rig.refuses(
+        EXPIRE.formatted("") + "SELECT * FROM lake.t VERSION AS OF " + second.getFirst(),
+        "has no snapshot");
   }
 
   @Test

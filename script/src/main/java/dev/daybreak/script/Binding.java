@@ -2,8 +2,11 @@ package dev.daybreak.script;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Select;
+import dev.daybreak.plan.table.AsOf;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableSpec;
@@ -159,10 +162,26 @@ public final class Binding {
     for (String name : Sets.difference(used, pinned.keySet())) {
       wanted.put(
           name,
-          given.contains(name) ? resources.table(name) : TableSpec.of(IcebergUrl.inCatalog(name)));
+          given.contains(AsOf.without(name))
+              ? given(name)
+              : TableSpec.of(IcebergUrl.inCatalog(name)));
     }
     pinned.putAll(resources.pin(wanted));
     return new TreeMap<>(Maps.filterKeys(pinned, used::contains));
+  }
+
+  private TableSpec given(String name) {
+    TableSpec table = resources.table(AsOf.without(name));
+    if (AsOf.in(name) == null) {
+      return table;
+    }
+    if (!IcebergUrl.is(table.url())) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          "Only an Iceberg table has snapshots, and %s is plain files."
+              .formatted(AsOf.without(name)));
+    }
+    return TableSpec.of(table.url() + AsOf.suffixOf(name));
   }
 
   /** Checks a query, and gives its names and types. It is not optimised. */

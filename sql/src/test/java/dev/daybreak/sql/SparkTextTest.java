@@ -82,7 +82,7 @@ class SparkTextTest {
       spark.sql.legacy.timeParserPolicy => SET spark.sql.legacy.timeParserPolicy=LEGACY; SELECT 1
       after a view => CREATE TEMP VIEW v AS SELECT 1; SET TIME ZONE 'Asia/Tokyo'; SELECT 1
       after the job's query => SELECT 1; SELECT 2
-      snapshot => SELECT * FROM t VERSION AS OF 3
+      no plain literal => SELECT * FROM t VERSION AS OF 1 + 2
       Sampling => SELECT * FROM t TABLESAMPLE (10 PERCENT)
       pipe => FROM t |> WHERE true
       no parameter "q" => SELECT '${q}'

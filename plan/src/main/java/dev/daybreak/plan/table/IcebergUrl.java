@@ -61,7 +61,8 @@ public final class IcebergUrl {
       return null;
     }
     int start = startOfFolder(url);
-    String name = url.substring(IN_CATALOG.length(), start == 0 ? url.length() : start - 1);
+    String name =
+        AsOf.without(url.substring(IN_CATALOG.length(), start == 0 ? url.length() : start - 1));
     if (!isName(name) || (start > 0 && !FOLDER.matcher(url.substring(start)).lookingAt())) {
       throw malformed(name);
     }
@@ -106,6 +107,9 @@ public final class IcebergUrl {
     int start = startOfFolder(url);
     if (start == 0) {
       return isInCatalog(url) ? url : move.apply(url);
+    }
+    if (AsOf.in(url) != null) {
+      return moved(AsOf.without(url), move) + AsOf.suffixOf(url);
     }
     String place = move.apply(place(url));
     return url.substring(0, start) + (place.equals(place(url)) ? location(url) : place);

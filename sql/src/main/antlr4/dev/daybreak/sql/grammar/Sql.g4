@@ -184,7 +184,11 @@ joinStep
 lateralView : LATERAL VIEW OUTER? call alias=word? ((AS anyName | column=word) (',' anyName)*)?? ;
 relation : VALUES row (',' row)* tableAlias?? reshaping* | table ;
 // The alias is reluctant, so that t SEMI JOIN u has none.
-table : LATERAL? (call | path | '(' (bareQuery | table joinStep* queryRest) ')') tableAlias?? reshaping* ;
+table
+  : LATERAL? (call | name '.' call | path asOf? | '(' (bareQuery | table joinStep* queryRest) ')')
+    tableAlias?? reshaping*
+  ;
+asOf : FOR? WORD AS OF value | AT '(' WORD '=>' value ')' ;
 tableAlias : (AS anyName | word) names? ;
 reshaping
   : ( PIVOT '(' items FOR paths IN '(' items ')' ')'

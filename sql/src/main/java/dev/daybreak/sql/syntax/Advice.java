@@ -51,9 +51,6 @@ public final class Advice {
           rule(
               "pivot \\S+ on|unpivot \\S+ on",
               "Write FROM t PIVOT (sum(x) FOR c IN (...)), or UNPIVOT (v FOR name IN (...))"),
-          rule(
-              "(system_)?(version|time|timestamp) as of",
-              "A query cannot name an earlier snapshot"),
           rule("\\| >", "The pipe syntax is not supported. Write each step as a subquery"),
           rule("\\) using '\\S*", "TRANSFORM is refused: a job runs no code of its own"),
           rule("glob", "GLOB is not supported. Use LIKE or regexp_full_match"),

@@ -156,6 +156,18 @@ final class SourceReader {
 
   private Source unaliased(TableContext rule) {
     Position at = Position.of(rule);
+    if (rule.asOf() != null) {
+      return TimeTravel.of(
+          terminals.path(rule.path()),
+          rule.asOf().WORD().getText(),
+          exprs.value(rule.asOf().value()),
+          terminals.text());
+    }
+    if (rule.name() != null) {
+      Invocation call = exprs.calls.call(rule.call(), null);
+      return new Source.Generated(
+          at, call.with(Names.fold(terminals.word(rule.name())) + "." + call.name(), call.args()));
+    }
     if (rule.path() != null) {
       return new Source.Named(at, terminals.path(rule.path()));
     }

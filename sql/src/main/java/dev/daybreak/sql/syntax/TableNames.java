@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.table.AsOf;
 import dev.daybreak.sql.syntax.Expression.Name;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -51,7 +52,9 @@ public final class TableNames {
   }
 
   /** The known table that a name means. A match in the same case wins. */
-  public static String resolve(Name name, Set<String> known, Set<String> withNames, Origin origin) {
+  public static String resolve(
+      Name written, Set<String> known, Set<String> withNames, Origin origin) {
+    Name name = TimeTravel.settled(written, origin);
     return Stream.of(isOutside(name, known, origin) ? name.toString() : qualified(name, origin))
         .flatMap(
             wanted ->
@@ -67,7 +70,8 @@ public final class TableNames {
   }
 
   /** The name that a table would have in the catalog. */
-  public static String qualified(Name name, Origin origin) {
+  public static String qualified(Name written, Origin origin) {
+    Name name = TimeTravel.settled(written, origin);
     return name.isSimple() && origin.namespace() != null
         ? origin.namespace() + "." + name
         : withoutCatalog(name, 2);
@@ -87,9 +91,11 @@ public final class TableNames {
 
   /** Whether a name means one of the job's own tables, which hides any in the catalog. */
   public static boolean isOutside(Name name, Set<String> known, Origin origin) {
+    String versioned = TimeTravel.settled(name, origin).toString();
+    String table = AsOf.without(versioned);
     return origin.outside() == null
-        ? known.stream().anyMatch(NameCase.sameAs(name.toString()))
-        : origin.outside().contains(Names.fold(name.toString()));
+        ? known.stream().anyMatch(NameCase.sameAs(table).or(NameCase.sameAs(versioned)))
+        : origin.outside().contains(Names.fold(table));
   }
 
   private void visit(Syntax root, Set<String> views) {
@@ -133,7 +139,11 @@ public final class TableNames {
         hasCatalog
             && (!name.isSimple() || origin.namespace() != null)
             && !isOutside(name, known, origin);
-    return inCatalog ? qualified(name, origin) : resolve(name, known, withNames, origin);
+    String last = TimeTravel.settled(name, origin).last();
+    return inCatalog
+        ? qualified(name, origin)
+        : resolve(TimeTravel.withLast(name, AsOf.without(last)), known, withNames, origin)
+            + AsOf.suffixOf(last);
   }
 
   /** The queries that a WITH names. */

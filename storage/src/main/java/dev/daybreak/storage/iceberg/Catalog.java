@@ -3,6 +3,7 @@ package dev.daybreak.storage.iceberg;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.table.AsOf;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.Room;
@@ -75,6 +76,11 @@ public final class Catalog {
   /** The same, with the folder that a new table is asked to have. */
   public String locate(String output, @Nullable String location) {
     String url = IcebergUrl.ofOutput(output);
+    if (IcebergUrl.is(url) && AsOf.in(url) != null) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          "Cannot write %s: a snapshot or a branch can only be read.".formatted(url));
+    }
     if (!(IcebergUrl.bareName(url) instanceof String name)) {
       return url;
     }
@@ -124,7 +130,8 @@ public final class Catalog {
     if (warehouse == null || !(IcebergUrl.bareName(url) instanceof String name)) {
       return url;
     }
-    return Room.OF_PROCESS.briefly(name, () -> urlOf(name)).orElseThrow(() -> noTable(name));
+    return Room.OF_PROCESS.briefly(name, () -> urlOf(name)).orElseThrow(() -> noTable(name))
+        + AsOf.suffixOf(url);
   }
 
   /** Whether a LOCATION names this folder. */

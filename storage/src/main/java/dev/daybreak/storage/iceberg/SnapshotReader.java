@@ -6,6 +6,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.table.AsOf;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.SnapshotEntry;
@@ -93,10 +94,11 @@ public final class SnapshotReader {
   public static <T> T read(
       ObjectStore store,
       Catalog catalog,
-      String url,
+      String versioned,
       Consumer<String> check,
       LongConsumer beforeFiles,
       Function<Found, T> use) {
+    String url = AsOf.without(versioned);
     String root = IcebergUrl.place(url);
     StoreIo io = new StoreIo(store, check);
     Supplier<T> reading =
@@ -107,11 +109,16 @@ public final class SnapshotReader {
             String folder = StoreIo.folderOf(table);
             var _ = Catalog.checkFolder(url, "read", () -> io.urlOf(folder + "/metadata"));
             requireFolder(url, name, folder);
-            return use.apply(new SnapshotReader(io, table, url).found(folder, beforeFiles));
+            return use.apply(
+                new SnapshotReader(
+                        io, PastVersion.of(table, AsOf.in(versioned), url, io), versioned)
+                    .found(folder, beforeFiles));
           }
           TableMetadata table =
               new TableFolder(io, root).current().orElseThrow(() -> noTable(root)).metadata();
-          return use.apply(new SnapshotReader(io, table, url).found(root, beforeFiles));
+          return use.apply(
+              new SnapshotReader(io, PastVersion.of(table, AsOf.in(versioned), url, io), versioned)
+                  .found(root, beforeFiles));
         };
     return Room.OF_PROCESS.keeping(root, () -> io.visiting(root, reading));
   }
