@@ -38,6 +38,7 @@ import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.ListPartsRequest;
 import software.amazon.awssdk.services.s3.model.Part;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
@@ -90,11 +91,38 @@ final class S3Store implements ObjectStore {
   }
 
   private S3Listing.Page page(String folderUrl, @Nullable String after, @Nullable String token) {
+    ListObjectsV2Response page = page(folderUrl, after, token, null);
+    return new S3Listing.Page(page.contents(), tokenOf(page));
+  }
+
+  private static @Nullable String tokenOf(ListObjectsV2Response page) {
+    return page.isTruncated() ? page.nextContinuationToken() : null;
+  }
+
+  @Override
+  public List<String> folders(String folderUrl) {
+    List<String> names = new ArrayList<>();
+    String token = null;
+    do {
+      ListObjectsV2Response page = page(folderUrl, null, token, "/");
+      page.commonPrefixes()
+          .forEach(folder -> names.add(folder.prefix().replaceFirst("(?s)(.*/)?([^/]*)/$", "$2")));
+      token = tokenOf(page);
+    } while (token != null);
+    return names.stream().sorted().toList();
+  }
+
+  private ListObjectsV2Response page(
+      String folderUrl,
+      @Nullable String after,
+      @Nullable String token,
+      @Nullable String delimiter) {
     S3Location at = S3Location.parse(folderUrl);
     var request =
         ListObjectsV2Request.builder()
             .bucket(at.bucket())
             .prefix(at.key().isEmpty() || at.key().endsWith("/") ? at.key() : at.key() + "/")
+            .delimiter(delimiter)
             .startAfter(after)
             .continuationToken(token)
             // A key may have characters that XML cannot hold.
@@ -109,14 +137,13 @@ final class S3Store implements ObjectStore {
               required(reply.isTruncated(), "IsTruncated");
               return reply;
             });
-    boolean truncated = page.isTruncated();
-    if (truncated && page.nextContinuationToken() == null) {
+    if (page.isTruncated() && page.nextContinuationToken() == null) {
       throw new StoreException(
           Kind.REFUSED,
           "The store broke off its list of %s, and gave no way to go on. It must support ListObjectsV2."
               .formatted(folderUrl));
     }
-    return new S3Listing.Page(page.contents(), truncated ? page.nextContinuationToken() : null);
+    return page;
   }
 
   @Override

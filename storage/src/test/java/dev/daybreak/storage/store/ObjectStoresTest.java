@@ -60,6 +60,16 @@ class ObjectStoresTest {
 
   @ParameterizedTest
   @MethodSource("roots")
+  void onlyTheFoldersDirectlyBelowAreNamed(String root) {
+    for (String key : List.of("b/deep/x", "b/y", "é/x", "file")) {
+      store.put(root + "/named/" + key, new byte[1], Condition.ALWAYS);
+    }
+    assertThat(store.folders(root + "/named")).containsExactly("b", "é");
+    assertThat(store.folders(root + "/unnamed")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("roots")
   void conditionalPutsReplaceOnlyTheVersionNamed(String root) {
     String url = root + "/put/a b+c%20é";
     assertThat(failureOf(() -> store.put(url, new byte[1], new Condition.IfMatch("\"0\""))))
