@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class BlockWriter implements AutoCloseable {
   private static final int MIN_BLOCK_ROWS = 8;
   private static final int FIRST_ROWS_IN_ALL = 1 << 15;
-  private static final int GROWTH = 8;
+  private static final int GROWTH = 4;
 
   /** Blocks are as long as this many waiting rows allow, within the next two figures. */
   private static final int WANTED_ROWS_IN_ALL = 1 << 19;
@@ -42,6 +42,9 @@ public final class BlockWriter implements AutoCloseable {
 
   /** Ending blocks at this length costs less than packing their rows again, and wider. */
   private static final int FAIR_BLOCK_ROWS = 48;
+
+  /** Dense blocks do not get wider with their packing, and cost more each. */
+  private static final int FAIR_DENSE_BLOCK_ROWS = 256;
 
   /** Compressed text takes a table in each block, so it needs longer ones. */
   private static final int FAIR_ROWS_PER_TEXT_BYTE = 8;
@@ -111,7 +114,7 @@ public final class BlockWriter implements AutoCloseable {
     Arrays.setAll(valueReaders, i -> new Unpacker(stringColumns[i]));
     fields = new Fields(types.size());
     slicer = new BatchGatherer(types.size());
-    chooser = new PackingChooser(types.size(), buckets);
+    chooser = new PackingChooser(types.size(), buckets, shipping.isDense());
     int wantedRows =
         buckets <= FEW_BUCKETS
             ? Batch.MAX_ROWS
@@ -141,7 +144,7 @@ public final class BlockWriter implements AutoCloseable {
     long textBytes = compressibleBytes() / (rowsWritten + rows);
     Packing packing = chooser.choose(fields, rows, textBytes);
     if (packing != waiting.packing) {
-      long fairRows = FAIR_BLOCK_ROWS + FAIR_ROWS_PER_TEXT_BYTE * textBytes;
+      long fairRows = (dense == null ? FAIR_BLOCK_ROWS : FAIR_DENSE_BLOCK_ROWS) + FAIR_ROWS_PER_TEXT_BYTE * textBytes;
       if (chooser.narrowed() || waiting.rows() >= buckets * fairRows) {
         flush();
       }
@@ -334,7 +337,9 @@ public final class BlockWriter implements AutoCloseable {
 
   private void growIfDue() {
     int blockRows = waiting.blockRows;
-    if (blockRows < maxBlockRows && 2 * rowsWritten >= (long) buckets * blockRows) {
+    // The fullest buckets are some deviations above the mean.
+    double mean = (double) rowsWritten / buckets;
+    if (blockRows < maxBlockRows && mean + 4 * Math.sqrt(mean) >= blockRows) {
       int longer = Math.min(maxBlockRows, blockRows * GROWTH);
       while (longer > blockRows && !tryHold(retainedBytes() / blockRows * longer)) {
         longer /= 2;

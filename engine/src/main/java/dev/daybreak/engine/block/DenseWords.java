@@ -21,7 +21,7 @@ import java.util.Arrays;
  */
 final class DenseWords {
   /** Sorting saves a row about two bits less than the logarithm of their number. */
-  private static final int LEAST_SORTED_ROWS = 96;
+  private static final int LEAST_SORTED_ROWS = 48;
 
   private static final int SAMPLE_ROWS = 1024;
   private static final int ROWS_PER_TRIAL = 1 << 17;

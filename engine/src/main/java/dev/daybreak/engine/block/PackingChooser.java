@@ -15,6 +15,10 @@ final class PackingChooser {
   /** One byte in nine. */
   private static final double WORTH_NARROWING = 0.89;
 
+  private static final double WORTH_NARROWING_DENSE = 0.6;
+
+  private final double worthNarrowing;
+
   /** Over all rows so far. */
   final FieldRanges overall;
 
@@ -26,7 +30,9 @@ final class PackingChooser {
   private long rowsInEpoch;
   private boolean narrowed;
 
-  PackingChooser(int columns, int buckets) {
+  /** Blocks that are {@code dense} gain nothing by narrowing. Only the rows that wait do. */
+  PackingChooser(int columns, int buckets, boolean dense) {
+    worthNarrowing = dense ? WORTH_NARROWING_DENSE : WORTH_NARROWING;
     overall = new FieldRanges(columns);
     ofBatch = new FieldRanges(columns);
     sinceNarrowed = new FieldRanges(columns);
@@ -60,7 +66,7 @@ final class PackingChooser {
     if (rowsInEpoch >= epochRows) {
       Packing narrower = Packing.exact(ofEpoch);
       if ((double) (BlockFormat.rowBytes(narrower) + textBytes)
-          < WORTH_NARROWING * (double) (BlockFormat.rowBytes(packing) + textBytes)) {
+          < worthNarrowing * (double) (BlockFormat.rowBytes(packing) + textBytes)) {
         packing = narrower;
         narrowed = true;
         sinceNarrowed.clear();
