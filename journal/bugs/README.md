@@ -458,6 +458,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A chain of some hundreds of `LIKE`, `BETWEEN` or `::` terms is refused](long-like-chain-refused.md)
 - [A plain query of long texts failed as "Planning could not be stopped"](long-texts-fail-planning.md)
 - [Aggregates of values of 10 MiB killed workers](long-values-aggregate-exhausts-heap.md)
+- [Parquet pages of 10 MiB failed on workers of 256 MB](large-pages-fail-on-small-workers.md)
 - [Coordinators that brought a lost state up to date could not bring back its plans](lost-state-loses-plans.md) (open)
 - [A window over 1,000 large, even partitions needed more than 2,000 stages](many-hot-partitions.md)
 - [Each job on a table of many disks took minutes to submit](many-mounts-slow-every-job.md)

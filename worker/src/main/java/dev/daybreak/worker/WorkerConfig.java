@@ -58,11 +58,15 @@ public record WorkerConfig(
 
   /**
    * On loopback, a byte is moved sooner than it is compressed. The property {@code
-   * daybreak.distantPeers} has blocks written as for other machines even there. It gains nothing but
-   * to train or profile that code. See journal/dense-blocks.md.
+   * daybreak.distantPeers} has blocks written as for other machines even there. It gains nothing
+   * but to train or profile that code. See journal/dense-blocks.md.
    */
   double sentByteNanos() {
     InetAddress address = bind.getAddress();
-    return address != null && address.isLoopbackAddress() && !Boolean.getBoolean("daybreak.distantPeers") ? 0 : MemoryPool.NETWORK_BYTE_NANOS;
+    return address != null
+            && address.isLoopbackAddress()
+            && !Boolean.getBoolean("daybreak.distantPeers")
+        ? 0
+        : MemoryPool.NETWORK_BYTE_NANOS;
   }
 }

@@ -144,7 +144,9 @@ public final class BlockWriter implements AutoCloseable {
     long textBytes = compressibleBytes() / (rowsWritten + rows);
     Packing packing = chooser.choose(fields, rows, textBytes);
     if (packing != waiting.packing) {
-      long fairRows = (dense == null ? FAIR_BLOCK_ROWS : FAIR_DENSE_BLOCK_ROWS) + FAIR_ROWS_PER_TEXT_BYTE * textBytes;
+      long fairRows =
+          (dense == null ? FAIR_BLOCK_ROWS : FAIR_DENSE_BLOCK_ROWS)
+              + FAIR_ROWS_PER_TEXT_BYTE * textBytes;
       if (chooser.narrowed() || waiting.rows() >= buckets * fairRows) {
         flush();
       }

@@ -178,7 +178,9 @@ public final class ParquetSource implements RowSource {
   private void startGroup(GroupPlan plan) {
     Footer file = Objects.requireNonNull(footer);
     // Without room for whole chunks, any that were not fetched ahead are read a page at a time.
-    if (chunks.tryResize(plan.storedBytes())) {
+    // Those that are too large to be fetched whole always are, and must leave room for their pages.
+    boolean streamed = file.wholeFile() == null && !readAhead.fetchesWhole(file, plan.firstPass());
+    if (chunks.tryResize(streamed ? 0 : plan.storedBytes())) {
       readAhead.request(file, plan);
       if (current + 1 < plans.size()) {
         readAhead.request(file, plans.get(current + 1).firstPass());

@@ -52,9 +52,13 @@ public final class ReadAhead {
 
   /** Requests a row group's chunks, unless they came with the footer or are too large to hold. */
   void request(Footer footer, GroupPlan plan) {
-    if (footer.wholeFile() == null && plan.storedBytes() <= budgetBytes) {
+    if (fetchesWhole(footer, plan)) {
       shelf.request(plan);
     }
+  }
+
+  boolean fetchesWhole(Footer footer, GroupPlan plan) {
+    return footer.wholeFile() == null && plan.storedBytes() <= budgetBytes;
   }
 
   private void fill() {

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** PLAIN values that are strings of bytes. Text is never copied: its column points at the page. */
 final class BinaryDecoder implements PlainDecoder {
   static final int UUID_CHARACTERS = 36;
+  private static final int LINE_BYTES = 64;
+  private static final int MAX_PREFETCHED_BYTES = 1 << 18;
   private static final String TOO_LARGE = "a decimal has more digits than its type";
 
   private final FileColumn source;
@@ -31,8 +33,14 @@ final class BinaryDecoder implements PlainDecoder {
   private final byte[] text;
   private final Utf8 utf8 = new Utf8();
   private Bytes page = Bytes.EMPTY;
-  private boolean checked;
   private int next;
+
+  /** The bytes of the values that were last read or skipped. */
+  private int lastBytes;
+
+  /** Only so that the compiler keeps the loads of {@link #prefetch}. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetched;
 
   BinaryDecoder(FileColumn source, int capacity) {
     this.source = source;
@@ -46,9 +54,8 @@ final class BinaryDecoder implements PlainDecoder {
   }
 
   @Override
-  public void start(Bytes values, boolean checked) {
+  public void start(Bytes values) {
     this.page = values;
-    this.checked = checked;
     this.next = values.start();
   }
 
@@ -60,6 +67,8 @@ final class BinaryDecoder implements PlainDecoder {
     int at = next;
     int width = source.width();
     if (width == FileColumn.VARIABLE) {
+      prefetch(
+          bytes, at, (int) Math.min(end, (long) at + Math.min(lastBytes, MAX_PREFETCHED_BYTES)));
       for (int i = 0; i < count; i++) {
         int length = getInt(bytes, at);
         at += Integer.BYTES;
@@ -75,7 +84,17 @@ final class BinaryDecoder implements PlainDecoder {
         lengths[i] = width;
       }
     }
+    lastBytes = at - next;
     next = at;
+  }
+
+  /** Each length says where the next is, so in a large page their misses would come one by one. */
+  private void prefetch(byte[] bytes, int from, int to) {
+    int sum = 0;
+    for (int line = 0; line < (to - from) / LINE_BYTES; line++) {
+      sum += bytes[from + line * LINE_BYTES];
+    }
+    prefetched = sum;
   }
 
   @Override
@@ -97,7 +116,9 @@ final class BinaryDecoder implements PlainDecoder {
   }
 
   private Column strings(StringColumn raw, int count) {
-    boolean known = checked || source.type().equals(Type.BINARY);
+    // Short lengths look like ASCII too, so one quick pass clears most batches.
+    boolean known =
+        source.type().equals(Type.BINARY) || Utf8.isAscii(page.array(), next - lastBytes, next);
     for (int i = 0; !known && i < count; i++) {
       if (!utf8.isValid(raw.bytes(), raw.starts()[i], raw.lengths()[i])) {
         throw new MalformedException(

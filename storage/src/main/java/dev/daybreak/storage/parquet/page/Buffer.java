@@ -56,8 +56,11 @@ public final class Buffer {
       bytes = Heap.newBytes((int) size + PADDING);
       memory.resize(memory.bytes() - lastBytes);
     } else if (size + PADDING > bytes.length) {
-      memory.resize(memory.bytes() + size + PADDING - bytes.length);
-      bytes = Heap.newBytes((int) size + PADDING);
+      // A column's pages are of about one size, so with a little more this array serves them all.
+      int length = (int) (size + size / 64) + PADDING;
+      memory.resize(memory.bytes() + length - bytes.length);
+      bytes = new byte[0];
+      bytes = Heap.newBytes(length);
     }
     return bytes;
   }

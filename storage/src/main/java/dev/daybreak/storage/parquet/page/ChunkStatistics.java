@@ -104,7 +104,7 @@ public final class ChunkStatistics {
   private static @Nullable Literal number(FileColumn column, byte[] bound) {
     Bytes padded = new Bytes(Arrays.copyOf(bound, 2 * Buffer.PADDING), 0, bound.length);
     NumberDecoder decoder = new NumberDecoder(column, 1);
-    decoder.start(padded, false);
+    decoder.start(padded);
     Literal value = Constants.valueAt(decoder.read(1, null, 1), 0, column.type());
     return switch (value) {
       case Literal.Real real when Double.isNaN(real.value()) -> null;

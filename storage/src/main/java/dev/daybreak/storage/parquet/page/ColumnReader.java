@@ -101,6 +101,10 @@ public final class ColumnReader {
   }
 
   private void loadPage() {
+    // If the next page needs a longer array, the heap should not have to hold both.
+    levels = null;
+    codes = null;
+    plain.start(Bytes.EMPTY);
     Page page = Objects.requireNonNull(pages).load();
     levels = column.optional() ? new HybridDecoder(page.levels(), 1) : null;
     startValues(page);
@@ -114,7 +118,7 @@ public final class ColumnReader {
     if (page.coded() && values.length() > 0) {
       codes = new HybridDecoder(values.after(1), values.array()[values.start()]);
     } else {
-      plain.start(values, page.checked());
+      plain.start(values);
     }
   }
 

@@ -83,7 +83,7 @@ final class NumberDecoder implements PlainDecoder {
   }
 
   @Override
-  public void start(Bytes values, boolean checked) {
+  public void start(Bytes values) {
     page = values;
     next = 0;
     capacity =

@@ -5,7 +5,5 @@ package dev.daybreak.storage.parquet.page;
  *
  * @param repetitions the repetition levels, held as the next are
  * @param levels the definition levels as RLE and bit-packed runs; empty for a required column
- * @param checked whether its strings are known to be UTF-8
  */
-record Page(
-    int rows, Bytes repetitions, Bytes levels, Bytes values, boolean coded, boolean checked) {}
+record Page(int rows, Bytes repetitions, Bytes levels, Bytes values, boolean coded) {}

@@ -23,7 +23,7 @@ record PageDictionary(Column values, int size, @Nullable Dictionary strings, lon
         size > 0 && size * leastBytes <= plain.length(), "a dictionary page is damaged");
     memory.countDecoded((long) size * bytesPerEntry(column));
     PlainDecoder decoder = PlainDecoder.of(column, size);
-    decoder.start(plain, false);
+    decoder.start(plain);
     Column values = decoder.read(size, null, size);
     Dictionary strings = values instanceof StringColumn text ? new Dictionary(text, size) : null;
     return new PageDictionary(values, size, strings, plain.length() + (long) size * Long.BYTES);

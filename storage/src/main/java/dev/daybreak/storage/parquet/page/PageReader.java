@@ -5,7 +5,6 @@ import static dev.daybreak.storage.source.MalformedException.require;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.storage.source.MalformedException;
-import dev.daybreak.storage.source.Utf8;
 import java.util.function.Supplier;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.CompressionCodec;
@@ -190,14 +189,10 @@ public final class PageReader extends Pages {
 
   private Page page(int rows, Encoding encoding, Bytes repetitions, Bytes levels, Bytes values) {
     if (encoding == Encoding.PLAIN_DICTIONARY || encoding == Encoding.RLE_DICTIONARY) {
-      return new Page(rows, repetitions, levels, values, true, true);
+      return new Page(rows, repetitions, levels, values, true);
     }
     Bytes plain = Transcoder.toPlain(encoding, values, rows, column, transcoded.get());
-    // Short lengths look like ASCII too, so one quick pass clears most pages.
-    boolean checked =
-        column.storage() == Storage.STRING
-            && Utf8.isAscii(plain.array(), plain.start(), plain.end());
-    return new Page(rows, repetitions, levels, plain, false, checked);
+    return new Page(rows, repetitions, levels, plain, false);
   }
 
   /** The stored page. Unless it must last until the next, it is good only for copying at once. */

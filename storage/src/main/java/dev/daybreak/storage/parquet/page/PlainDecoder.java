@@ -13,8 +13,8 @@ sealed interface PlainDecoder permits NumberDecoder, BinaryDecoder {
     };
   }
 
-  /** Starts on a page, whose strings are already known to be UTF-8 if {@code checked}. */
-  void start(Bytes values, boolean checked);
+  /** Starts on a page. */
+  void start(Bytes values);
 
   void skip(int count);
 
