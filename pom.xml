@@ -22,6 +22,7 @@
     <module>wire</module>
     <module>worker</module>
     <module>api</module>
+    <module>gateway</module>
     <module>coordinator</module>
     <module>cli</module>
     <module>sim</module>
@@ -111,6 +112,11 @@
       <dependency>
         <groupId>dev.daybreak</groupId>
         <artifactId>daybreak-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.daybreak</groupId>
+        <artifactId>daybreak-gateway</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -25,6 +25,10 @@
     </dependency>
     <dependency>
       <groupId>dev.daybreak</groupId>
+      <artifactId>daybreak-gateway</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.daybreak</groupId>
       <artifactId>daybreak-worker</artifactId>
     </dependency>
     <dependency>

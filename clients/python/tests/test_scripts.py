@@ -1,6 +1,7 @@
 """Scripts, through every interface, on a pool with a REST catalog."""
 
 import json
+import shutil
 import signal
 
 import pytest
@@ -90,3 +91,29 @@ def test_each_statement_acts_once_while_leaders_are_killed(cluster: Cluster) -> 
     cluster.command("up", "--dir", cluster.file.parent)
     client.wait(job.id).check()
     assert list(client.query("SELECT * FROM lake.counted")) == [(n,) for n in range(13)]
+
+
+def test_a_restored_script_repeats_nothing_that_it_has_done_since(cluster: Cluster) -> None:
+    client, home = cluster.client, cluster.file.parent
+    client.wait(client.submit("CREATE TABLE lake.restored (n INT)", dialect="spark").id).check()
+    cluster.hold_work()
+    # Run again, the DELETE would take the row of the last INSERT, whose commit the table shows.
+    script = """INSERT INTO lake.restored VALUES (1);
+        DELETE FROM lake.restored WHERE n = 2;
+        INSERT INTO lake.restored VALUES (2)"""
+    job = client.submit(script, dialect="spark")
+    until(lambda: client.statements(job.id)[0].state)
+    cluster.command("down", "--dir", home)
+    shutil.copytree(home / "state", cluster.folder / "backup")
+    cluster.command("up", "--dir", home)
+    client.wait(job.id).check()
+
+    cluster.command("down", "--dir", home)
+    for folder in "state", "nodes":
+        shutil.rmtree(home / folder)
+    shutil.copytree(cluster.folder / "backup", home / "state")
+    cluster.command("up", "--dir", home)
+    job = client.wait(job.id)
+    assert job.outcome_unknown
+    assert "had gone on to statement 3" in str(job.reason)
+    assert list(client.query("SELECT * FROM lake.restored")) == [(1,), (2,)]

@@ -22,6 +22,7 @@ import {
 /** A stage whose longest task takes this many times its median is flagged as uneven. */
 const UNEVEN = 4;
 const FORBIDDEN = 403;
+const SHOWN_SQL = 100;
 
 /** @type {Page} */
 export function jobPage(main, { argument: id, refresh }) {
@@ -76,6 +77,14 @@ function details(main) {
   const why = spent.append("p");
   const showTime = facts(spent);
   const showAfter = jobTable(main, "The jobs that it comes after");
+  const showStatements = table(main, "Statements", (/** @type {Statement} */ statement) => String(statement.number), {
+    Line: (statement) => String(statement.line),
+    State: (statement) => statement.state ?? "not run",
+    Took: ({ started_at: start, finished_at: end }) =>
+      start && end ? seconds((Date.parse(end) - Date.parse(start)) / 1000) : "",
+    Job: ({ jobs }) => jobs.slice(-1).map(jobLink)[0] ?? "",
+    SQL: (statement) => statement.sql.replaceAll(/\s+/g, " ").slice(0, SHOWN_SQL),
+  });
   const showRedone = table(main, "What losses made it redo", (/** @type {Redo} */ redo) => redo.at + redo.text, {
     Time: (redo) => clock(redo.at),
     Cost: (redo) => redo.text,
@@ -122,7 +131,7 @@ function details(main) {
   const planned = section(main, "Plan");
   const plan = planned.append("pre");
 
-  return (/** @type {JobDetail} */ { submission, profile, after, time, findings }) => {
+  return (/** @type {JobDetail} */ { submission, profile, after, time, findings, statements }) => {
     write(why, findings.join(" "));
     showTime({
       "Waiting for other jobs": seconds(time.upstream_s),
@@ -131,6 +140,7 @@ function details(main) {
       Running: seconds(time.running_s),
     });
     showAfter(after);
+    showStatements(statements);
     showRedone(profile.redone);
     graph.property("hidden", profile.stages.length === 0);
     showGraph(profile.stages);

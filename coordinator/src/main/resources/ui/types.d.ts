@@ -69,7 +69,18 @@ interface Redo {
   text: string;
 }
 
+interface Statement {
+  number: number;
+  line: number;
+  sql: string;
+  state: string | null;
+  started_at: string | null;
+  finished_at: string | null;
+  jobs: JobStatus[];
+}
+
 interface JobDetail {
+  statements: Statement[];
   findings: string[];
   status: JobStatus;
   submission: { sql: string; tables: Record<string, { path: string }>; parameters: Record<string, string> };

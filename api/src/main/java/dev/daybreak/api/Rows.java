@@ -17,6 +17,12 @@ public record Rows(List<Column> columns, List<List<@Nullable String>> rows, @Nul
   /** The output of a job whose result is fetched as a Parquet file. */
   public static final String PARQUET_OUTPUT = "rows:parquet";
 
+  /**
+   * As {@link #OUTPUT}, with the text that Spark's clients expect: nested values in JSON, bytes in
+   * Base64, and times in the session's zone.
+   */
+  public static final String SPARK_OUTPUT = "rows:spark";
+
   public static final long MAX_BYTES = 256 << 20;
 
   /** Beyond this, a team's oldest results expire early. */

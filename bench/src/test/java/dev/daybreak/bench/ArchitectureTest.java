@@ -36,7 +36,8 @@ class ArchitectureTest {
           entry("worker", List.of("wire", "task")),
           entry("api", List.of("plan")),
           entry("coordinator", List.of("api", "scheduler", "wire", "script")),
-          entry("cli", List.of("coordinator", "worker", "reference")),
+          entry("gateway", List.of("api")),
+          entry("cli", List.of("coordinator", "gateway", "worker", "reference")),
           entry("testkit", List.of("api")),
           entry("bench", List.of("cli", "testkit")));
 
@@ -87,11 +88,18 @@ class ArchitectureTest {
   @Test
   void bigLibrariesStayInTheirModules() {
     Map.of(
-            "org.antlr..", List.of("sql"),
-            "org.apache.ratis..", List.of("coordinator"),
-            "software.amazon..", List.of("storage", "testkit", "bench"),
-            "org.apache.iceberg..", List.of("storage", "bench"),
-            "org.duckdb..", List.of("testkit", "bench"))
+            "org.antlr..",
+            List.of("sql"),
+            "org.apache.hive..",
+            List.of("gateway"),
+            "org.apache.ratis..",
+            List.of("coordinator"),
+            "software.amazon..",
+            List.of("storage", "testkit", "bench"),
+            "org.apache.iceberg..",
+            List.of("storage", "bench"),
+            "org.duckdb..",
+            List.of("testkit", "bench"))
         .forEach(
             (library, owners) ->
                 noClasses()

@@ -44,6 +44,13 @@ public final class KnownRows {
                         .toList()));
   }
 
+  /** Whether {@link #textOf} can show its values. */
+  public static boolean isPlain(Bound.Listing listing) {
+    return listing.columns().stream()
+        .map(Field::type)
+        .noneMatch(type -> type.nested() || type.equals(Type.BINARY));
+  }
+
   /** Each value as the text that a CSV output has for it. */
   public static List<List<@Nullable String>> textOf(Bound.Listing listing) {
     return listing.rows().stream()

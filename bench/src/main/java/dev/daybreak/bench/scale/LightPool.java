@@ -67,7 +67,8 @@ final class LightPool implements AutoCloseable {
             List.of(),
             null,
             null,
-            null));
+            null,
+            List.of()));
     config = PoolConfig.read(file);
     var cluster = config.clusterFile(null, List.of());
     client = new Client(cluster.coordinators(), cluster.token(), null, Client.DEFAULT_PATIENCE);

@@ -42,6 +42,12 @@ public final class UpCommand implements Callable<Integer> {
   @Nullable String catalog;
 
   @Mixin WarehouseOption warehouse;
+
+  @Option(
+      names = "--sql",
+      description = "Serve HiveServer2's clients, such as dbt and JDBC, on every coordinator.")
+  boolean sql;
+
   @Mixin JsonOption json;
 
   @Override
@@ -60,9 +66,15 @@ public final class UpCommand implements Callable<Integer> {
                 coordinators,
                 stateUrl,
                 catalog == null ? null : CatalogSettings.of(catalog),
-                warehouse.url()));
+                warehouse.url(),
+                sql));
     String ui = ClusterFile.read(cluster.clusterFile()).coordinators().getFirst();
     Terminal.note("Nodes started: %d. The web UI is at %s".formatted(started.size(), ui));
+    for (ClusterFile.SqlServer server : ClusterFile.read(cluster.clusterFile()).sql()) {
+      Terminal.note(
+          "%s serves SQL clients at jdbc:hive2://%s:%d"
+              .formatted(server.name(), server.host(), server.port()));
+    }
     json.print(
         Map.of("cluster", cluster.clusterFile().toString(), "ui", ui, "started", started),
         () ->

@@ -1,5 +1,6 @@
 package dev.daybreak.cli.io;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.daybreak.api.NodeStatus;
 import dev.daybreak.api.client.Client;
@@ -15,13 +16,15 @@ import org.jspecify.annotations.Nullable;
  * @param coordinators their URLs
  * @param authority for a cluster with TLS, its certificate's path, relative to this file
  * @param nodes the processes of a local cluster
+ * @param sql where SQL clients connect
  */
 public record ClusterFile(
     int version,
     List<String> coordinators,
     @JsonProperty(required = true) String token,
     @Nullable String authority,
-    List<Node> nodes) {
+    List<Node> nodes,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SqlServer> sql) {
   public static final String NAME = "cluster.json";
   public static final String VARIABLE = "DAYBREAK_CLUSTER";
   public static final int VERSION = 1;
@@ -34,6 +37,18 @@ public record ClusterFile(
           .filter(
               process -> (process.info().commandLine().orElse("") + " ").contains(" " + dir + " "));
     }
+  }
+
+  /** A coordinator's ports for HiveServer2's clients: in binary, and over HTTP. */
+  public record SqlServer(String name, String host, int port, int httpPort) {}
+
+  public ClusterFile(
+      int version,
+      List<String> coordinators,
+      String token,
+      @Nullable String authority,
+      List<Node> nodes) {
+    this(version, coordinators, token, authority, nodes, List.of());
   }
 
   public ClusterFile {
@@ -63,7 +78,7 @@ public record ClusterFile(
   }
 
   public ClusterFile withToken(String other) {
-    return new ClusterFile(version, coordinators, other, authority, nodes);
+    return new ClusterFile(version, coordinators, other, authority, nodes, sql);
   }
 
   private static boolean isUrl(String text) {

@@ -58,6 +58,12 @@ public final class FreePorts implements Closeable {
     throw new IOException("Cannot listen on loopback ports %d to %d".formatted(FIRST, end));
   }
 
+  /** More ports for a cluster that has a block, though nothing may be listening there. */
+  public List<Integer> reserveBeside(int own, int count) throws IOException {
+    List<Integer> ports = reserve(count);
+    return Math.abs(ports.getFirst() - own) < BLOCK ? reserve(count) : ports;
+  }
+
   @Override
   public void close() throws IOException {
     for (ServerSocket socket : held) {

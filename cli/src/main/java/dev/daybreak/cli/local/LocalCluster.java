@@ -49,7 +49,8 @@ public final class LocalCluster {
       @Nullable Integer coordinators,
       @Nullable String state,
       @Nullable CatalogSettings catalog,
-      @Nullable String warehouse) {}
+      @Nullable String warehouse,
+      boolean sql) {}
 
   private final Path dir;
 
@@ -229,9 +230,24 @@ public final class LocalCluster {
     if (!running) {
       requireFreePorts(pool);
     }
+    if (shape.sql() && pool.sql().isEmpty()) {
+      if (running) {
+        throw invalid("To add --sql to this cluster, run down first.");
+      }
+      pool = pool.withSql(sqlPorts(pool.coordinators(), ports));
+    }
     PoolConfig changed = pool.with(pool.workers().with(shape.slots(), shape.memory()));
     UserFiles.writePrivateJson(poolFile(), changed);
     return changed;
+  }
+
+  private static List<PoolConfig.SqlPorts> sqlPorts(List<Member> coordinators, FreePorts free)
+      throws IOException {
+    Iterator<Integer> ports =
+        free.reserveBeside(coordinators.getFirst().raftPort(), 2 * coordinators.size()).iterator();
+    return coordinators.stream()
+        .map(member -> new PoolConfig.SqlPorts(member.name(), ports.next(), ports.next()))
+        .toList();
   }
 
   private PoolConfig create(Shape shape, FreePorts free) throws IOException {
@@ -258,6 +274,7 @@ public final class LocalCluster {
             .toList(),
         null,
         shape.catalog(),
-        shape.warehouse());
+        shape.warehouse(),
+        List.of());
   }
 }

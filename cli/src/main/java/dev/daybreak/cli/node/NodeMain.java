@@ -63,6 +63,7 @@ public final class NodeMain {
     switch (Role.valueOf(args[0])) {
       case COORDINATOR -> {
         Coordinator coordinator = Coordinator.start(pool.coordinator(name, dir));
+        SqlGateway.start(pool, name);
         Terminal.note(started);
         coordinator.attend(() -> PoolConfig.read(Path.of(args[1])).coordinators());
       }

@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  * @param denied folders, local or in the store, that they may not
  * @param rates of the hardware. They only give the floors of stages
  * @param warehouse the folder whose folders are namespaces and tables, in place of a catalog
+ * @param sql the coordinators that serve SQL clients
  */
 public record PoolConfig(
     int version,
@@ -52,10 +53,16 @@ public record PoolConfig(
     List<String> denied,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Rates rates,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CatalogSettings catalog,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String warehouse) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String warehouse,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SqlPorts> sql) {
   public static final int VERSION = 1;
 
   private static final int MAX_PORT = 65_535;
+
+  /**
+   * Where a coordinator serves HiveServer2's clients, on its own host: in binary, and over HTTP.
+   */
+  public record SqlPorts(@JsonProperty(required = true) String name, int port, int httpPort) {}
 
   /**
    * What each worker has, unless its command line says otherwise.
@@ -136,6 +143,14 @@ public record PoolConfig(
                 + " its own.");
       }
     }
+    for (SqlPorts ports : sql) {
+      String host = hostOf(ports, coordinators);
+      if (!IntStream.of(ports.port, ports.httpPort)
+          .allMatch(p -> p > 0 && p <= MAX_PORT && addresses.add(host + ":" + p))) {
+        throw invalid(
+            "In \"sql\", %s needs a port and an http_port of its own.".formatted(ports.name));
+      }
+    }
     // A relative path would mean another place on each node, and so would close nothing.
     for (String folder :
         Stream.concat(allowed.stream(), denied.stream().filter(ObjectStores::isLocal)).toList()) {
@@ -157,6 +172,40 @@ public record PoolConfig(
       throw invalid("A pool has a catalog or a warehouse, not both.");
     }
     warehouse = warehouse == null ? null : new CatalogPlace.Folder(warehouse).url();
+  }
+
+  private static String hostOf(SqlPorts ports, List<Member> coordinators) {
+    return coordinators.stream()
+        .filter(member -> member.name().equals(ports.name))
+        .findAny()
+        .orElseThrow(
+            () -> invalid("In \"sql\", %s is none of the coordinators.".formatted(ports.name)))
+        .host();
+  }
+
+  public List<ClusterFile.SqlServer> sqlServers() {
+    return sql.stream()
+        .map(
+            ports ->
+                new ClusterFile.SqlServer(
+                    ports.name, hostOf(ports, coordinators), ports.port, ports.httpPort))
+        .toList();
+  }
+
+  public PoolConfig withSql(List<SqlPorts> ports) {
+    return new PoolConfig(
+        version,
+        credentials,
+        state,
+        coordinators,
+        workers,
+        allowed,
+        disks,
+        denied,
+        rates,
+        catalog,
+        warehouse,
+        ports);
   }
 
   public @Nullable CatalogPlace catalogPlace() {
@@ -185,7 +234,8 @@ public record PoolConfig(
         pool.denied,
         pool.rates,
         pool.catalog == null ? null : pool.catalog.in(folder),
-        pool.warehouse);
+        pool.warehouse,
+        pool.sql);
   }
 
   public PoolConfig with(Workers newWorkers) {
@@ -200,7 +250,8 @@ public record PoolConfig(
         denied,
         rates,
         catalog,
-        warehouse);
+        warehouse,
+        sql);
   }
 
   /** The same, with what was in one folder in another. What was denied there stays so. */
@@ -221,7 +272,8 @@ public record PoolConfig(
         Stream.concat(denied.stream(), denied.stream().map(move)).distinct().toList(),
         rates,
         catalog,
-        warehouse);
+        warehouse,
+        sql);
   }
 
   public NodeCredentials loadCredentials() {
@@ -257,6 +309,7 @@ public record PoolConfig(
   public ClusterFile clusterFile(@Nullable String authority, List<ClusterFile.Node> nodes) {
     CoordinatorConfig any = coordinator(coordinators.getFirst().name(), Path.of(credentials));
     List<String> urls = coordinators.stream().map(member -> member.url(authority != null)).toList();
-    return new ClusterFile(ClusterFile.VERSION, urls, any.operatorToken(), authority, nodes);
+    return new ClusterFile(
+        ClusterFile.VERSION, urls, any.operatorToken(), authority, nodes, sqlServers());
   }
 }

@@ -130,7 +130,8 @@ class PoolConfigTest {
         List.of(),
         null,
         null,
-        null);
+        null,
+        List.of());
   }
 
   @ParameterizedTest

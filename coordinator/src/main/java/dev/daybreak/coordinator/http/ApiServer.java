@@ -22,9 +22,6 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Traces;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.wire.TlsFiles;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
@@ -94,13 +91,8 @@ public final class ApiServer implements AutoCloseable {
   }
 
   private static HttpsServer secure(InetSocketAddress address, TlsFiles tls) throws IOException {
-    var context =
-        (JdkSslContext)
-            SslContextBuilder.forServer(tls.certificate().toFile(), tls.key().toFile())
-                .sslProvider(SslProvider.JDK)
-                .build();
     HttpsServer server = HttpsServer.create(address, BACKLOG);
-    server.setHttpsConfigurator(new HttpsConfigurator(context.context()));
+    server.setHttpsConfigurator(new HttpsConfigurator(tls.forServer()));
     return server;
   }
 

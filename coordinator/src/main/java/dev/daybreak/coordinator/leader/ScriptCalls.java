@@ -217,7 +217,8 @@ public final class ScriptCalls {
       case null -> {}
       case Bound.SessionChange _ ->
           throw new IllegalStateException("Binding goes on after a change of the session");
-      case Bound.Rows(Query query) -> jobs.returning(query);
+      case Bound.Rows(Query query) ->
+          jobs.returning(Returned.of(query, call.script().submission(), next.session()));
       case Bound.Listing listing ->
           jobs.returning(KnownRows.queryOf(listing, formatOf(call.script().submission())));
       case Bound.Assignment(String variable, Query query) -> {
@@ -289,11 +290,15 @@ public final class ScriptCalls {
     }
 
     void returning(Query query) {
+      returning(new Returned(query, columnsOf(query.select().fields())));
+    }
+
+    void returning(Returned result) {
       add(
-          planning.resultOf(nextId(), query.format()),
-          query,
+          planning.resultOf(nextId(), result.query().format()),
+          result.query(),
           null,
-          columnsOf(query.select().fields()));
+          result.columns());
     }
 
     void writing(Bound.Write write) {

@@ -7,6 +7,7 @@ import dev.daybreak.api.Rows;
 import dev.daybreak.api.Submission;
 import dev.daybreak.coordinator.host.Leadership;
 import dev.daybreak.coordinator.leader.BlockingCalls;
+import dev.daybreak.coordinator.leader.Returned;
 import dev.daybreak.coordinator.leader.ScriptCalls;
 import dev.daybreak.coordinator.leader.ScriptPlanning;
 import dev.daybreak.coordinator.log.Blob;
@@ -104,17 +105,21 @@ record ScriptIntake(SqlScripts scripts, BlockingCalls calls, Sessions sessions) 
     }
     boolean changed = !next.session().equals(session);
     OutputFormat format = ScriptCalls.formatOf(job.submission());
-    Bound work =
-        next.work() instanceof Bound.Rows(Query query)
-                && KnownRows.of(query).orElse(null) instanceof Bound known
-                && terms.takesAnswer()
-                && format == OutputFormat.CSV
-            ? known
-            : next.work();
+    Bound work = next.work();
+    Query query =
+        switch (work) {
+          case Bound.Rows(Query asked) -> asked;
+          case Bound.Listing listing -> KnownRows.queryOf(listing, format);
+          case null, default -> null;
+        };
+    Returned returned = query == null ? null : Returned.of(query, job.submission(), next.session());
     Rows rows =
-        work instanceof Bound.Listing listing && format == OutputFormat.CSV
-            ? rowsOf(listing)
-            : null;
+        returned == null || !returned.query().equals(query) || format != OutputFormat.CSV
+            ? null
+            : rowsOf(
+                work instanceof Bound.Listing listing
+                    ? listing
+                    : KnownRows.of(returned.query()).orElse(null));
     if (terms.takesAnswer() && (work == null || rows != null)) {
       String after = changed ? sessions.seal(job.team(), ScriptCalls.pack(next.session())) : null;
       return Optional.of(new Prepared.Answered(new Outcome(null, after, rows)));
@@ -123,14 +128,11 @@ record ScriptIntake(SqlScripts scripts, BlockingCalls calls, Sessions sessions) 
       // Only a script's record keeps the session that its client will ask for.
       return Optional.empty();
     }
-    return switch (work) {
-      case Bound.Rows(Query query) -> Optional.of(plain(whole, query));
-      case Bound.Listing listing -> Optional.of(plain(whole, KnownRows.queryOf(listing, format)));
-      case null, default -> Optional.empty();
-    };
+    return Optional.ofNullable(returned).map(result -> plain(whole, result));
   }
 
-  private Prepared plain(Change.Submitted whole, Query query) {
+  private Prepared plain(Change.Submitted whole, Returned result) {
+    Query query = result.query();
     String id = whole.job();
     String output = scripts.resultOf(id, query.format());
     Submission asked = whole.submission();
@@ -144,7 +146,7 @@ record ScriptIntake(SqlScripts scripts, BlockingCalls calls, Sessions sessions) 
             whole.at(),
             whole.confined(),
             null,
-            ScriptCalls.columnsOf(query.select().fields()));
+            result.columns());
     return new Prepared.Job(
         List.of(
             submitted,
@@ -152,8 +154,11 @@ record ScriptIntake(SqlScripts scripts, BlockingCalls calls, Sessions sessions) 
                 id, calls.plans().keep(id, query), InputDigest.of(job, output, query))));
   }
 
-  /** Null if they are too many for one answer. */
-  private static @Nullable Rows rowsOf(Bound.Listing listing) {
+  /** Null if they need a job after all. */
+  private static @Nullable Rows rowsOf(Bound.@Nullable Listing listing) {
+    if (listing == null || !KnownRows.isPlain(listing)) {
+      return null;
+    }
     List<List<@Nullable String>> rows = KnownRows.textOf(listing);
     long characters =
         rows.stream()

@@ -1,0 +1,261 @@
+"""PyHive, SQLAlchemy and Hive's JDBC driver, on real pools. `scripts/check-clients` runs these."""
+
+import base64
+import json
+import os
+import signal
+import socket
+import ssl
+import struct
+import subprocess
+from collections.abc import Iterator
+from datetime import datetime
+from decimal import Decimal
+from pathlib import Path
+from urllib.error import HTTPError
+from urllib.request import Request, urlopen
+
+import pytest
+import sqlalchemy
+from conftest import Cluster, until
+from pyhive import hive
+from TCLIService.ttypes import TGetOperationStatusReq, TOperationState, TStatusCode
+from thrift.transport.THttpClient import THttpClient
+from thrift.transport.TSSLSocket import TSSLSocket
+from thrift.transport.TTransport import TTransportException
+from thrift_sasl import TSaslClientTransport
+from tls_pool import TlsPool, free_ports
+
+from daybreak import State
+
+FROM_DBT = '/* {"app": "dbt", "dbt_version": "1.11.7", "node_id": "model.shop.log"} */\n'
+EVERY_TYPE = """SELECT true, 1Y, 2S, 3, 4L, 1.5F, double('-inf'), 0.25, 'a,"b"', DATE '2026-01-02',
+    TIMESTAMP '2026-01-02 03:04:05.678', X'00FF', array(1, NULL), map('k', 'v'), named_struct('a', int(NULL)), NULL"""
+
+
+@pytest.fixture(scope="module")
+def pool(tmp_path_factory) -> Iterator[Cluster]:
+    cluster = Cluster(tmp_path_factory.mktemp("pool"))
+    shape = ("--workers", 2, "--slots", 2, "--memory", "512m", "--warehouse", cluster.folder / "warehouse", "--sql")
+    cluster.command("up", "--dir", cluster.file.parent, *shape)
+    yield cluster
+    cluster.command("down", "--dir", cluster.file.parent)
+
+
+def follower(pool):
+    leader = pool.leader()
+    return next(server for server in pool.description["sql"] if server["name"] != leader)
+
+
+def connect(pool, transport="binary", token=None, **options):
+    server, token = follower(pool), token or pool.description["token"]
+    if transport == "binary":
+        return hive.connect(server["host"], server["port"], username="token", password=token, auth="CUSTOM", **options)
+    return over_http(THttpClient(f"http://{server['host']}:{server['http_port']}/sql/protocolv1/o/0/pool"), token)
+
+
+def over_http(transport, token):
+    transport.setCustomHeaders({"Authorization": "Basic " + base64.b64encode(f"token:{token}".encode()).decode()})
+    return hive.connect(thrift_transport=transport)
+
+
+def run(connection, sql):
+    cursor = connection.cursor()
+    cursor.execute(sql)
+    return cursor.fetchall()
+
+
+def start(connection, sql):
+    cursor = connection.cursor()
+    cursor.execute(sql, async_=True)
+    return cursor
+
+
+def end_of(cursor):
+    while (state := cursor.poll().operationState) == TOperationState.RUNNING_STATE:
+        pass
+    return state
+
+
+@pytest.mark.parametrize("transport", ["binary", "http"])
+def test_every_type_and_page_arrives(pool, transport):
+    connection = connect(pool, transport)
+    run(connection, "SET TIME ZONE 'Asia/Tokyo'")
+    numbers = (True, 1, 2, 3, 4, 1.5, float("-inf"), Decimal("0.25"))
+    others = ('a,"b"', "2026-01-02", datetime(2026, 1, 2, 3, 4, 5, 678000), b"\0\xff")
+    assert run(connection, EVERY_TYPE) == [(*numbers, *others, "[1,null]", '{"k":"v"}', '{"a":null}', None)]
+    assert run(connection, "SELECT id, nullif(id % 3, 0) FROM range(99999)") == [
+        (n, n % 3 or None) for n in range(99999)
+    ]
+    with pytest.raises(hive.OperationalError, match="TABLE_OR_VIEW_NOT_FOUND"):
+        run(connection, "SELECT * FROM absent")
+
+
+def test_sqlalchemy_lists_schemas_tables_and_columns(pool):
+    run(
+        connect(pool),
+        "CREATE SCHEMA alchemy; CREATE TABLE alchemy.days (ts TIMESTAMP, n INT) PARTITIONED BY (days(ts))",
+    )
+    server = follower(pool)
+    url = f"hive://token:{pool.description['token']}@{server['host']}:{server['port']}/alchemy?auth=CUSTOM"
+    inspector = sqlalchemy.inspect(sqlalchemy.create_engine(url))
+    assert {"alchemy", "default"} <= set(inspector.get_schema_names())
+    assert inspector.get_table_names("alchemy") == ["days"]
+    assert [column["name"] for column in inspector.get_columns("days", "alchemy")] == ["ts", "n"]
+    assert not inspector.has_table("absent", "alchemy")
+
+
+@pytest.mark.parametrize("transport", ["binary", "http"])
+def test_hives_jdbc_driver_lists_reads_and_cancels(pool, transport):
+    run(
+        connect(pool),
+        """CREATE SCHEMA IF NOT EXISTS jdbc; CREATE OR REPLACE TABLE jdbc.prices (sku STRING, price DECIMAL(9,2));
+        CREATE OR REPLACE VIEW jdbc.skus AS SELECT sku FROM jdbc.prices""",
+    )
+    server = follower(pool)
+    place = (
+        f"{server['port']}/jdbc" if transport == "binary" else f"{server['http_port']}/;transportMode=http;httpPath=sql"
+    )
+    java = [
+        Path(os.environ["JAVA_HOME"], "bin/java"),
+        "-cp",
+        os.environ["HIVE_JDBC"],
+        Path(__file__).parent / "JdbcCheck.java",
+    ]
+    seen = subprocess.check_output(
+        [*java, f"jdbc:hive2://{server['host']}:{place}", pool.description["token"], EVERY_TYPE], text=True
+    )
+    assert seen.splitlines() == [
+        *(
+            "Daybreak",
+            "jdbc",
+            "prices TABLE",
+            "skus VIEW",
+            "sku 12 STRING null",
+            "price 3 DECIMAL(9,2) 9",
+            "TABLE",
+            "VIEW",
+        ),
+        *(
+            "boolean true",
+            "tinyint 1",
+            "smallint 2",
+            "int 3",
+            "bigint 4",
+            "float 1.5",
+            "double -Infinity",
+            "decimal 0.25",
+        ),
+        *('string a,"b"', "date 2026-01-02", "timestamp 2026-01-02 03:04:05.678", "binary 00ff", "array [1,null]"),
+        *(
+            'map {"k":"v"}',
+            'struct {"a":null}',
+            "int null",
+            "Query was cancelled. [CANCELLED] Cancelled by an operator.",
+        ),
+    ]
+
+
+@pytest.mark.parametrize("transport", ["binary", "http"])
+def test_only_dbts_repeat_of_an_open_insert_acts_once(pool, transport):
+    connection = connect(pool, transport)
+    run(connection, f"CREATE TABLE log_{transport} (n INT)")
+
+    def insert(n, mark=FROM_DBT):
+        return start(connection, f"{mark}insert into table log_{transport} select {n}")
+
+    lost_poll, repeat = insert(1), insert(1)
+    lost_poll.close()
+    assert end_of(repeat) == TOperationState.FINISHED_STATE
+    for cursor in insert(2, mark=""), insert(2, mark=""):
+        end_of(cursor)
+    for _ in range(2):
+        end_of(closed := insert(3))
+        closed.close()
+    # Only over HTTP can an answer that was sent be lost, and the connection go on.
+    for _ in range(2):
+        end_of(insert(4))
+    fours = [4] if transport == "http" else [4, 4]
+    assert [n for (n,) in run(connection, f"SELECT n FROM log_{transport}")] == [1, 2, 2, 3, 3, *fours]
+
+
+def test_a_team_reaches_only_its_own(pool):
+    run(connect(pool), "CREATE SCHEMA red; CREATE SCHEMA blue; CREATE TABLE blue.secret (n INT)")
+    folder = pool.folder / "warehouse" / "red"
+    pool.command("team", "grant", "red", "--read", folder, "--write", folder)
+    pool.command("token", "create", "red", "--output", pool.folder / "red.json")
+    token = json.loads((pool.folder / "red.json").read_text())["token"]
+    red = connect(pool, token=token, configuration={"spark.sql.ansi.enabled": "false"})
+    assert run(red, "CREATE TABLE red.t AS SELECT CAST('x' AS INT) AS n; FROM red.t") == [(None,)]
+    with pytest.raises(hive.OperationalError, match="ACCESS_DENIED"):
+        run(red, "SELECT * FROM blue.secret")
+    # dbt's staging view would lie in `default`, which this team may not write.
+    run(red, f"{FROM_DBT}create or replace view t__dbt_tmp as select 7 as n")
+    assert run(red, "SELECT n FROM t__dbt_tmp") == [(7,)]
+
+    operator = connect(pool)
+    foreign = TGetOperationStatusReq(start(operator, "SELECT 1")._operationHandle)
+    assert operator.client.GetOperationStatus(foreign).status.statusCode == TStatusCode.SUCCESS_STATUS
+    assert red.client.GetOperationStatus(foreign).status.statusCode == TStatusCode.ERROR_STATUS
+    pool.command("token", "revoke", json.loads(pool.command("token", "list", "--json"))[0]["id"])
+    with pytest.raises(hive.OperationalError, match="UNAUTHENTICATED"):
+        run(red, "SELECT 1")
+    with pytest.raises(TTransportException, match="token as the password"):
+        connect(pool, token=token)
+
+
+def test_bad_frames_are_refused_and_an_abandoned_statement_is_cancelled(pool):
+    server, token = follower(pool), pool.description["token"]
+    login = f"\0token\0{token}".encode()
+    for frame in struct.pack(">i", 1 << 30), struct.pack(">i", 4) + b"\xff" * 4:
+        with socket.create_connection((server["host"], server["port"]), timeout=60) as raw:
+            raw.sendall(b"\1\0\0\0\5PLAIN\2" + struct.pack(">i", len(login)) + login + frame)
+            assert raw.makefile("rb").read() == b"\5\0\0\0\0"
+    for password, status in (token, 400), ("wrong", 401):
+        url = f"http://{server['host']}:{server['http_port']}/"
+        with pytest.raises(HTTPError) as refusal:
+            urlopen(Request(url, b"\xff" * 9, {"Authorization": f"Bearer {password}"}))
+        assert refusal.value.code == status
+
+    connection = connect(pool)
+    pool.hold_work()
+    start(connection, "SELECT count(*) FROM range(1000)")
+    job = until(lambda: next((job for job in pool.client.jobs() if not job.state.ended), None))
+    connection._transport.close()
+    assert pool.client.wait(job.id).state is State.CANCELLED
+    pool.release_work()
+
+
+def test_a_connection_outlives_the_leader(pool):
+    connection = connect(pool)
+    run(connection, "CREATE TABLE kept (n INT); DECLARE n INT; SET VAR n = (SELECT count(*) + 5 FROM range(2))")
+    run(connection, "CREATE TEMP VIEW seven AS SELECT n AS m")
+    pool.hold_work()
+    insert = start(connection, "INSERT INTO kept SELECT m FROM seven")
+    until(lambda: any(job.state is State.RUNNING for job in pool.client.jobs()))
+    pool.signal(pool.leader(), signal.SIGKILL)
+    pool.release_work()
+    assert ("kept", "default", False) in run(connection, "SHOW TABLES")
+    assert end_of(insert) == TOperationState.FINISHED_STATE
+    assert run(connection, "SELECT * FROM kept UNION ALL SELECT * FROM seven") == [(7,), (7,)]
+    pool.command("up", "--dir", pool.file.parent)
+
+
+def test_a_pool_with_certificates_serves_both_ports_with_tls(tmp_path):
+    pool = TlsPool(tmp_path)
+    port, http_port = free_ports(2)
+    sql = [{"name": "c2", "port": port, "http_port": http_port}]
+    pool.config.write_text(json.dumps(json.loads(pool.config.read_text()) | {"sql": sql}))
+    trust = ssl.create_default_context(cafile=pool.file.parent / pool.description["authority"])
+    token = pool.description["token"]
+    try:
+        pool.start()
+        secure = TSSLSocket("127.0.0.1", port, ssl_context=trust, validate_callback=lambda *_: None)
+        sasl = TSaslClientTransport(
+            lambda: hive.get_installed_sasl("", "PLAIN", "hive", "token", token), "PLAIN", secure
+        )
+        assert run(hive.connect(thrift_transport=sasl), "SELECT 1") == [(1,)]
+        https = THttpClient(f"https://127.0.0.1:{http_port}/sql", ssl_context=trust)
+        assert run(over_http(https, token), "SELECT 2") == [(2,)]
+    finally:
+        pool.kill(*pool.processes)

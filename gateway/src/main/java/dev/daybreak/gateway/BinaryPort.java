@@ -1,0 +1,156 @@
+package dev.daybreak.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.daybreak.api.client.UnreachableException;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.SSLContext;
+import org.apache.thrift.TException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Thrift's SASL transport, with the mechanism PLAIN. Thrift's own class allocates whatever length a
+ * stranger names, and the JDK has no server for PLAIN, so the two messages are read here.
+ */
+final class BinaryPort implements Closeable {
+  private static final int BACKLOG = 1024;
+  private static final int MAX_SOCKETS = 2 * Connections.MAX_OF_ALL;
+  private static final int MAX_LOGIN_BYTES = 4096;
+  private static final Duration LOGIN_WITHIN = Duration.ofSeconds(10);
+  private static final byte START = 1;
+  private static final byte BAD = 3;
+  private static final byte COMPLETE = 5;
+
+  private final ServerSocket listener;
+  private final Logins logins;
+  private final Connections connections;
+  private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+
+  BinaryPort(
+      InetSocketAddress address, @Nullable SSLContext tls, Logins logins, Connections connections)
+      throws IOException {
+    this.logins = logins;
+    this.connections = connections;
+    listener = tls == null ? new ServerSocket() : tls.getServerSocketFactory().createServerSocket();
+    listener.bind(address, BACKLOG);
+    Thread.startVirtualThread(this::accept);
+  }
+
+  private void accept() {
+    while (!listener.isClosed()) {
+      try {
+        Socket socket = listener.accept();
+        if (sockets.size() < MAX_SOCKETS) {
+          sockets.add(socket);
+          Thread.startVirtualThread(() -> serve(socket));
+        } else {
+          socket.close();
+        }
+      } catch (IOException _) {
+        // The listener is closed, or the process has no descriptor to spare just now.
+        LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+      }
+    }
+  }
+
+  private void serve(Socket socket) {
+    try (socket) {
+      socket.setTcpNoDelay(true);
+      socket.setKeepAlive(true);
+      socket.setSoTimeout((int) Connections.IDLE_FOR.toMillis());
+      var in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+      var out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+      if (logIn(socket, in, out) instanceof Login login) {
+        var service = new HiveService(login, connections, false);
+        try {
+          while (!socket.isClosed()) {
+            write(out, service.process(read(in, HiveService.MAX_MESSAGE_BYTES)));
+          }
+        } finally {
+          service.closeSessions();
+        }
+      }
+    } catch (IOException | TException | RuntimeException | StackOverflowError _) {
+      // The client has left, or has sent what is no message.
+    } finally {
+      sockets.remove(socket);
+    }
+  }
+
+  private @Nullable Login logIn(Socket socket, DataInputStream in, DataOutputStream out)
+      throws IOException {
+    String[] parts = credentials(socket, in);
+    String refusal = "Log in with SASL PLAIN, and a token as the password.";
+    try {
+      if (parts.length == 3 && logins.check(parts[2]).orElse(null) instanceof Login login) {
+        out.writeByte(COMPLETE);
+        write(out, new byte[0]);
+        return login;
+      }
+    } catch (UnreachableException _) {
+      refusal = "The pool has no leader. Try again later.";
+    }
+    out.writeByte(BAD);
+    write(out, refusal.getBytes(UTF_8));
+    return null;
+  }
+
+  /** The identity to act as, the user and the password; none for any other mechanism. */
+  private static String[] credentials(Socket socket, DataInputStream in) throws IOException {
+    Thread late = Thread.startVirtualThread(() -> closeWhenLate(socket));
+    try {
+      if (in.readByte() != START || !new String(read(in, MAX_LOGIN_BYTES), UTF_8).equals("PLAIN")) {
+        return new String[0];
+      }
+      in.skipNBytes(1);
+      return new String(read(in, MAX_LOGIN_BYTES), UTF_8).split("\0", -1);
+    } finally {
+      late.interrupt();
+    }
+  }
+
+  private static void closeWhenLate(Socket socket) {
+    try {
+      Thread.sleep(LOGIN_WITHIN);
+      socket.close();
+    } catch (InterruptedException | IOException _) {
+      // It has come in time, or is gone.
+    }
+  }
+
+  /** Memory is taken only as the bytes come. */
+  private static byte[] read(DataInputStream in, int most) throws IOException {
+    int length = in.readInt();
+    byte[] frame = in.readNBytes(length < 0 || length > most ? 0 : length);
+    if (frame.length != length) {
+      throw new IOException("A frame is too long, or was cut short");
+    }
+    return frame;
+  }
+
+  private static void write(DataOutputStream out, byte[] frame) throws IOException {
+    out.writeInt(frame.length);
+    out.write(frame);
+    out.flush();
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+}

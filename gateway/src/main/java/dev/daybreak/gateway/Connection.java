@@ -1,0 +1,159 @@
+package dev.daybreak.gateway;
+
+import dev.daybreak.api.Outcome;
+import dev.daybreak.api.Rows;
+import dev.daybreak.api.Submission;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One client's session: what its statements have set, and its open operations. Thread-safe. */
+final class Connection {
+  /** Beyond this the oldest that has ended is closed, since dbt closes none. */
+  static final int MAX_OPERATIONS = 100;
+
+  final UUID id = UUID.randomUUID();
+  final Login login;
+  private final @Nullable String team;
+  private final Quota bytes;
+  private final Map<UUID, Connection> byOperation;
+  private final Map<UUID, Operation> operations = new LinkedHashMap<>();
+  private @Nullable String session;
+  private @Nullable Operation last;
+  private boolean closed;
+  private volatile long usedNanos = System.nanoTime();
+
+  /** The team is null for the token's own. */
+  Connection(Login login, @Nullable String team, Quota bytes, Map<UUID, Connection> byOperation) {
+    this.login = login;
+    this.team = team;
+    this.bytes = bytes;
+    this.byOperation = byOperation;
+  }
+
+  void touch() {
+    usedNanos = System.nanoTime();
+  }
+
+  boolean isIdleFor(Duration time) {
+    return System.nanoTime() - usedNanos >= time.toNanos();
+  }
+
+  /** Counts what an operation holds against the team. A negative amount is given back. */
+  void hold(long amount) {
+    if (amount > 0) {
+      bytes.take(login.payer(), amount);
+    } else {
+      bytes.give(login.payer(), -amount);
+    }
+  }
+
+  /**
+   * The request that runs statements in the session as it is now, once however often it is sent.
+   */
+  synchronized Outcome.Request requestFor(String sql) {
+    var submission =
+        new Submission(
+            sql,
+            Map.of(),
+            Map.of(),
+            Rows.SPARK_OUTPUT,
+            false,
+            team,
+            Dbt.nodeOf(sql).orElse("sql"),
+            UUID.randomUUID().toString(),
+            null,
+            List.of(),
+            null,
+            "spark");
+    return new Outcome.Request(submission, session);
+  }
+
+  synchronized void goOnIn(String next) {
+    if (!closed) {
+      hold(next.length() - (session == null ? 0L : session.length()));
+      session = next;
+    }
+  }
+
+  /**
+   * Starts a statement, unless it is dbt's repeat of the last one.
+   *
+   * @param repliesMayBeLost whether the client may not have got an answer that was sent
+   */
+  synchronized UUID execute(String sql, boolean repliesMayBeLost) {
+    if (last != null
+        && operations.containsValue(last)
+        && Dbt.repeats(sql, last, repliesMayBeLost)) {
+      return add(last);
+    }
+    return start(sql, run -> run.execute(Dbt.withOwnStagingView(sql)));
+  }
+
+  /** Starts work that gives rows, in the background. */
+  synchronized UUID start(String sql, Function<StatementRun, Result> work) {
+    if (closed) {
+      throw new JobException(ErrorCode.CANCELLED, "The session is closed.");
+    }
+    makeRoomFor(1);
+    var operation = new Operation(sql, this);
+    last = operation;
+    operation.start(work);
+    return add(operation);
+  }
+
+  private UUID add(Operation operation) {
+    UUID handle = UUID.randomUUID();
+    operations.put(handle, operation);
+    byOperation.put(handle, this);
+    makeRoomFor(0);
+    return handle;
+  }
+
+  private void makeRoomFor(int more) {
+    while (operations.size() + more > MAX_OPERATIONS) {
+      close(
+          operations.entrySet().stream()
+              .filter(
+                  each ->
+                      each.getValue().hasEnded()
+                          || Collections.frequency(operations.values(), each.getValue()) > 1)
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new JobException(
+                          ErrorCode.LIMIT_EXCEEDED,
+                          "A connection can run %d statements at once.".formatted(MAX_OPERATIONS)))
+              .getKey());
+    }
+  }
+
+  synchronized Operation get(UUID handle) {
+    if (!(operations.get(handle) instanceof Operation operation)) {
+      throw new JobException(ErrorCode.JOB_NOT_FOUND, "The operation is closed.");
+    }
+    return operation;
+  }
+
+  /** An operation that was repeated has several handles, and goes with the last. */
+  synchronized void close(UUID handle) {
+    byOperation.remove(handle);
+    if (operations.remove(handle) instanceof Operation operation
+        && !operations.containsValue(operation)) {
+      operation.close();
+    }
+  }
+
+  synchronized void close() {
+    List.copyOf(operations.keySet()).forEach(this::close);
+    goOnIn("");
+    closed = true;
+  }
+}

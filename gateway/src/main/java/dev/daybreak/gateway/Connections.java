@@ -1,0 +1,107 @@
+package dev.daybreak.gateway;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.hive.service.rpc.thrift.TOperationHandle;
+import org.apache.hive.service.rpc.thrift.TSessionHandle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The open sessions and their operations, by handle. Only the token that opened one reaches it.
+ * Thread-safe.
+ */
+final class Connections {
+  static final int MAX_OF_TEAM = 1000;
+  static final int MAX_OF_ALL = 4000;
+  static final Duration IDLE_FOR = Duration.ofHours(8);
+  private static final Duration CHECK_EVERY = Duration.ofMinutes(1);
+
+  private final Map<UUID, Connection> open = new ConcurrentHashMap<>();
+  private final Map<UUID, Connection> byOperation = new ConcurrentHashMap<>();
+  private final Quota count =
+      new Quota(
+          MAX_OF_TEAM,
+          MAX_OF_ALL,
+          "A coordinator serves %d connections, and %d of one team. Close some."
+              .formatted(MAX_OF_ALL, MAX_OF_TEAM));
+  private final Quota bytes;
+  private final Thread expiry = Thread.ofVirtual().unstarted(this::expire);
+
+  Connections(long heapBytes) {
+    bytes =
+        new Quota(
+            heapBytes / 16,
+            heapBytes / 8,
+            "Open statements, results and sessions take too much of this coordinator's memory. Close some.");
+  }
+
+  Connection open(Login login, @Nullable String team) {
+    count.take(login.payer(), 1);
+    var connection = new Connection(login, team, bytes, byOperation);
+    open.put(connection.id, connection);
+    return connection;
+  }
+
+  Connection get(@Nullable TSessionHandle handle, Login login) {
+    return own(open.get(Handles.idOf(handle)), login, "session");
+  }
+
+  Connection holding(@Nullable TOperationHandle handle, Login login) {
+    return own(byOperation.get(Handles.idOf(handle)), login, "operation");
+  }
+
+  private static Connection own(@Nullable Connection connection, Login login, String what) {
+    if (connection == null || !connection.login.has(login.token())) {
+      throw new JobException(
+          ErrorCode.JOB_NOT_FOUND,
+          "This coordinator has no such %s. It was closed, has expired, or was opened at another."
+              .formatted(what));
+    }
+    connection.touch();
+    return connection;
+  }
+
+  Optional<Login> loginWith(String token) {
+    return open.values().stream()
+        .map(connection -> connection.login)
+        .filter(login -> login.has(token))
+        .findAny();
+  }
+
+  /** Cancels what it still runs. */
+  void close(Connection connection) {
+    if (open.remove(connection.id) != null) {
+      connection.close();
+      count.give(connection.login.payer(), 1);
+    }
+  }
+
+  void closeThoseIdleFor(Duration time) {
+    open.values().stream().filter(connection -> connection.isIdleFor(time)).forEach(this::close);
+  }
+
+  void expireInBackground() {
+    expiry.start();
+  }
+
+  private void expire() {
+    try {
+      while (true) {
+        Thread.sleep(CHECK_EVERY);
+        closeThoseIdleFor(IDLE_FOR);
+      }
+    } catch (InterruptedException _) {
+      // The gateway is closed.
+    }
+  }
+
+  void close() {
+    expiry.interrupt();
+    open.values().forEach(this::close);
+  }
+}

@@ -1,0 +1,47 @@
+package dev.daybreak.gateway;
+
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * What dbt needs beyond the protocol. It marks each statement with its model, in a leading comment.
+ */
+final class Dbt {
+  private static final String COMMENT = "\\s*+/\\*[^*]*+\\*/";
+  private static final Pattern NODE =
+      Pattern.compile("\\s*+/\\*[^*]{0,2000}?\"node_id\": *\"([^\"*]{1,400})\"");
+  private static final Pattern STAGING_VIEW =
+      Pattern.compile(
+          "(?i)" + COMMENT + "\\s*+create or replace ()view `?\\w+__dbt_tmp`?\\s+as\\b");
+
+  private Dbt() {}
+
+  /** The model, test or seed that a statement is for. */
+  static Optional<String> nodeOf(String sql) {
+    Matcher node = NODE.matcher(sql);
+    return node.lookingAt() ? Optional.ofNullable(node.group(1)) : Optional.empty();
+  }
+
+  /**
+   * After a poll that got no answer, dbt sends its statement again, and leaves the first open. A
+   * client that has surely heard how the first ended means the second, as does one that has seen it
+   * fail.
+   */
+  static boolean repeats(String sql, Operation last, boolean repliesMayBeLost) {
+    return sql.equals(last.sql)
+        && nodeOf(sql).isPresent()
+        && (!last.endWasTold() || (repliesMayBeLost && last.mayHaveActed()));
+  }
+
+  /**
+   * A snapshot stages its rows in a stored view of {@code default}, which teams would share. It is
+   * used and dropped on the same connection, so a temporary view does the same.
+   */
+  static String withOwnStagingView(String sql) {
+    Matcher view = STAGING_VIEW.matcher(sql);
+    return view.lookingAt() && nodeOf(sql).isPresent()
+        ? sql.substring(0, view.start(1)) + "temporary " + sql.substring(view.start(1))
+        : sql;
+  }
+}

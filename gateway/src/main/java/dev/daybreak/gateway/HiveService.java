@@ -1,0 +1,431 @@
+package dev.daybreak.gateway;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.daybreak.api.Api;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import java.io.ByteArrayOutputStream;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.hive.service.rpc.thrift.TCLIService;
+import org.apache.hive.service.rpc.thrift.TCancelDelegationTokenReq;
+import org.apache.hive.service.rpc.thrift.TCancelDelegationTokenResp;
+import org.apache.hive.service.rpc.thrift.TCancelOperationReq;
+import org.apache.hive.service.rpc.thrift.TCancelOperationResp;
+import org.apache.hive.service.rpc.thrift.TCloseOperationReq;
+import org.apache.hive.service.rpc.thrift.TCloseOperationResp;
+import org.apache.hive.service.rpc.thrift.TCloseSessionReq;
+import org.apache.hive.service.rpc.thrift.TCloseSessionResp;
+import org.apache.hive.service.rpc.thrift.TDownloadDataReq;
+import org.apache.hive.service.rpc.thrift.TDownloadDataResp;
+import org.apache.hive.service.rpc.thrift.TExecuteStatementReq;
+import org.apache.hive.service.rpc.thrift.TExecuteStatementResp;
+import org.apache.hive.service.rpc.thrift.TFetchOrientation;
+import org.apache.hive.service.rpc.thrift.TFetchResultsReq;
+import org.apache.hive.service.rpc.thrift.TFetchResultsResp;
+import org.apache.hive.service.rpc.thrift.TGetCatalogsReq;
+import org.apache.hive.service.rpc.thrift.TGetCatalogsResp;
+import org.apache.hive.service.rpc.thrift.TGetColumnsReq;
+import org.apache.hive.service.rpc.thrift.TGetColumnsResp;
+import org.apache.hive.service.rpc.thrift.TGetCrossReferenceReq;
+import org.apache.hive.service.rpc.thrift.TGetCrossReferenceResp;
+import org.apache.hive.service.rpc.thrift.TGetDelegationTokenReq;
+import org.apache.hive.service.rpc.thrift.TGetDelegationTokenResp;
+import org.apache.hive.service.rpc.thrift.TGetFunctionsReq;
+import org.apache.hive.service.rpc.thrift.TGetFunctionsResp;
+import org.apache.hive.service.rpc.thrift.TGetInfoReq;
+import org.apache.hive.service.rpc.thrift.TGetInfoResp;
+import org.apache.hive.service.rpc.thrift.TGetInfoValue;
+import org.apache.hive.service.rpc.thrift.TGetOperationStatusReq;
+import org.apache.hive.service.rpc.thrift.TGetOperationStatusResp;
+import org.apache.hive.service.rpc.thrift.TGetPrimaryKeysReq;
+import org.apache.hive.service.rpc.thrift.TGetPrimaryKeysResp;
+import org.apache.hive.service.rpc.thrift.TGetQueryIdReq;
+import org.apache.hive.service.rpc.thrift.TGetQueryIdResp;
+import org.apache.hive.service.rpc.thrift.TGetResultSetMetadataReq;
+import org.apache.hive.service.rpc.thrift.TGetResultSetMetadataResp;
+import org.apache.hive.service.rpc.thrift.TGetSchemasReq;
+import org.apache.hive.service.rpc.thrift.TGetSchemasResp;
+import org.apache.hive.service.rpc.thrift.TGetTableTypesReq;
+import org.apache.hive.service.rpc.thrift.TGetTableTypesResp;
+import org.apache.hive.service.rpc.thrift.TGetTablesReq;
+import org.apache.hive.service.rpc.thrift.TGetTablesResp;
+import org.apache.hive.service.rpc.thrift.TGetTypeInfoReq;
+import org.apache.hive.service.rpc.thrift.TGetTypeInfoResp;
+import org.apache.hive.service.rpc.thrift.TOpenSessionReq;
+import org.apache.hive.service.rpc.thrift.TOpenSessionResp;
+import org.apache.hive.service.rpc.thrift.TOperationHandle;
+import org.apache.hive.service.rpc.thrift.TOperationState;
+import org.apache.hive.service.rpc.thrift.TOperationType;
+import org.apache.hive.service.rpc.thrift.TProtocolVersion;
+import org.apache.hive.service.rpc.thrift.TRenewDelegationTokenReq;
+import org.apache.hive.service.rpc.thrift.TRenewDelegationTokenResp;
+import org.apache.hive.service.rpc.thrift.TSessionHandle;
+import org.apache.hive.service.rpc.thrift.TSetClientInfoReq;
+import org.apache.hive.service.rpc.thrift.TSetClientInfoResp;
+import org.apache.hive.service.rpc.thrift.TStatus;
+import org.apache.hive.service.rpc.thrift.TStatusCode;
+import org.apache.hive.service.rpc.thrift.TUploadDataReq;
+import org.apache.hive.service.rpc.thrift.TUploadDataResp;
+import org.apache.thrift.TApplicationException;
+import org.apache.thrift.TException;
+import org.apache.thrift.protocol.TBinaryProtocol;
+import org.apache.thrift.transport.TIOStreamTransport;
+import org.apache.thrift.transport.TMemoryInputTransport;
+import org.jspecify.annotations.Nullable;
+
+/** HiveServer2's calls, for one socket or one HTTP request. */
+final class HiveService implements TCLIService.Iface {
+  static final int MAX_MESSAGE_BYTES = 2 << 20;
+  private static final int MAX_ITEMS = 1000;
+  private static final short ROWS = 0;
+
+  /**
+   * dbt sleeps for seconds between polls. Others wait on their socket, and cannot cancel meanwhile.
+   */
+  private static final Duration DBT_POLL = Duration.ofSeconds(20);
+
+  private static final Duration POLL = Duration.ofMillis(500);
+  private static final Failure UNSUPPORTED =
+      new Failure(ErrorCode.NOT_SUPPORTED.name(), "This call is not supported.");
+
+  private final Login login;
+  private final Connections connections;
+  private final boolean overHttp;
+  private final Set<Connection> opened = new HashSet<>();
+  private final TCLIService.Processor<HiveService> processor = new TCLIService.Processor<>(this);
+
+  HiveService(Login login, Connections connections, boolean overHttp) {
+    this.login = login;
+    this.connections = connections;
+    this.overHttp = overHttp;
+  }
+
+  /** The reply to one message. It throws if that is malformed. */
+  byte[] process(byte[] message) throws TException {
+    var reply = new ByteArrayOutputStream();
+    processor.process(
+        new TBinaryProtocol(new TMemoryInputTransport(message), message.length, MAX_ITEMS),
+        new TBinaryProtocol(new TIOStreamTransport(reply)));
+    return reply.toByteArray();
+  }
+
+  /** Its socket is closed, so nobody is left to use the sessions. */
+  void closeSessions() {
+    opened.forEach(connections::close);
+  }
+
+  private static <R> R answer(Function<TStatus, R> reply, Consumer<R> fill) {
+    R made = reply.apply(new TStatus(TStatusCode.SUCCESS_STATUS));
+    try {
+      fill.accept(made);
+      return made;
+    } catch (RuntimeException e) {
+      return reply.apply(Failure.of(e).status());
+    }
+  }
+
+  @Override
+  public TOpenSessionResp OpenSession(TOpenSessionReq request) {
+    TProtocolVersion asked = request.getClient_protocol();
+    TProtocolVersion version =
+        asked == null || asked.getValue() > SessionOptions.NEWEST.getValue()
+            ? SessionOptions.NEWEST
+            : asked;
+    return answer(
+        status -> new TOpenSessionResp(status, version),
+        reply -> {
+          var options =
+              new SessionOptions(requireNonNullElse(request.getConfiguration(), Map.of()), version);
+          String setUp = options.statements();
+          Connection connection = connections.open(login, options.team());
+          try {
+            var _ = new StatementRun(connection).execute(setUp);
+          } catch (RuntimeException e) {
+            connections.close(connection);
+            throw e;
+          }
+          opened.add(connection);
+          reply.setSessionHandle(new TSessionHandle(Handles.of(connection.id)));
+          reply.setConfiguration(Map.of());
+        });
+  }
+
+  @Override
+  public TCloseSessionResp CloseSession(TCloseSessionReq request) {
+    return answer(
+        TCloseSessionResp::new,
+        _ -> {
+          Connection connection = connections.get(request.getSessionHandle(), login);
+          opened.remove(connection);
+          connections.close(connection);
+        });
+  }
+
+  @Override
+  public TGetInfoResp GetInfo(TGetInfoReq request) {
+    String value =
+        switch (request.getInfoType()) {
+          case CLI_SERVER_NAME, CLI_DBMS_NAME -> "Daybreak";
+          case CLI_DBMS_VER -> Api.VERSION;
+          case CLI_IDENTIFIER_QUOTE_CHAR -> "`";
+          case null, default -> "";
+        };
+    return answer(
+        status -> new TGetInfoResp(status, TGetInfoValue.stringValue(value)),
+        _ -> connections.get(request.getSessionHandle(), login).touch());
+  }
+
+  @Override
+  public TExecuteStatementResp ExecuteStatement(TExecuteStatementReq request) {
+    return answer(
+        TExecuteStatementResp::new,
+        reply -> {
+          Connection connection = connections.get(request.getSessionHandle(), login);
+          UUID handle = connection.execute(requireNonNull(request.getStatement()), overHttp);
+          Operation operation = connection.get(handle);
+          if (request.getQueryTimeout() > 0) {
+            operation.cancelAfter(
+                Duration.ofSeconds(Math.min(request.getQueryTimeout(), Integer.MAX_VALUE)));
+          }
+          reply.setOperationHandle(
+              request.isRunAsync() ? handleOf(handle) : onceEnded(connection, handle));
+        });
+  }
+
+  private static TOperationHandle onceEnded(Connection connection, UUID handle) {
+    Operation operation = connection.get(handle);
+    while (!operation.await(DBT_POLL)) {
+      connection.touch();
+    }
+    var _ = operation.tell();
+    if (operation.failure() instanceof Failure failure) {
+      connection.close(handle);
+      throw new Failure.Raised(failure.asHiveSaysIt(operation.sql));
+    }
+    return handleOf(handle);
+  }
+
+  private static TOperationHandle handleOf(UUID handle) {
+    return new TOperationHandle(Handles.of(handle), TOperationType.EXECUTE_STATEMENT, true);
+  }
+
+  private TOperationHandle ask(
+      @Nullable TSessionHandle session, Function<Metadata, Result> question) {
+    Connection connection = connections.get(session, login);
+    return onceEnded(
+        connection, connection.start("", run -> question.apply(new Metadata(run, connection))));
+  }
+
+  private Operation operation(@Nullable TOperationHandle handle) {
+    return connections.holding(handle, login).get(Handles.idOf(handle));
+  }
+
+  @Override
+  public TGetOperationStatusResp GetOperationStatus(TGetOperationStatusReq request) {
+    return answer(
+        TGetOperationStatusResp::new,
+        reply -> {
+          Operation operation = operation(request.getOperationHandle());
+          var _ = operation.await(Dbt.nodeOf(operation.sql).isPresent() ? DBT_POLL : POLL);
+          TOperationState state = operation.tell();
+          reply.setOperationState(state);
+          reply.setHasResultSet(true);
+          if (state != TOperationState.RUNNING_STATE
+              && operation.failure() instanceof Failure failure) {
+            reply.setErrorMessage(failure.text());
+            reply.setSqlState(failure.sqlState());
+          }
+        });
+  }
+
+  @Override
+  public TCancelOperationResp CancelOperation(TCancelOperationReq request) {
+    return answer(TCancelOperationResp::new, _ -> operation(request.getOperationHandle()).cancel());
+  }
+
+  @Override
+  public TCloseOperationResp CloseOperation(TCloseOperationReq request) {
+    TOperationHandle handle = request.getOperationHandle();
+    return answer(
+        TCloseOperationResp::new,
+        _ -> connections.holding(handle, login).close(Handles.idOf(handle)));
+  }
+
+  @Override
+  public TGetResultSetMetadataResp GetResultSetMetadata(TGetResultSetMetadataReq request) {
+    return answer(
+        TGetResultSetMetadataResp::new,
+        reply ->
+            reply.setSchema(
+                RowSets.schemaOf(operation(request.getOperationHandle()).rows().columns)));
+  }
+
+  @Override
+  public TFetchResultsResp FetchResults(TFetchResultsReq request) {
+    return answer(
+        TFetchResultsResp::new,
+        reply -> {
+          Operation operation = operation(request.getOperationHandle());
+          if (request.getFetchType() != ROWS) {
+            // The log, which Beeline shows, is empty.
+            reply.setResults(RowSets.of(Result.NONE.first().columns(), List.of(), 0));
+            reply.setHasMoreRows(false);
+            return;
+          }
+          Cursor rows = operation.rows();
+          long offset = rows.position();
+          TFetchOrientation way = request.getOrientation();
+          if (way != TFetchOrientation.FETCH_NEXT
+              && !(way == TFetchOrientation.FETCH_FIRST && offset == 0)) {
+            throw new JobException(ErrorCode.NOT_SUPPORTED, "A result can only be read forwards.");
+          }
+          reply.setResults(RowSets.of(rows.columns, rows.next(request.getMaxRows()), offset));
+          reply.setHasMoreRows(rows.hasMore());
+        });
+  }
+
+  @Override
+  public TGetQueryIdResp GetQueryId(TGetQueryIdReq request) {
+    try {
+      return new TGetQueryIdResp(
+          requireNonNullElse(operation(request.getOperationHandle()).job(), ""));
+    } catch (JobException _) {
+      return new TGetQueryIdResp("");
+    }
+  }
+
+  @Override
+  public TSetClientInfoResp SetClientInfo(TSetClientInfoReq request) {
+    return answer(
+        TSetClientInfoResp::new, _ -> connections.get(request.getSessionHandle(), login).touch());
+  }
+
+  @Override
+  public TGetTypeInfoResp GetTypeInfo(TGetTypeInfoReq request) {
+    return answer(
+        TGetTypeInfoResp::new,
+        reply -> reply.setOperationHandle(ask(request.getSessionHandle(), _ -> Metadata.types())));
+  }
+
+  @Override
+  public TGetCatalogsResp GetCatalogs(TGetCatalogsReq request) {
+    return answer(
+        TGetCatalogsResp::new,
+        reply ->
+            reply.setOperationHandle(ask(request.getSessionHandle(), _ -> Metadata.catalogs())));
+  }
+
+  @Override
+  public TGetSchemasResp GetSchemas(TGetSchemasReq request) {
+    return answer(
+        TGetSchemasResp::new,
+        reply ->
+            reply.setOperationHandle(
+                ask(request.getSessionHandle(), all -> all.schemas(request.getSchemaName()))));
+  }
+
+  @Override
+  public TGetTablesResp GetTables(TGetTablesReq request) {
+    return answer(
+        TGetTablesResp::new,
+        reply ->
+            reply.setOperationHandle(
+                ask(
+                    request.getSessionHandle(),
+                    all ->
+                        all.tables(
+                            request.getSchemaName(),
+                            request.getTableName(),
+                            request.getTableTypes()))));
+  }
+
+  @Override
+  public TGetTableTypesResp GetTableTypes(TGetTableTypesReq request) {
+    return answer(
+        TGetTableTypesResp::new,
+        reply ->
+            reply.setOperationHandle(ask(request.getSessionHandle(), _ -> Metadata.tableTypes())));
+  }
+
+  @Override
+  public TGetColumnsResp GetColumns(TGetColumnsReq request) {
+    return answer(
+        TGetColumnsResp::new,
+        reply ->
+            reply.setOperationHandle(
+                ask(
+                    request.getSessionHandle(),
+                    all ->
+                        all.columns(
+                            request.getSchemaName(),
+                            request.getTableName(),
+                            request.getColumnName()))));
+  }
+
+  @Override
+  public TGetFunctionsResp GetFunctions(TGetFunctionsReq request) {
+    return answer(
+        TGetFunctionsResp::new,
+        reply ->
+            reply.setOperationHandle(
+                ask(
+                    request.getSessionHandle(),
+                    all -> all.functions(request.getSchemaName(), request.getFunctionName()))));
+  }
+
+  @Override
+  public TGetPrimaryKeysResp GetPrimaryKeys(TGetPrimaryKeysReq request) {
+    return answer(
+        TGetPrimaryKeysResp::new,
+        reply ->
+            reply.setOperationHandle(ask(request.getSessionHandle(), _ -> Metadata.primaryKeys())));
+  }
+
+  @Override
+  public TGetCrossReferenceResp GetCrossReference(TGetCrossReferenceReq request) {
+    return answer(
+        TGetCrossReferenceResp::new,
+        reply ->
+            reply.setOperationHandle(ask(request.getSessionHandle(), _ -> Metadata.foreignKeys())));
+  }
+
+  @Override
+  public TGetDelegationTokenResp GetDelegationToken(TGetDelegationTokenReq request) {
+    var reply = new TGetDelegationTokenResp();
+    reply.setStatus(UNSUPPORTED.status());
+    return reply;
+  }
+
+  @Override
+  public TCancelDelegationTokenResp CancelDelegationToken(TCancelDelegationTokenReq request) {
+    var reply = new TCancelDelegationTokenResp();
+    reply.setStatus(UNSUPPORTED.status());
+    return reply;
+  }
+
+  @Override
+  public TRenewDelegationTokenResp RenewDelegationToken(TRenewDelegationTokenReq request) {
+    var reply = new TRenewDelegationTokenResp();
+    reply.setStatus(UNSUPPORTED.status());
+    return reply;
+  }
+
+  @Override
+  public TUploadDataResp UploadData(TUploadDataReq request) throws TException {
+    throw new TApplicationException(TApplicationException.UNKNOWN_METHOD, UNSUPPORTED.text());
+  }
+
+  @Override
+  public TDownloadDataResp DownloadData(TDownloadDataReq request) throws TException {
+    throw new TApplicationException(TApplicationException.UNKNOWN_METHOD, UNSUPPORTED.text());
+  }
+}

@@ -1,0 +1,106 @@
+package dev.daybreak.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import dev.daybreak.api.client.UnreachableException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Base64;
+import java.util.concurrent.Executors;
+import javax.net.ssl.SSLContext;
+import org.apache.thrift.TException;
+import org.jspecify.annotations.Nullable;
+
+/** Thrift over HTTP: each POST, to any path, is one message. */
+final class HttpPort implements Closeable {
+  private static final int BACKLOG = 1024;
+
+  private final HttpServer server;
+  private final Logins logins;
+  private final Connections connections;
+
+  HttpPort(
+      InetSocketAddress address, @Nullable SSLContext tls, Logins logins, Connections connections)
+      throws IOException {
+    this.logins = logins;
+    this.connections = connections;
+    if (tls == null) {
+      server = HttpServer.create(address, BACKLOG);
+    } else {
+      HttpsServer secure = HttpsServer.create(address, BACKLOG);
+      secure.setHttpsConfigurator(new HttpsConfigurator(tls));
+      server = secure;
+    }
+    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    server.createContext("/", this::serve);
+    server.start();
+  }
+
+  private void serve(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      try {
+        answer(exchange);
+      } catch (UnreachableException _) {
+        refuse(exchange, 503, "The pool has no leader. Try again later.");
+      } catch (TException | RuntimeException | StackOverflowError _) {
+        refuse(exchange, 400, "This is no message of HiveServer2's protocol.");
+      }
+    }
+  }
+
+  private void answer(HttpExchange exchange) throws IOException, TException {
+    if (!exchange.getRequestMethod().equals("POST")) {
+      refuse(exchange, 405, "This port serves HiveServer2's clients.");
+      return;
+    }
+    if (!(logins.recall(tokenOf(exchange)).orElse(null) instanceof Login login)) {
+      exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"Daybreak\"");
+      refuse(exchange, 401, "Give a token as the password.");
+      return;
+    }
+    byte[] message = exchange.getRequestBody().readNBytes(HiveService.MAX_MESSAGE_BYTES + 1);
+    if (message.length > HiveService.MAX_MESSAGE_BYTES) {
+      refuse(
+          exchange, 413, "A message can have %d bytes.".formatted(HiveService.MAX_MESSAGE_BYTES));
+      return;
+    }
+    send(
+        exchange,
+        200,
+        "application/x-thrift",
+        new HiveService(login, connections, true).process(message));
+  }
+
+  private static String tokenOf(HttpExchange exchange) {
+    String[] header =
+        requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "")
+            .split(" +", 2);
+    if (!header[0].equalsIgnoreCase("Basic")) {
+      return header[header.length - 1];
+    }
+    String pair = new String(Base64.getMimeDecoder().decode(header[header.length - 1]), UTF_8);
+    return pair.substring(pair.indexOf(':') + 1);
+  }
+
+  private static void refuse(HttpExchange exchange, int status, String why) throws IOException {
+    send(exchange, status, "text/plain", why.getBytes(UTF_8));
+  }
+
+  private static void send(HttpExchange exchange, int status, String type, byte[] body)
+      throws IOException {
+    exchange.getResponseHeaders().set("Content-Type", type);
+    exchange.sendResponseHeaders(status, body.length);
+    exchange.getResponseBody().write(body);
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+}

@@ -1,0 +1,30 @@
+package dev.daybreak.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.daybreak.api.client.Client;
+import java.security.MessageDigest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A token that the pool has accepted. The pool checks it again with each statement.
+ *
+ * @param team null for an operator
+ */
+record Login(String token, @Nullable String team, Client client) {
+  boolean has(String other) {
+    return MessageDigest.isEqual(token.getBytes(UTF_8), other.getBytes(UTF_8));
+  }
+
+  /** Whose limits it counts against. */
+  String payer() {
+    return requireNonNullElse(team, "");
+  }
+
+  /** Leaves out the token. */
+  @Override
+  public String toString() {
+    return "login of " + requireNonNullElse(team, "an operator");
+  }
+}

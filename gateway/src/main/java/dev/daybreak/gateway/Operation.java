@@ -1,0 +1,110 @@
+package dev.daybreak.gateway;
+
+import dev.daybreak.plan.ErrorCode;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.apache.hive.service.rpc.thrift.TOperationState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One statement, or one question about the catalog, from its start until it is closed. Thread-safe.
+ */
+final class Operation {
+  final String sql;
+  private final Connection connection;
+  private final StatementRun run;
+  private final CompletableFuture<Cursor> ended = new CompletableFuture<>();
+  private volatile boolean told;
+  private volatile boolean timedOut;
+
+  Operation(String sql, Connection connection) {
+    connection.hold(sql.length());
+    this.sql = sql;
+    this.connection = connection;
+    run = new StatementRun(connection);
+  }
+
+  void start(Function<StatementRun, Result> work) {
+    var _ =
+        ended.completeAsync(
+            () -> new Cursor(work.apply(run), connection), Thread::startVirtualThread);
+  }
+
+  void cancelAfter(Duration limit) {
+    Thread.startVirtualThread(
+        () -> {
+          if (!await(limit)) {
+            timedOut = true;
+            cancel();
+          }
+        });
+  }
+
+  /** Says whether it has ended within the time. */
+  boolean await(Duration limit) {
+    return ended
+        .handle((_, _) -> true)
+        .completeOnTimeout(false, limit.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+  }
+
+  boolean hasEnded() {
+    return ended.isDone();
+  }
+
+  /** Null unless it has ended so. */
+  @Nullable Failure failure() {
+    return ended.isCompletedExceptionally() ? Failure.of(ended.exceptionNow()) : null;
+  }
+
+  /** Its state, for a client that is about to be told. */
+  TOperationState tell() {
+    if (!hasEnded()) {
+      return TOperationState.RUNNING_STATE;
+    }
+    told = true;
+    if (!(failure() instanceof Failure failure)) {
+      return TOperationState.FINISHED_STATE;
+    }
+    if (failure.is(ErrorCode.CANCELLED)) {
+      return timedOut ? TOperationState.TIMEDOUT_STATE : TOperationState.CANCELED_STATE;
+    }
+    return TOperationState.ERROR_STATE;
+  }
+
+  boolean endWasTold() {
+    return told;
+  }
+
+  boolean mayHaveActed() {
+    return !(failure() instanceof Failure failure) || failure.is(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  /** Waits for its rows, or throws its failure. */
+  Cursor rows() {
+    var _ = ended.handle((_, _) -> true).join();
+    told = true;
+    if (failure() instanceof Failure failure) {
+      throw new Failure.Raised(failure);
+    }
+    return ended.resultNow();
+  }
+
+  @Nullable String job() {
+    return run.job();
+  }
+
+  void cancel() {
+    if (!hasEnded()) {
+      run.cancel();
+    }
+  }
+
+  void close() {
+    cancel();
+    connection.hold(-sql.length());
+    var _ = ended.thenAcceptAsync(Cursor::close, Thread::startVirtualThread);
+  }
+}
