@@ -121,6 +121,19 @@ class FewerMovesTest extends StagedQueries {
     assertThat(run.rowsOf(combining)).isLessThanOrEqualTo(50_000L * combining.splits().size());
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 0"})
+  void aSharedTableHasNoReplicasBesideALargerOne(boolean joined, int replicas) {
+    table("parcels" + joined, "SELECT i AS id, i % 97 AS kg FROM range(4500) t(i)");
+    String from = "parcels" + joined + (joined ? " JOIN hours USING (id)" : "");
+    String sql = "SELECT id, max(kg) AS kg FROM %s GROUP BY id".formatted(from);
+
+    assertThat(runRecorded(sql, new Sizing(32), 40, true).labelled("gather"))
+        .hasSize(joined ? 2 : 1)
+        .filteredOn(stage -> stage.replica() != null)
+        .hasSize(replicas);
+  }
+
   private static boolean finishesGroups(List<Stage> stages) {
     return stages.stream()
         .flatMap(stage -> Nodes.find(stage.program().root(), Node.Aggregate.class).stream())

@@ -3,6 +3,7 @@ package dev.daybreak.planner.stage;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.stage.PoolShape;
 import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.planner.cost.Spread;
 import dev.daybreak.planner.stage.KeyedScans.Target;
@@ -25,6 +26,7 @@ final class KeyFilters {
   /** A filter's holder may serve this many times what the filter drops on one worker. */
   private static final int SERVED_SHARES = 4;
 
+  private static final int TASKS_PER_SLOT = 2;
   private static final int BITS_PER_KEY = 12;
 
   /** A bit for each number of a range is quicker to test, so it may take this many times more. */
@@ -87,17 +89,18 @@ final class KeyFilters {
       bytes += cutter.estimator().bytes(target.rows());
       micros += cutter.costs().micros(target.rows());
     }
-    int workers = cutter.sizing().partOf(cutter.pool(), micros).workers();
+    PoolShape part = cutter.sizing().partOf(cutter.pool(), micros);
     Spread key = cutter.estimator().of(join.right()).column(join.rightKeys().getFirst());
     double span = key.max() - key.min();
     double bits =
         join.keys().size() == 1 && span < bloomBits(keyCount()) ? span : bloomBits(keyCount());
-    double served = (workers - 1) * bits / Byte.SIZE;
     double dropped = droppedShare * bytes;
-    return served <= dropped
-        && served
-            <= Math.max(
-                (double) cutter.sizing().quicklyServedBytes(), SERVED_SHARES * dropped / workers);
+    // On a busy pool, a short stage's tasks go to whichever workers have room.
+    int readers = Math.min(cutter.pool().workers(), TASKS_PER_SLOT * part.slots());
+    double mostServed =
+        Math.max((double) cutter.sizing().quicklyServedBytes(), SERVED_SHARES * dropped / readers);
+    return (part.workers() - 1) * bits / Byte.SIZE <= dropped
+        && (readers - 1) * bits / Byte.SIZE <= mostServed;
   }
 
   private static int bloomBits(double keys) {

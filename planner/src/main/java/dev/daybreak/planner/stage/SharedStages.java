@@ -152,7 +152,8 @@ public final class SharedStages {
     long[] bucketRows = cutter.summary(scattered).bucketRows();
     long total = cutter.summary(scattered).rows();
     int buckets = Math.max(bucketRows.length, buckets(total / laneRows));
-    Replica replica = replicaFor(query, exchange, cutter.estimator().table(rows));
+    Replica replica =
+        besideLarger(replicaFor(query, exchange, cutter.estimator().table(rows)), rows);
     long hotRows =
         Math.max(
             laneRows * LANES_PER_SCAN, HOT_SHARES * total / Math.max(1, exchange.pool().slots()));
@@ -224,6 +225,19 @@ public final class SharedStages {
     int owners = (int) (workers / (workers / fewest));
     int count = exchange.pool().workers() / owners;
     return new Replica(Math.floorMod(fingerprint(query), count), count, owners);
+  }
+
+  /**
+   * A job that also reads a table too large for replicas runs wherever that lies. So it takes this
+   * one from the same owners, and a join of the two moves nothing.
+   */
+  private Replica besideLarger(Replica own, Node.Scan rows) {
+    return cutter.sharing().stages().values().stream()
+        .filter(other -> own.count() > 1 && !other.rows().equals(rows))
+        .map(other -> replicaFor(rows, other.exchange(), cutter.estimator().table(other.rows())))
+        .filter(other -> other.count() == 1 && other.owners() > own.owners())
+        .max(Comparator.comparingInt(Replica::owners))
+        .orElse(own);
   }
 
   /** A number that differs between most queries, and is the same on every leader. */
