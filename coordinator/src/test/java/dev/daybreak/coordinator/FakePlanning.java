@@ -28,10 +28,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /** Plans every job as one stage of two splits, and then the upload of one part. */
 public final class FakePlanning extends StandInPlanning implements Planning {
+  public final AtomicInteger queriesExplained = new AtomicInteger();
+
+  @Override
+  public String explain(Query query) {
+    queriesExplained.incrementAndGet();
+    return super.explain(query);
+  }
+
   @Override
   public Query compile(Submission submission, Instant at, Grants grants) {
     Select select = super.compile(submission, at, grants).select();

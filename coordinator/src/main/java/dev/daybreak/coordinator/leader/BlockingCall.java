@@ -46,6 +46,7 @@ public sealed interface BlockingCall {
    * @param offered if not null, the query starts over with these on offer, and the remainder is
    *     given up
    * @param finished the figures of the complete stages, to be logged with the step
+   * @param plan the query's operators as text, if they are to be logged with it too
    */
   record Advance(
       String job,
@@ -55,7 +56,8 @@ public sealed interface BlockingCall {
       @Nullable List<SharedExchange> offered,
       Map<Integer, StageSummary> complete,
       PoolShape pool,
-      List<StageProfile> finished)
+      List<StageProfile> finished,
+      @Nullable String plan)
       implements BlockingCall {}
 
   /**
@@ -314,14 +316,16 @@ public sealed interface BlockingCall {
    * What the log holds of a step. Its figures let a profile outlive the leader that saw them.
    *
    * @param engine that of the runs which it counted; null if 0.1.0 or 0.2.0 logged it
+   * @param plan of a first step: the query as text, which would be half of a new leader's loading
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  record LoggedStep(Step step, List<StageProfile> finished, @Nullable Integer engine) {
+  record LoggedStep(
+      Step step, List<StageProfile> finished, @Nullable Integer engine, @Nullable String plan) {
     /** Workers of one protocol make the same runs, and keep no others. */
     static final int ENGINE = Transport.PROTOCOL_VERSION;
 
     LoggedStep(Step step, List<StageProfile> finished) {
-      this(step, finished, ENGINE);
+      this(step, finished, ENGINE, null);
     }
 
     boolean outdated() {

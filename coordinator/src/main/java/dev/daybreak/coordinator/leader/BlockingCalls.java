@@ -224,8 +224,11 @@ public final class BlockingCalls {
             .map(
                 blob -> outlined(plans.read(load.job(), blob, BlockingCall.LoggedStep.class), blob))
             .toList();
-    return new BlockingCall.Loaded(
-        query, planning.aside(() -> PlanSize.shorten(planning.explain(query))), steps);
+    String plan =
+        !steps.isEmpty() && steps.getFirst().logged().plan() instanceof String logged
+            ? logged
+            : planning.aside(() -> PlanSize.shorten(planning.explain(query)));
+    return new BlockingCall.Loaded(query, plan, steps);
   }
 
   private Step nextStep(BlockingCall.Advance advance) {
@@ -249,7 +252,9 @@ public final class BlockingCalls {
             advance.job(),
             advance.query().tables().values(),
             () -> nextStep(advance));
-    var logged = new BlockingCall.LoggedStep(step, advance.finished());
+    var logged =
+        new BlockingCall.LoggedStep(
+            step, advance.finished(), BlockingCall.LoggedStep.ENGINE, advance.plan());
     return new BlockingCall.Advanced(
         step.stages().isEmpty() ? null : outlined(logged, plans.keep(advance.job(), logged)));
   }

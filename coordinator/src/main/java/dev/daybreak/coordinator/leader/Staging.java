@@ -300,7 +300,15 @@ final class Staging {
       everOffered.addAll(offering);
     }
     return new BlockingCall.Advance(
-        job, team, query, before, offering, new TreeMap<>(complete), pool, finished);
+        job,
+        team,
+        query,
+        before,
+        offering,
+        new TreeMap<>(complete),
+        pool,
+        finished,
+        outlines.isEmpty() ? plan : null);
   }
 
   /** What the scheduler has not been told yet, if anything. */

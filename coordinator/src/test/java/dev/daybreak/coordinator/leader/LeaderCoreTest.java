@@ -6,6 +6,7 @@ import dev.daybreak.api.JobProfile;
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.StageProfile;
 import dev.daybreak.api.Submission;
+import dev.daybreak.coordinator.FakePlanning;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.coordinator.log.Verdict;
 import dev.daybreak.storage.store.ObjectStore;
@@ -147,6 +148,20 @@ class LeaderCoreTest {
     world.settle();
     assertThat(out("a")).hasContent("a");
     assertThat(store.list(root.resolve("state").toString(), 10)).isEmpty();
+  }
+
+  @Test
+  void aNewLeaderDoesNotExplainARunningJobAgain() {
+    var planning = new FakePlanning();
+    world =
+        new World(
+            new BlockingCalls(store, root.resolve("state").toString(), planning, _ -> {}), store);
+    submit("a", null);
+    world.runUntil(() -> world.logged("a").steps().size() == 1);
+    world.crash(false);
+    world.settle();
+    assertThat(world.detail("a").profile().plan()).isEqualTo("SELECT 1");
+    assertThat(planning.queriesExplained).hasValue(1);
   }
 
   @Test

@@ -208,7 +208,7 @@ final class World {
       return change;
     }
     var step = stepped.step().decode(BlockingCall.LoggedStep.class);
-    Blob old = Blob.of(new BlockingCall.LoggedStep(step.step(), step.finished(), null));
+    Blob old = Blob.of(new BlockingCall.LoggedStep(step.step(), step.finished(), null, null));
     return new Change.Stepped(stepped.job(), stepped.number(), old, stepped.at());
   }
 
