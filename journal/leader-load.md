@@ -68,3 +68,9 @@ The last row shows what the rule for pings gains by itself, since even bounded s
 
 In two nights on 220 machines, at db0c7c3a, a stage began a median of 70 and 28 ms after the summary of its last input was complete. That covers planning and the log; a step does not wait for the witness.
 A stage with under 0.3 slot-seconds of work took a median of 0.45 and 0.22 s in all, on a busy pool. Ten barriers thus cost the leader under a second of a night of 80 s, so nothing was changed.
+
+## A new leader's first seconds
+
+It greets no worker until it has loaded the running jobs' plans, or for 5 s. With 80 joins of three tables of 1,000 files, a profile put over half of that loading in
+writing each query as text, whose estimates go through every row group. The text is now logged with a job's first step. In one run each, on four busy cores, loading took
+1.9 s before and 1.2 s after, on top of 1.1 and 1.3 s for the election. Decoding is what is left. Followers could keep plans decoded, at the cost of the leader's memory on each.
