@@ -146,7 +146,7 @@ class CatalogStatementsTest {
     rig.refuses("SELECT * FROM lake.scans", "has no table");
     rig.refuses("DROP TABLE lake.scans", "has no table");
     assertThat(rig.run("SHOW TABLES IN lake")).isEmpty();
-    if (kind == ScriptRig.Kind.WAREHOUSE) {
+    if (kind != ScriptRig.Kind.REST) {
       assertThat(rig.files("scans")).singleElement().asString().startsWith("dropped-");
     } else {
       assertThat(rig.files("scans")).anyMatch(file -> file.endsWith(".parquet"));
@@ -171,7 +171,7 @@ class CatalogStatementsTest {
   void onlyARestCatalogRenames() {
     rig.run(SCANS + "CREATE TABLE lake.other (a INT)");
     rig.refuses("ALTER TABLE lake.scans RENAME TO other", "already is a table");
-    if (kind == ScriptRig.Kind.WAREHOUSE) {
+    if (kind != ScriptRig.Kind.REST) {
       rig.refuses("ALTER TABLE lake.scans RENAME TO kept", "cannot be renamed");
       return;
     }

@@ -25,6 +25,8 @@ import dev.daybreak.storage.iceberg.CatalogSettings;
 import dev.daybreak.storage.iceberg.TableNeeds;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.storage.store.S3Settings;
+import dev.daybreak.testkit.EmbeddedS3;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -43,11 +45,13 @@ import java.util.stream.Stream;
 final class ScriptRig implements AutoCloseable {
   enum Kind {
     WAREHOUSE,
+    BUCKET,
     REST
   }
 
-  final ObjectStores stores = ObjectStores.fromEnvironment();
-  final Path folder;
+  final EmbeddedS3 s3;
+  final ObjectStores stores;
+  final String folder;
   final Catalog catalog;
   final Map<String, TableSpec> tables = new TreeMap<>();
   final EmbeddedCatalog server;
@@ -55,15 +59,20 @@ final class ScriptRig implements AutoCloseable {
 
   ScriptRig(Kind kind, Path scratch) throws Exception {
     this.scratch = scratch;
-    folder = scratch.toRealPath().resolve("warehouse");
-    server = kind == Kind.REST ? new EmbeddedCatalog(folder.toString(), "lake", 0) : null;
+    s3 = kind == Kind.BUCKET ? EmbeddedS3.start(scratch.resolve("s3")) : null;
+    stores =
+        s3 == null
+            ? ObjectStores.fromEnvironment()
+            : ObjectStores.of(new S3Settings(s3.endpoint(), s3.accessKey(), s3.secretKey()));
+    folder = (s3 == null ? scratch.toRealPath() : s3.createBucket("lake")) + "/warehouse";
+    server = kind == Kind.REST ? new EmbeddedCatalog(folder, "lake", 0) : null;
     catalog = catalogOver(stores);
     run("CREATE SCHEMA IF NOT EXISTS lake");
   }
 
   Catalog catalogOver(ObjectStore store) {
     return server == null
-        ? Catalog.warehouse(store, folder.toString())
+        ? Catalog.warehouse(store, folder)
         : new Catalog(CatalogSettings.of(server.uri().toString()));
   }
 
@@ -138,5 +147,8 @@ final class ScriptRig implements AutoCloseable {
       server.close();
     }
     stores.close();
+    if (s3 != null) {
+      s3.close();
+    }
   }
 }

@@ -18,7 +18,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Compaction and the expiry of snapshots, in both kinds of catalog. */
 @ParameterizedClass
-@EnumSource(ScriptRig.Kind.class)
+@EnumSource(
+    names = {"WAREHOUSE", "REST"},
+    value = ScriptRig.Kind.class)
 class UpkeepTest {
   private static final String EXPIRE =
       "CALL system.expire_snapshots('lake.t', TIMESTAMP '2999-01-01 00:00:00'%s);";
