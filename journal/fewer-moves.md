@@ -29,3 +29,12 @@ The first version followed the outer arguments down through every projection, an
 Key filters were placed only on scans. So a job that read a shared exchange lost them, and q24 joined and stored all of its sales before the join that
 drops most. Shared rows are now filtered if another join reads them first. Otherwise they go straight to the selective join, or are
 grouped in place, and the filter would add a wait and spare no move. q17 now has the plan that it has with nothing shared, whose filters take more than they save.
+
+## Combining below a small join
+
+On 220 workers one job wrote 896 million partial rows, 8.9 GB, for 264,000 groups. A task built only its topmost operator once, so a partial aggregate below a join began afresh in each lane, and found few repeats there.
+Its output had none at all, so the aggregate above judged its keys unique, and stopped combining. A task now builds everything down to the lowest partial aggregate once.
+With 2 million rows in 50,000 groups and four lanes to a split, the stage's runs went from 3.5 MB to 1.2.
+
+Finishing the cold buckets of a shared exchange in place, beside a stage for the hot ones, was not built. By the trace it could save about 7% of the night's slot time. But the union of the two is spread by nothing,
+and with 22 hot keys the stager would decide each join below it 23 times.

@@ -13,15 +13,24 @@ This is one warm night of c74db447 on 220 one-core workers, which took 58.4 s. A
 | 36 to 50 | The month's jobs read it | 79 to 186 | One job's sample, of 16 slot-seconds, takes 10 s, and its cuts 4 more. Its window, of 393, cannot be planned until then |
 | 50 to 58 | Their last four to five stages | 190 down to 16 | |
 
-So with shared tables the leader is not the largest wait. Two rules were tried. **Neither is in the product**, since their gain has not been shown.
+So with shared tables the leader is not the largest wait. A second trace, of db0c7c3a, had one slow store, and showed the same waits. The counts below are from it.
 
-## Scans wait out a burst
+## Scans that are given up
 
 A job starts alone, and starts over once a third reader of its table comes. We had taken that for cheap, as it is at most two seconds late. But a scan lends its slot while
 it waits for the store, so in one second 220 workers had asked for 14 GB for one job. Cancelling it does not call those bytes back.
 
-Under the first rule, a new job's large scans wait while jobs keep coming and some exchange is already shared, for at most 3 s. A night of private tables has no exchange, and
-never waits. In this trace, each of those scans had its sharers within 1.7 s.
+Two rules now prevent that.
+
+- **The last run.** When a table's last reader ends, the leader works out which exchange would have served them all, and remembers it for each scan, by team, table, columns and keys.
+  The first such scan of the next night opens it at once. Remembering by table alone would make every daytime query redistribute the table, and then spoil the memory.
+- **A hold.** A scan that is not remembered waits for up to 3 s while jobs keep coming and some exchange is already shared. A night of private tables has no exchange, and never waits.
+  In the first trace, each of those scans had its sharers within 1.7 s.
+
+The first rule mends two more things. The day's table had two exchanges, since the first three readers did not need all of its columns. And `shipments` was shared in one night and scanned five times in the next,
+probably because one reader had got too far to start over. A job also no longer tells the scheduler of stages that it is about to give up.
+
+On three workers with a tenth of the night, a first night read 496 MB from the store and discarded 0.9 slot-seconds. The second read 417 MB and discarded none. Those are single runs, and every answer was right.
 
 | Other option | Why not |
 |---|---|
@@ -31,27 +40,42 @@ never waits. In this trace, each of those scans had its sharers within 1.7 s.
 
 ## Brief stages go first
 
-Among the jobs that may end the night, the longest upload went first. The window's job has a tiny output, so its brief stages ran only when nothing else could,
-and the pool then idled through their barriers. Under the second rule, such a job goes first while its present stages are under a tenth of its later work. That also covers the last splits of a long stage.
+Among the jobs that may end the night, the longest upload went first. The window's job has a tiny output, so its sample of 7 slot-seconds took 6 to 11 s,
+and the pool later idled through its barriers. Two rules replace that.
 
-## What the model says of them
+- Critical jobs go in order of what follows their present stages, which is Jackson's rule for one machine with delivery times.
+- A stage of under 2% of the work that is left passes even the jobs that are owed time.
 
-Neither has been timed on separate machines, and the two were modelled only together. These are the medians and ranges of `scripts/simulate contest predict 5`, in seconds.
+These are the medians of `scripts/simulate contest predict 7`, in seconds. Nearly all ranges overlap, since these pools are small and seldom idle. So the model shows only that the rules cost nothing.
 
-| Night | Before | After |
-|---|---|---|
-| 36 workers | 41.9 (40.5 to 42.9) | 40.8 (40.3 to 42.3) |
-| 44 workers | 34.2 (33.8 to 35.0) | 34.7 (33.6 to 35.7) |
-| 48 workers, three losses | 36.0 (34.9 to 36.3) | 34.6 (32.6 to 37.2) |
-| 48 workers, tight and capped | 38.5 (37.0 to 44.0) | 39.5 (37.3 to 41.1) |
-| Private tables, 36 workers | 82.9 (82.1 to 85.9) | 81.3 (77.9 to 82.9) |
-| Private tables, 44 workers | 72.6 (64.7 to 74.0) | 67.1 (64.8 to 71.5) |
-| Private tables, 48 workers, three losses | 66.3 (61.7 to 68.5) | 64.1 (61.3 to 65.6) |
+| Night | Before | The order alone | Brief stages alone | Both | Both, with crews as before (kept) |
+|---|--:|--:|--:|--:|--:|
+| 36 workers | 40.3 | 40.8 | 39.9 | 40.4 | 40.6 |
+| 44 workers | 34.0 | 34.9 | 34.7 | 34.6 | 34.4 |
+| 48 workers, three losses | 35.6 | 35.0 | 34.7 | 34.2 | 35.2 |
+| Private tables, 36 workers | 75.1 | 72.3 | 71.4 | 72.6 | 72.9 |
+| Private tables, 44 workers | 62.1 | 61.9 | 62.1 | 62.7 | 60.1 |
+| Private tables, 48 workers, three losses | 57.7 | 57.5 | 61.6 | 59.7 | 57.1 |
 
-Every pair of ranges overlaps. The private nights show the second rule alone. Small jobs' slowdown did not change.
+At first a brief job also had a critical job's crew, and with private tables 7% more bytes moved.
+
+Having the gather take the window's sample was not built. It saves one job one brief stage, and puts about 2 MB of samples on the barrier that every reader waits for.
+
+## Small jobs, and small shared tables
+
+| In the trace | Change |
+|---|---|
+| The day's scan lay on about 37 workers, which served six replicas. Those gathers had 6 slot-seconds each, and took 5 s | A shared scan has up to a split and a worker for each two lanes |
+| Fifteen small jobs each sent a key filter of 6 MB to about 50 tasks from one worker. It dropped about half of 90 MB, and added two barriers | No filter is made whose holder must serve over 32 MB, and over four times what it drops for one reader |
+| `shipments` was gathered three times, and the month's joins with it ran in 88 splits | Beside a larger table it is gathered once, by that table's owners, and those joins have 220 splits |
+
+These were checked by the plans, with lanes and tables cut down in proportion for 220 workers. None has been timed alone.
 
 ## The leader
 
 One coordinator took in the night's 80 jobs over 1,268 files in MinIO, with its worker drained and a profiler on. Cold, and built without its caches, it used 26 core-seconds, and 11 for the same again.
 No method stood out: calls to the store were 37% of the samples, among them listings 13% and the witness 12%; planning was 17%, and footers 4%. Nothing was changed.
 Private tables multiply the footers by the teams, so [having workers read them](private-tables.md#the-idle-start) is still the next thing to try there.
+
+The 103 queries of TPC-DS took a leader 32, 20 and 18 core-seconds in three nights, beside the workers' 32, 16 and 12 slot-seconds, with lanes of 16,384 rows. In the later two, the stager was 9% of the Java samples,
+the optimizer 5%, the binder 5%, encoding plans and messages 14%, the scheduler 9% and answering the client's polls 6%. So planning is not most of it, and nothing was changed.
