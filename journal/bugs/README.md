@@ -551,6 +551,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A small worker passed `--memory`](worker-passes-its-memory.md)
 - [A job failed at once if only the leader had its disk](workers-without-disk-fail-job.md)
 - [Text from `zstd --long` took a worker far past `--memory`](zstd-window-passes-memory.md)
+- [A job never ended if the only worker that reached the store could not fetch from the other](cut-off-worker-alone-reaches-store.md)
 
 ## False statements
 
@@ -637,3 +638,4 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An upgrade to fewer coordinators was taken for a restore](upgrade-with-new-list-is-unknown.md)
 - [A worker's periodic report failed a test now and then](writing-report-fails-test.md)
 - [Commands exited with 0 when their result was lost, and `wait` with 2 on a terminal](wrong-exit-codes.md)
+- [Workers with more slots than cores redid work with no fault](shared-core-taken-for-late.md)

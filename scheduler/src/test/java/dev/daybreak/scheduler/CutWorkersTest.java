@@ -4,10 +4,13 @@ import static dev.daybreak.scheduler.core.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.scheduler.Rig.Held;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -104,5 +107,21 @@ class CutWorkersTest {
     rig.say("w1", new ToLeader.Heartbeat(0, rig.disk, 1));
     failFetch("w1", "w0");
     assertThat(rig.stateOf("w0")).isEqualTo(PoolView.State.SUSPECT);
+  }
+
+  @Test
+  void theOnlyOneThatTheStoreServesDoesNotStandAside() {
+    Rig two = new Rig(2, 1);
+    Stage scan = Rig.scan(0, 2);
+    two.submit("job", scan);
+    two.finishAll();
+    List<Split> reading = Rig.shuffle(1, 4, scan).splits();
+    two.tell(Rig.stages("job", new Stage(1, "", Rig.upload().program(), reading, 1, 0)));
+    two.fail(two.on("w0").getFirst(), ErrorCode.STORE_UNAVAILABLE);
+    two.pass(SECOND / 2);
+    two.complain(two.on("w1").getFirst(), 0, new Range(0, 2), "w0");
+    two.pass(SECOND);
+    assertThat(two.disks.get("w0")).isEmpty();
+    assertThat(two.stateOf("w1")).isEqualTo(PoolView.State.UP);
   }
 }

@@ -78,6 +78,14 @@ class IntakeRoundsTest {
         .allMatch(task -> task.worker().equals("w" + (3 - task.range().start() / 16)));
   }
 
+  @Test
+  void anOwnerThatThePlanDoesNotHaveIsToldToLetGo() {
+    rig.submit("job", scan);
+    rig.say("w0", new ToLeader.Owning(SCAN, WORKERS));
+    assertThat(rig.sent("w0", ToWorker.Disown.class))
+        .containsExactly(new ToWorker.Disown(SCAN, WORKERS));
+  }
+
   private void read() {
     rig.tell(Rig.stages("job", Rig.shuffle(1, 64, scan)));
     while (!rig.tasks.isEmpty()) {

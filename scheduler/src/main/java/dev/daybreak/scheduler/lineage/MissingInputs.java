@@ -204,6 +204,14 @@ public final class MissingInputs {
         && state.now - worker.finishedAt < Tuning.PATIENCE_MICROS;
   }
 
+  /** Such a consumer cannot stand aside, since its job would only have it put back. */
+  private boolean isOnlyWayToStore(Attempt attempt) {
+    return attempt.worker.usable()
+        && state.pool.live.size() > 1
+        && state.pool.live.stream()
+            .allMatch(worker -> attempt.job().store.admits(worker) == (worker == attempt.worker));
+  }
+
   private boolean hadHitchNow(Worker holder) {
     return holder.usable() && state.now - holder.member.accusedAt < Tuning.HITCH_MICROS;
   }
@@ -217,7 +225,7 @@ public final class MissingInputs {
     Worker consumer = attempt.worker;
     parted.add(consumer.member);
     parted.add(holder.member);
-    if (holder != consumer && prevails(consumer)) {
+    if (holder != consumer && (prevails(consumer) || isOnlyWayToStore(attempt))) {
       quarantine.impose(holder, "other workers cannot fetch from it", Tuning.RETURN_MICROS);
       runs.drop(holder, holder.runs.stream().filter(run -> run.stage == stage).toList());
       return;

@@ -87,7 +87,11 @@ public final class IntakeRounds {
       return !claim.worker.live || state.now - claim.atMicros > Tuning.PATIENCE_MICROS;
     }
     int owner = claim.seat.owner();
-    if (stage.seats.workers[owner] instanceof Worker other && other.live && other != claim.worker) {
+    // Jobs that were planned for different pools may share a stage, and give it different owners.
+    if (owner >= stage.seats.workers.length
+        || (stage.seats.workers[owner] instanceof Worker other
+            && other.live
+            && other != claim.worker)) {
       attempts.instruct(claim.worker, stage, new ToWorker.Disown(stage.id, owner));
     } else {
       stage.seats.set(owner, claim.worker);

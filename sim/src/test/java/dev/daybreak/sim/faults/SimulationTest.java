@@ -81,6 +81,14 @@ class SimulationTest {
     LongStream.of(1_000_376, 1_002_247, 1_001_928, 1_033_586).forEach(SimulationTest::passing);
   }
 
+  /**
+   * A shared stage has fewer owners under a new leader; only a cut-off worker reaches the store.
+   */
+  @Test
+  void seedsWithOwnersThatOnceFailedPass() {
+    LongStream.of(3_006_646, 3_009_670).forEach(SimulationTest::passing);
+  }
+
   private static Simulation.Outcome passing(long seed) {
     return assertDoesNotThrow(
         () -> Simulation.run(seed, null), "scripts/simulate faults %d 1".formatted(seed));
