@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -64,6 +65,30 @@ class DenseBlocksTest {
       assertTrue(
           Arrays.stream(rows).max().orElseThrow() < 100, step + ": " + Arrays.toString(rows));
     }
+  }
+
+  /** The block is sorted, lacks five bits of its key, and has a stray. */
+  @Test
+  void theHashAndTheFormatNeverChange() {
+    Column[] two = {new LongColumn(new long[] {-5, 999_998}, null)};
+    long[] hashes = KeyHash.routing(new int[] {0}, true).hash(new Batch(2, two));
+    assertEquals(
+        List.of(1013276033327161840L, -7952990224737891645L), List.of(hashes[0], hashes[1]));
+
+    byte[] saved =
+        HexFormat.of()
+            .parseHex(
+                "0432050c051a0829050500b56d6776f57956b9976afdf9c50157a036380c54aca3c1420c6b9b"
+                    + "127181cc726d3560439f801e897cab55064e67269b7777b4da0fb9b791f590a831254020856f"
+                    + "069ce685cca820fd2b7838eb6d2d167e49907bd1e2a1a6249661cbfc57812899f12ccaf07b0e"
+                    + "4ab300f367e27b174df60ca82dacff69418c4dcac072b2c283ecec5300a22749a31e373a90d3"
+                    + "bc0002030000000000000000000000240de1481b8256a7faf3763104160000000040");
+    Batch read = new BlockDecoder(2).decode(ByteBuffer.wrap(saved));
+    List<Long> sums =
+        Arrays.stream(read.columns())
+            .map(column -> Arrays.stream(((LongColumn) column).values(), 0, read.rows()).sum())
+            .toList();
+    assertEquals(List.of(31294093632L, 1099511627846L), sums);
   }
 
   private IntToLongFunction anyColumn() {
