@@ -57,15 +57,19 @@ public record TableStatement(TargetTable table, TableWrite.Mode mode, Set<String
     TableFit fit =
         edited == null ? TableFit.of(select, write, table) : fitWithRemovals(select, write, edited);
     Select optimized = Optimizer.optimize(fit.select(), tables);
-    Nodes.find(optimized.root(), Node.Scan.class).stream()
-        .filter(scan -> own.contains(scan.table()) || scan.table().equals(RowEdit.ROWS))
-        .forEach(scan -> dependsOn.add(Exprs.connect(Function.AND, scan.filters())));
+    List<Node.Scan> reads =
+        Nodes.find(optimized.root(), Node.Scan.class).stream()
+            .filter(scan -> own.contains(scan.table()) || scan.table().equals(RowEdit.ROWS))
+            .toList();
+    reads.forEach(scan -> dependsOn.add(Exprs.connect(Function.AND, scan.filters())));
     var edit =
         new RowEdit(
             Exprs.connect(Function.OR, dependsOn),
             dropped,
             edited == null ? null : edited.schema(),
-            null);
+            null,
+            false,
+            reads.isEmpty());
     return StrayFiles.setApart(
         new Query(optimized, tables, OutputFormat.PARQUET, fit.output().with(edit)));
   }

@@ -228,6 +228,8 @@ class RowChangesTest {
       UPDATE t SET s = concat(s, 'a') WHERE day = 0          | UPDATE t SET s = 'b' WHERE day = 1      | 1
       DELETE FROM t WHERE day = 0                      | INSERT INTO t VALUES (5000, 0, 'late')  | 2
       DELETE FROM t WHERE id < 10                      | INSERT INTO t VALUES (5000, 0, 'late')  | 1
+          DELETE FROM t WHERE day = 0                      | UPDATE t SET s = 'b' WHERE day = 1      | 1
+          DELETE FROM t WHERE day = 0                      | UPDATE t SET s = 'b' WHERE day = 0      | 2
       DELETE FROM t                                    | INSERT INTO t VALUES (5000, 0, 'late')  | 2
       INSERT INTO t VALUES (5000, 0, 'blind')          | DELETE FROM t WHERE day = 0             | 1
       INSERT INTO t SELECT -id, 1, s FROM t WHERE day = 0 | DELETE FROM t WHERE day = 0 AND id < 50 | 2

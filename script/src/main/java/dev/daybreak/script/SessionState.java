@@ -1,5 +1,8 @@
 package dev.daybreak.script;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.sql.syntax.StatementText;
@@ -39,9 +42,20 @@ public record SessionState(
    *
    * @param name folded
    * @param source the statement that defined it, with its variables filled in
+   * @param columns those that a view's stars gave then, and which it keeps; otherwise none
    */
   public record Definition(
-      Kind kind, String name, StatementText source, boolean ansi, String zone, String namespace) {}
+      Kind kind,
+      String name,
+      StatementText source,
+      boolean ansi,
+      String zone,
+      String namespace,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> columns) {
+    public Definition {
+      columns = requireNonNullElse(columns, List.of());
+    }
+  }
 
   public Optional<Definition> find(Kind kind, String name) {
     return definitions.stream()

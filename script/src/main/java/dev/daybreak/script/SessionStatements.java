@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.planner.QueryTarget;
 import dev.daybreak.sql.scalar.spark.SparkTypes;
@@ -20,6 +21,7 @@ import dev.daybreak.sql.syntax.Source;
 import dev.daybreak.sql.syntax.SparkSettings;
 import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.StatementText;
+import dev.daybreak.sql.syntax.SyntaxTrees;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,18 +43,35 @@ final class SessionStatements {
     return switch (statement) {
       case Statement.Variable variable -> assign(variable, binding);
       case Statement.View view -> {
-        Binding after = binding.in(with(SessionState.Kind.VIEW, view, binding));
-        var _ = after.check(after.scriptOf(query("SELECT * FROM %s", view.name(), binding)));
-        yield new Bound.SessionChange(after.session());
+        Binding after = binding.in(with(SessionState.Kind.VIEW, view, List.of(), binding));
+        List<String> columns =
+            after.check(after.scriptOf(query("SELECT * FROM %s", view.name(), binding))).names();
+        yield new Bound.SessionChange(
+            keepsColumns(view, columns)
+                ? with(SessionState.Kind.VIEW, view, columns, binding)
+                : after.session());
       }
       case Statement.ValueFunction _, Statement.TableFunction _ -> {
         // Its body is bound at each call, but its name and the tables in it can be checked now.
         var _ =
             binding.check(
                 binding.scriptOf(List.of(statement), query("SELECT 1 AS %s", "one", binding)));
-        yield new Bound.SessionChange(with(SessionState.Kind.FUNCTION, statement, binding));
+        yield new Bound.SessionChange(
+            with(SessionState.Kind.FUNCTION, statement, List.of(), binding));
       }
     };
+  }
+
+  /** A table behind a star may gain columns. A name such as a_1 may stand for a second a. */
+  private static boolean keepsColumns(Statement.View view, List<String> columns) {
+    return view.columns().isEmpty()
+        && SyntaxTrees.find(view.query(), Expression.Star.class).findAny().isPresent()
+        && columns.stream()
+            .noneMatch(
+                name ->
+                    name.matches("(?s).*_\\d+")
+                        && columns.stream()
+                            .anyMatch(NameCase.sameAs(name.substring(0, name.lastIndexOf('_')))));
   }
 
   private static boolean isTaken(Statement.Temporary statement, SessionState session) {
@@ -93,7 +112,10 @@ final class SessionStatements {
   }
 
   private static SessionState with(
-      SessionState.Kind kind, Statement.Temporary statement, Binding binding) {
+      SessionState.Kind kind,
+      Statement.Temporary statement,
+      List<String> columns,
+      Binding binding) {
     SparkSettings spark =
         requireNonNullElse(
             binding.origin().spark(), new SparkSettings(true, binding.environment().zone()));
@@ -105,7 +127,8 @@ final class SessionStatements {
             binding.source(),
             spark.ansi(),
             spark.zone().getId(),
-            session.namespace()));
+            session.namespace(),
+            columns));
   }
 
   /** The value is worked out now, so later statements see it whatever becomes of its tables. */

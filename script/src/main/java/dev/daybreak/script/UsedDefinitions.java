@@ -6,11 +6,14 @@ import dev.daybreak.plan.NameCase;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.bind.BuiltIns;
 import dev.daybreak.sql.scalar.Dialect;
+import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.Origin;
+import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.Script;
+import dev.daybreak.sql.syntax.Source;
 import dev.daybreak.sql.syntax.SparkSettings;
 import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.Syntax;
@@ -132,8 +135,23 @@ final class UsedDefinitions {
         language == Language.SPARK
             ? new SparkSettings(definition.ansi(), ZoneId.of(definition.zone()))
             : null;
+    var statement =
+        (Statement.Temporary) definition.source().parse(language, environment.parameters());
     return new Script.Definition(
         new Origin(definition.source().placed(), spark, definition.namespace()),
-        (Statement.Temporary) definition.source().parse(language, environment.parameters()));
+        statement instanceof Statement.View view && !definition.columns().isEmpty()
+            ? keeping(definition.columns(), view)
+            : statement);
+  }
+
+  private static Statement.View keeping(List<String> columns, Statement.View view) {
+    List<Expression> items =
+        columns.stream().<Expression>map(column -> new Name(view.at(), column)).toList();
+    return new Statement.View(
+        view.at(),
+        view.name(),
+        view.replaces(),
+        List.of(),
+        Query.selecting(view.at(), items, new Source.Derived(view.at(), view.query())));
   }
 }

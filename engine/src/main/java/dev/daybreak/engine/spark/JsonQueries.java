@@ -109,7 +109,7 @@ final class JsonQueries {
               step.group(1) != null ? step.group(1) : step.group(2),
               position.equals("*") ? EVERY : Integer.parseInt(position)));
     }
-    if (path.contains("][*]")) {
+    if (path.matches("(?s).*\\[(\\d+|\\*)]\\[\\*].*")) {
       throw new JobException(
           ErrorCode.NOT_SUPPORTED, "[*] must follow a key in a path of JSON. Use from_json.");
     }

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  *     removed twice
  * @param properties null unless it creates the table, or replaces it with its columns
  * @param keepsRows whether it writes exactly the rows of the dropped files
+ * @param blind whether it is known to read none of the table's rows, so that a change which has
+ *     been undone is no conflict
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record RowEdit(
@@ -30,7 +32,9 @@ public record RowEdit(
     @Nullable TableSchema rewritten,
     @Nullable Map<String, String> properties,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        boolean keepsRows) {
+        boolean keepsRows,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean blind) {
   /** The name under which a statement reads the rows that it may remove. */
   public static final String ROWS = "rows to change";
 
@@ -42,12 +46,12 @@ public record RowEdit(
       List<String> dropped,
       @Nullable TableSchema rewritten,
       @Nullable Map<String, String> properties) {
-    this(dependsOn, dropped, rewritten, properties, false);
+    this(dependsOn, dropped, rewritten, properties, false, false);
   }
 
   /** Of a compaction of these files. */
   public static RowEdit rewriting(List<String> urls) {
-    return new RowEdit(Exprs.FALSE, urls, null, null, true);
+    return new RowEdit(Exprs.FALSE, urls, null, null, true, false);
   }
 
   /** The part that workers need. */

@@ -59,7 +59,7 @@ mergeRule
   ;
 assignments : path '=' expr (',' path '=' expr)* ;
 command
-  : CREATE (OR REPLACE)? (TEMP | TEMPORARY | EXTERNAL)? TABLE ifNotExists? target
+  : (CREATE (OR REPLACE)? | REPLACE) (TEMP | TEMPORARY | EXTERNAL)? TABLE ifNotExists? target
     (LIKE path | '(' columnDefinitions ')')? tableOption* (AS? query)?                    # createTable
   | CREATE (OR REPLACE)? GLOBAL? (TEMP | TEMPORARY)? VIEW ifNotExists? target
     ('(' viewColumn (',' viewColumn)* ')')? tableOption* (AS query)?                      # createView

@@ -167,10 +167,11 @@ final class NextVersion {
         && !ReplacedRows.inPartitionsOf(files, io, base).areAsIn(planned)) {
       throw changed(REPLACED);
     }
-    if (output.edit() instanceof RowEdit edit
-        && !edit.dependsOn().equals(Exprs.FALSE)
-        && !ReplacedRows.meeting(edit.dependsOn(), output, io, base).areAsIn(planned)) {
-      throw changed("rows that it has read or replaces");
+    if (output.edit() instanceof RowEdit edit && !edit.dependsOn().equals(Exprs.FALSE)) {
+      ReplacedRows rows = ReplacedRows.meeting(edit.dependsOn(), output, io, base);
+      if (!(edit.blind() && rows.endAsIn(planned)) && !rows.areAsIn(planned)) {
+        throw changed("rows that it has read or replaces");
+      }
     }
   }
 

@@ -123,6 +123,12 @@ record ReplacedRows(
                         || each.summary().containsKey(SnapshotSummary.REPLACE_PARTITIONS_PROP)));
   }
 
+  /** Whether they lie in the same files as in this snapshot. It reads none of those between. */
+  boolean endAsIn(@Nullable Long base) {
+    Snapshot kept = base == null ? null : table.snapshot(base);
+    return (base == null || kept != null) && haveSameFiles(kept, table.currentSnapshot());
+  }
+
   private boolean areKeptBy(Snapshot snapshot) {
     // pyiceberg forgets a parent that expires, so this may be a compaction of unknown rows.
     if (snapshot.parentId() == null) {

@@ -14,6 +14,7 @@ import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Lambdas;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Arguments;
 import dev.daybreak.sql.scalar.Arithmetic;
@@ -104,16 +105,25 @@ final class TimeArithmetic {
         "make_interval",
         "int? int? int? int? any*",
         c -> {
-          if (c.size() > 4 && !c.from(4).stream().allMatch(ZERO::equals)) {
-            throw c.unsupported("with hours, minutes or seconds. Add a make_dt_interval");
+          boolean timed = c.size() > 4 && !c.from(4).stream().allMatch(ZERO::equals);
+          // Its 24 hours would be taken for a day, which they are only where clocks never change.
+          if (timed && !c.session().zone().getRules().isFixedOffset()) {
+            throw c.unsupported(
+                "with hours, minutes or seconds in this zone. Add a make_dt_interval");
           }
-          return Stream.of(
-                  amount(c, 0, "year"),
-                  amount(c, 1, "month"),
-                  amount(c, 2, "week"),
-                  amount(c, 3, "day"))
-              .reduce(Arithmetic::add)
-              .orElseThrow();
+          Expr dates =
+              Stream.of(
+                      amount(c, 0, "year"),
+                      amount(c, 1, "month"),
+                      amount(c, 2, "week"),
+                      amount(c, 3, "day"))
+                  .reduce(Arithmetic::add)
+                  .orElseThrow();
+          return timed
+              ? Arithmetic.add(
+                  dates,
+                  c.session().call("make_dt_interval", Nodes.concat(List.of(ZERO), c.from(4))))
+              : dates;
         });
     functions.define("make_dt_interval", "int? int? int? number?", TimeArithmetic::makeInterval);
   }
@@ -203,6 +213,10 @@ final class TimeArithmetic {
     Type type = SparkTypes.of(time);
     if (type.equals(Type.DATE) && interval.type().equals(Type.DAY_INTERVAL)) {
       return c.to(type, shifted(c.session(), c.to(Type.TIMESTAMP, time), interval));
+    }
+    if (type.equals(Type.DATE) && Intervals.hasMonths(interval)) {
+      throw c.unsupported(
+          "for a date and an interval of both months and hours. Cast the date to TIMESTAMP");
     }
     Expr start =
         Signature.of("timestamp").bind(c.session(), new Arguments(c.name(), List.of(time))).get(0);
