@@ -85,7 +85,7 @@ final class Intake {
   }
 
   boolean serves(Need need) {
-    return need.splits.equals(taken.splits)
+    return taken.splits.contains(need.splits)
         && taken.fromBucket <= need.fromBucket
         && need.toBucket <= taken.toBucket;
   }

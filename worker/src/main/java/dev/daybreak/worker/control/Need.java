@@ -117,9 +117,16 @@ final class Need {
     awaited.remove(blob);
   }
 
-  /** Adds all that another has. Its files may have more buckets. */
+  /**
+   * Adds what fits of another's runs, and of a fold all or none. Its files may have more buckets.
+   */
   void addAll(Need other) {
-    other.runs.forEach((blob, inBlob) -> inBlob.forEach(run -> add(run, blob)));
+    other.runs.forEach(
+        (blob, inBlob) -> {
+          if (!blob.folded || inBlob.stream().allMatch(this::fits)) {
+            inBlob.stream().filter(this::fits).toList().forEach(run -> add(run, blob));
+          }
+        });
   }
 
   /** Lets go of the unwanted runs of one file, or of all that have been folded with one. */

@@ -257,12 +257,17 @@ final class BlockMemory {
     return List.of();
   }
 
-  /** Of runs, only half of the memory at once: none is free until all are written. */
+  /**
+   * Of runs, only half of the memory at once: none is free until all are written. Those that have
+   * been read need no long reads, so they go an eighth at a time, and no more of them than must.
+   */
   private List<Long> batch(Map<Long, Young> files, Predicate<Young> wanted) {
+    long mostBytes =
+        limitBytes / (files.values().stream().filter(wanted).allMatch(Young::isSpent) ? 8 : 2);
     List<Long> batch = new ArrayList<>();
     long bytes = 0;
     for (var entry : files.entrySet()) {
-      if (bytes < limitBytes / 2 && wanted.test(entry.getValue())) {
+      if (bytes < mostBytes && wanted.test(entry.getValue())) {
         batch.add(entry.getKey());
         StoredFile stored = entry.getValue().stored;
         bytes += stored.kind().fetched() ? 0 : stored.bytes();

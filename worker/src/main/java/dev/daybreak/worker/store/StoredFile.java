@@ -11,6 +11,9 @@ import java.util.List;
  * @param runs in order
  */
 record StoredFile(Kind kind, List<Range> runs, long bytes, Backing backing) {
+  /** Owners leave a run's own worker its share, which is read only once the stage has ended. */
+  private static final double NEARLY_ALL = 0.9;
+
   static StoredFile ofRun(RunId run, long bytes, Backing backing) {
     return new StoredFile(Kind.runsOf(run.stage()), List.of(run.range()), bytes, backing);
   }
@@ -21,7 +24,9 @@ record StoredFile(Kind kind, List<Range> runs, long bytes, Backing backing) {
 
   /** Whether it is in memory, and only a repair is likely to want it again. */
   boolean wasReadOnce() {
-    return backing instanceof MemoryBacking memory && memory.readBytes() == bytes;
+    return backing instanceof MemoryBacking memory
+        && memory.readBytes() <= bytes
+        && (double) memory.readBytes() >= NEARLY_ALL * (double) bytes;
   }
 
   boolean has(Range run) {

@@ -10,8 +10,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.stage.Program;
 import dev.daybreak.plan.stage.Sink;
+import dev.daybreak.plan.stage.Slice;
+import dev.daybreak.plan.stage.Split;
 import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Range;
+import dev.daybreak.protocol.RunId;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import java.util.ArrayList;
@@ -106,6 +109,19 @@ class IntakesTest {
         .flatMap(Command.Fetch::ranges)
         .containsExactlyInAnyOrder(r(0, 4), r(4, 8));
     assertThat(all(ToLeader.InputsMissing.class)).isEmpty();
+  }
+
+  @Test
+  void aPieceOfAHotBucketTakesItsOwnRunsButNoFoldWithOthers() {
+    take(A, 100, r(0, 2), r(4, 8));
+    step(new Event.Folded(one(Command.Fold.class).file(), KB, 0, 1, 0));
+    take(B, 10, r(2, 4));
+    var piece = new Split(List.of(), List.of(new Slice(0, 0, 0, 1, 0, 4, false, 1)), 1, 1, null);
+    order(
+        holders(A),
+        new ToWorker.RunTask(1, new RunId(CONSUMER, r(0, 1)), List.of(piece), 0, false));
+    step(new Event.Listed(one(Command.ListRuns.class).request(), List.of(r(0, 2), r(4, 8))));
+    assertThat(one(Command.Fetch.class).ranges()).containsExactly(r(0, 2));
   }
 
   @Test

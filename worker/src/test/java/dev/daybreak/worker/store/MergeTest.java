@@ -133,6 +133,17 @@ class MergeTest {
     }
   }
 
+  @Test
+  void runsThatOwnersHaveTakenInLeaveAFewAtATime() {
+    try (FileStore store = new FileStore(dir, "cluster", 16 * MIB)) {
+      IntStream.range(0, 20).forEach(run -> write(store, run));
+      assertLanes(store, 8, BUCKETS, run -> run < 20);
+      IntStream.range(20, 40).forEach(run -> write(store, run));
+
+      assertThat(assertLanes(store, 0, 8, run -> run < 8)).as("files on disk").isEqualTo(2);
+    }
+  }
+
   private static void produce(FileStore store) {
     List<Integer> order = new ArrayList<>(IntStream.range(0, RUNS).boxed().toList());
     Collections.shuffle(order, new Random(1));
