@@ -57,6 +57,8 @@ public final class Placement {
     }
     taskSize.survey();
     owners.forgetBacklogs();
+    state.jobs.runnable.forEach(
+        job -> job.runnable.forEach(stage -> stage.affinity.forgetBusiest()));
     for (Job job : state.jobs.repairing) {
       repair(job, newlyRunnable.contains(job));
     }

@@ -25,6 +25,12 @@ public final class SplitAffinity {
   private @Nullable Worker[] owners = {};
   private Ownership ownership = Ownership.NONE;
   private long seenVersion = -1;
+  private double[] bytesOfSplits = {};
+
+  /** The last answer of {@link #lastOfBusiest}, unless it must be found anew. */
+  private @Nullable Busiest busiest;
+
+  private record Busiest(long pendingCost, int split) {}
 
   /** Since when workers that have none of its splits have come, and no owner has. */
   @Nullable Long passedOverSince;
@@ -36,6 +42,11 @@ public final class SplitAffinity {
   public void ownBy(Ownership chosen) {
     ownership = chosen;
     owners = new Worker[chosen == Ownership.NONE ? 0 : stage.splits.count()];
+  }
+
+  /** Call before a pass, since the workers' backlogs have changed. */
+  void forgetBusiest() {
+    busiest = null;
   }
 
   boolean sharesScan() {
@@ -60,7 +71,13 @@ public final class SplitAffinity {
   }
 
   double bytes(int split) {
-    return Ownership.bytes(stage.plan.splits().get(split));
+    if (bytesOfSplits.length == 0) {
+      bytesOfSplits = new double[stage.splits.count()];
+    }
+    if (bytesOfSplits[split] == 0) {
+      bytesOfSplits[split] = Ownership.bytes(stage.plan.splits().get(split));
+    }
+    return bytesOfSplits[split];
   }
 
   /** The worker's next split, or {@link Splits#NONE}. */
@@ -74,8 +91,19 @@ public final class SplitAffinity {
     return pending(unowned, true);
   }
 
-  /** The split that its owner would come to last, of the owner with most to do. */
+  /**
+   * The split that its owner would come to last, of the owner with most to do. Every idle worker
+   * asks in every pass, so the answer stands for the pass, until a split of the stage is handed
+   * out.
+   */
   int lastOfBusiest(ToDoubleFunction<Worker> backlog) {
+    if (busiest == null || busiest.pendingCost != stage.splits.pendingCost()) {
+      busiest = new Busiest(stage.splits.pendingCost(), findLastOfBusiest(backlog));
+    }
+    return busiest.split;
+  }
+
+  private int findLastOfBusiest(ToDoubleFunction<Worker> backlog) {
     return owned.keySet().stream()
         .filter(owner -> next(owner) != Splits.NONE)
         .max(Comparator.comparingDouble(backlog))
@@ -112,6 +140,7 @@ public final class SplitAffinity {
   }
 
   private void assign(Pool pool) {
+    busiest = null;
     owned.clear();
     unowned.clear();
     IntFunction<@Nullable Worker> ownerOf = ownership.owners(stage, pool);
