@@ -175,8 +175,19 @@ def test_only_dbts_repeat_of_an_open_insert_acts_once(pool, transport):
     # Only over HTTP can an answer that was sent be lost, and the connection go on.
     for _ in range(2):
         end_of(insert(4))
+    # A seed's inserts have no comment of their own.
+    run(connection, FROM_DBT.replace("model.", "seed.") + "select 1")
+    for cursor in insert(5, mark=""), insert(5, mark=""):
+        end_of(cursor)
     fours = [4] if transport == "http" else [4, 4]
-    assert [n for (n,) in run(connection, f"SELECT n FROM log_{transport}")] == [1, 2, 2, 3, 3, *fours]
+    assert [n for (n,) in run(connection, f"SELECT n FROM log_{transport}")] == [1, 2, 2, 3, 3, *fours, 5]
+
+
+def test_a_job_with_an_output_reads_a_view_that_a_client_has_stored(pool):
+    run(connect(pool), "CREATE TABLE base AS SELECT 4 AS n; CREATE VIEW doubled AS SELECT 2 * n AS m FROM base")
+    output = pool.folder / "doubled.csv"
+    pool.client.wait(pool.client.submit("FROM default.doubled", output=output).id).check()
+    assert output.read_text() == "m\n8\n"
 
 
 def test_a_team_reaches_only_its_own(pool):

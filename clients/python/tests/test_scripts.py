@@ -3,6 +3,7 @@
 import json
 import shutil
 import signal
+from pathlib import Path
 
 import pytest
 from conftest import Cluster, until
@@ -117,3 +118,21 @@ def test_a_restored_script_repeats_nothing_that_it_has_done_since(cluster: Clust
     assert job.outcome_unknown
     assert "had gone on to statement 3" in str(job.reason)
     assert list(client.query("SELECT * FROM lake.restored")) == [(1,), (2,)]
+
+
+def test_a_statement_that_loses_a_race_runs_again_and_outlives_the_sweep_of_its_first_try(cluster: Cluster) -> None:
+    client = cluster.client
+    client.wait(client.submit("CREATE TABLE lake.raced AS SELECT 0 AS n", dialect="spark").id).check()
+    cluster.hold_work()
+    scripts = [client.submit("UPDATE lake.raced SET n = n + 1", dialect="spark").id for _ in range(2)]
+    until(lambda: all(client.statements(script)[0].state for script in scripts))
+    cluster.release_work()
+    tries = []
+    for script in scripts:
+        client.wait(script).check()
+        tries += json.loads(cluster.command("status", script, "--json"))["statements"][0]["jobs"]
+    (lost,) = (job for job in tries if job["error_code"] == "WRITE_CONFLICT")
+    # A sweep takes whatever has the job's id and a hyphen as the start of its name.
+    assert not any(job["id"].startswith(f"{lost['id']}-") for job in tries)
+    until(lambda: not list(Path(lost["output"].partition("@")[2], "data", lost["id"]).glob("*")))
+    assert list(client.query("SELECT n FROM lake.raced")) == [(2,)]

@@ -103,7 +103,7 @@ final class Connection {
       throw new JobException(ErrorCode.CANCELLED, "The session is closed.");
     }
     makeRoomFor(1);
-    var operation = new Operation(sql, this);
+    var operation = new Operation(sql, Dbt.nodeOf(sql, last == null ? null : last.node), this);
     last = operation;
     operation.start(work);
     return add(operation);

@@ -3,6 +3,7 @@ package dev.daybreak.gateway;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What dbt needs beyond the protocol. It marks each statement with its model, in a leading comment.
@@ -24,13 +25,22 @@ final class Dbt {
   }
 
   /**
+   * The same, given the last that the connection has named. A seed's inserts alone have no comment.
+   */
+  static @Nullable String nodeOf(String sql, @Nullable String last) {
+    boolean ofSeed =
+        last != null && last.startsWith("seed.") && sql.stripLeading().startsWith("insert into ");
+    return ofSeed ? last : nodeOf(sql).orElse(null);
+  }
+
+  /**
    * After a poll that got no answer, dbt sends its statement again, and leaves the first open. A
    * client that has surely heard how the first ended means the second, as does one that has seen it
    * fail.
    */
   static boolean repeats(String sql, Operation last, boolean repliesMayBeLost) {
     return sql.equals(last.sql)
-        && nodeOf(sql).isPresent()
+        && last.node != null
         && (!last.endWasTold() || (repliesMayBeLost && last.mayHaveActed()));
   }
 

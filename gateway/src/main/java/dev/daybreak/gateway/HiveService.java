@@ -235,7 +235,7 @@ final class HiveService implements TCLIService.Iface {
         TGetOperationStatusResp::new,
         reply -> {
           Operation operation = operation(request.getOperationHandle());
-          var _ = operation.await(Dbt.nodeOf(operation.sql).isPresent() ? DBT_POLL : POLL);
+          var _ = operation.await(operation.node != null ? DBT_POLL : POLL);
           TOperationState state = operation.tell();
           reply.setOperationState(state);
           reply.setHasResultSet(true);

@@ -13,15 +13,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class Operation {
   final String sql;
+
+  /** Null unless dbt has sent it. */
+  final @Nullable String node;
+
   private final Connection connection;
   private final StatementRun run;
   private final CompletableFuture<Cursor> ended = new CompletableFuture<>();
   private volatile boolean told;
   private volatile boolean timedOut;
 
-  Operation(String sql, Connection connection) {
+  Operation(String sql, @Nullable String node, Connection connection) {
     connection.hold(sql.length());
     this.sql = sql;
+    this.node = node;
     this.connection = connection;
     run = new StatementRun(connection);
   }

@@ -21,6 +21,7 @@ import dev.daybreak.planner.Explain;
 import dev.daybreak.planner.QueryTarget;
 import dev.daybreak.planner.stage.Sizing;
 import dev.daybreak.script.QueryPlans;
+import dev.daybreak.script.ViewQueries;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.storage.iceberg.Catalog;
@@ -31,7 +32,6 @@ import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.Outputs;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.storage.table.KeptFiles;
-import dev.daybreak.storage.table.Tables;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
@@ -213,12 +213,19 @@ public final class Reference {
       ObjectStore store,
       Catalog catalog,
       Environment environment) {
-    Tables tables = new Tables(store, catalog);
-    Map<String, PinnedTable> pinned = new TreeMap<>();
+    var resources = new LocalResources(store, catalog, specs);
+    Map<String, TableSpec> used = new TreeMap<>();
     for (String name : SqlCompiler.tablesUsed(sql, specs.keySet(), catalog.exists(), environment)) {
-      PinnedTable table =
-          tables.pin(specs.getOrDefault(name, TableSpec.of(IcebergUrl.inCatalog(name))));
-      pinned.put(name, table);
+      used.put(name, specs.getOrDefault(name, TableSpec.of(IcebergUrl.inCatalog(name))));
+    }
+    Map<String, PinnedTable> pinned;
+    try {
+      pinned = resources.pin(used);
+    } catch (JobException e) {
+      if (!ViewQueries.mayExplain(e, used.values().stream().map(TableSpec::url))) {
+        throw e;
+      }
+      return ViewQueries.plan(sql, target, environment, resources);
     }
     return KeptFiles.pin(
         QueryPlans.plan(environment.parse(sql), pinned, target, environment), store, _ -> {});

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.store.ObjectStores;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -80,5 +81,41 @@ class ReferenceScriptTest {
                 run(
                     "CREATE TEMP VIEW v AS SELECT 1; CREATE OR REPLACE TEMP VIEW v AS SELECT * FROM v; SELECT 1"))
         .hasMessageContaining("v would use itself");
+  }
+
+  @Test
+  void settingsAndPlansCanBeShown() throws IOException {
+    assertThat(run("SET b = ${least}; SET a = 1; SET c = 3; RESET c; SET"))
+        .isEqualTo("key,value\na,1\nb,2\n");
+    assertThat(run("SET spark.sql.ansi.enabled")).endsWith("enabled,true\n");
+    assertThat(run("EXPLAIN SELECT name FROM t WHERE id > 2")).containsIgnoringCase("scan t");
+  }
+
+  @Test
+  void aJobWithAnOutputReadsStoredViews() throws IOException {
+    try (ObjectStores store = ObjectStores.fromEnvironment()) {
+      var options =
+          Reference.Options.defaults()
+              .withEnvironment(
+                  new Environment(Instant.EPOCH, ZoneOffset.UTC, Map.of(), Language.SPARK))
+              .withCatalog(
+                  Catalog.warehouse(
+                      store, Files.createDirectory(dir.resolve("warehouse")).toString()));
+      ReferenceScript.run(
+          "CREATE TABLE t AS SELECT 1 AS n; CREATE VIEW v AS SELECT n + 1 AS m FROM t",
+          Map.of(),
+          null,
+          store,
+          options);
+      String query =
+          "CREATE TEMP VIEW w AS SELECT abs(m) AS m FROM default.v; SELECT m, n FROM w, default.t";
+      Reference.run(query, Map.of(), dir.resolve("v.csv").toString(), store, options);
+      assertThatThrownBy(
+              () ->
+                  Reference.run(
+                      "FROM default.x", Map.of(), dir.resolve("x.csv").toString(), store, options))
+          .hasMessageContaining("no table default.x");
+    }
+    assertThat(dir.resolve("v.csv")).hasContent("m,n\n2,1\n");
   }
 }

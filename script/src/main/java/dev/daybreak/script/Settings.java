@@ -10,6 +10,7 @@ import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.sql.syntax.Substitution;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,24 @@ final class Settings {
     return reset.name() instanceof String name
         ? session.withSetting(Substitution.nameOf(name), null)
         : session.withoutSettings();
+  }
+
+  /** One setting, or all that the session has set, as Spark lists them. */
+  static Bound show(@Nullable String written, Binding binding) {
+    TextRows rows = TextRows.of("key", "value");
+    for (String name :
+        written == null
+            ? binding.session().settings().keySet()
+            : Set.of(Substitution.nameOf(written))) {
+      String unset =
+          switch (name) {
+            case "spark.sql.ansi.enabled" -> "true";
+            case "spark.sql.session.timeZone" -> "UTC";
+            default -> "<undefined>";
+          };
+      rows.add(name, binding.setting(name).orElse(unset));
+    }
+    return rows.done();
   }
 
   /** Null in DuckDB's dialect. */

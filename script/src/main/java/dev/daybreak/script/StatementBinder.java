@@ -3,6 +3,7 @@ package dev.daybreak.script;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.OutputFormat;
+import dev.daybreak.planner.Explain;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.CatalogStatement;
 import dev.daybreak.sql.syntax.Expression;
@@ -92,6 +93,13 @@ public final class StatementBinder {
               text.at(setting, () -> Settings.after(setting, session, binding.environment())));
       case Statement.Temporary definition -> SessionStatements.define(definition, binding);
       case Statement.Reset reset -> new Bound.SessionChange(Settings.after(reset, session));
+      case Statement.ShowSettings show -> Settings.show(show.name(), binding);
+      case Statement.Explain(var _, var query) -> {
+        var planned = binding.plan(binding.scriptOf(query), binding.rowsTarget());
+        yield TextRows.of("plan")
+            .add(binding.resources().withinBudget(List.of(), () -> Explain.of(planned)))
+            .done();
+      }
       case Statement.Use use ->
           new Bound.SessionChange(session.using(CatalogNames.used(use.namespace(), binding)));
       case Statement.DropTemporary drop -> SessionStatements.drop(drop, binding);

@@ -92,7 +92,8 @@ final class UsedDefinitions {
   }
 
   private void useStored(SessionState.Kind kind, String name, Syntax use, Origin user) {
-    if (resources.catalog().exists()) {
+    // A job with an output has no namespace, so its bare names are never the catalog's.
+    if (resources.catalog().exists() && name.contains(".")) {
       StoredSql.Kind stored =
           kind == SessionState.Kind.VIEW ? StoredSql.Kind.VIEW : StoredSql.Kind.FUNCTION;
       use(

@@ -22,6 +22,7 @@ import dev.daybreak.plan.stage.SharedExchange;
 import dev.daybreak.plan.stage.Stager;
 import dev.daybreak.plan.stage.Step;
 import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.script.ViewQueries;
 import dev.daybreak.storage.iceberg.WrittenFiles;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
@@ -30,6 +31,7 @@ import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.storage.store.Versions;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -197,12 +199,22 @@ public final class BlockingCalls {
                 disks.reading(
                     tables,
                     grants,
-                    () ->
-                        plans
-                            .unlogged()
-                            .planning(() -> planning.compile(job, at, grants), List::of)));
+                    () -> plans.unlogged().planning(() -> plan(job, at, grants), List::of)));
     disks.requireMounted(job.tables(), query.tables());
     return query;
+  }
+
+  private Query plan(Submission job, Instant at, @Nullable Grants grants) {
+    try {
+      return planning.compile(job, at, grants);
+    } catch (JobException e) {
+      if (scripts == null
+          || !ViewQueries.mayExplain(
+              e, job.tables().values().stream().map(TableDefinition::path))) {
+        throw e;
+      }
+      return scripts.planning().planWithViews(new ScriptPlanning.Job(job, at, Map.of(), grants), e);
+    }
   }
 
   /** What was listed keeps its room until the plan is stored. */

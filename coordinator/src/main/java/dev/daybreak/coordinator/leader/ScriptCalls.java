@@ -67,6 +67,10 @@ public final class ScriptCalls {
     this.plans = plans;
   }
 
+  ScriptPlanning planning() {
+    return planning;
+  }
+
   /** Binds statements, as long as they only change the session or give rows that nobody wants. */
   public Next advance(
       ScriptPlanning.Job job, List<StatementText> statements, int from, SessionState start) {
@@ -196,7 +200,8 @@ public final class ScriptCalls {
     }
     int last =
         traces.stream()
-            .mapToInt(id -> Integer.parseInt(id.substring(call.job().length()).split("-", -1)[1]))
+            .mapToInt(
+                id -> Integer.parseInt(id.substring(call.job().length()).split("[-_]", -1)[1]))
             .max()
             .orElse(0);
     return last <= call.statement()
@@ -278,7 +283,9 @@ public final class ScriptCalls {
      * those.
      */
     String nextId() {
-      var id = new StringJoiner("-").add(call.job()).add(Integer.toString(number));
+      // Invariant: no statement's id is another's and then a hyphen. A sweep of a job that has not
+      // committed deletes the manifests whose names begin so.
+      var id = new StringJoiner("_").add(call.job() + "-" + number);
       if (call.attempt() > 1 && number == call.statement() + 1) {
         id.add("try" + call.attempt());
       }

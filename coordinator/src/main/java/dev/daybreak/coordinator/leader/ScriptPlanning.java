@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.daybreak.api.Grants;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.OutputFormat;
+import dev.daybreak.plan.Query;
 import dev.daybreak.plan.Type;
 import dev.daybreak.script.Bound;
 import dev.daybreak.script.CatalogIntent;
@@ -37,6 +39,13 @@ public interface ScriptPlanning {
   List<StatementText> statements(Job job);
 
   Bound bind(Job job, StatementText statement, SessionState session);
+
+  /**
+   * Plans a job with an output, whose tables could not be pinned since some may be stored views.
+   */
+  default Query planWithViews(Job job, JobException missing) {
+    throw missing;
+  }
 
   /** As {@link dev.daybreak.script.CatalogChanges#apply}. */
   void change(

@@ -40,7 +40,7 @@ public record LoggedJob(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Cursor cursor) {
 
   /** The pattern of ids. That of a script's statement begins with the script's. */
-  public static final String ID = "j[0-9a-f]{16}(?:-[-0-9a-z]+)?";
+  public static final String ID = "j[0-9a-f]{16}(?:-[_0-9a-z]+)?";
 
   /** Notes the first version that shows each, also of a job that an older release stored. */
   public LoggedJob {

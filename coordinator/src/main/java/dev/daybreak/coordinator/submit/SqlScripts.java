@@ -1,15 +1,22 @@
 package dev.daybreak.coordinator.submit;
 
+import com.google.common.collect.Maps;
 import dev.daybreak.api.Grants;
 import dev.daybreak.api.Submission;
+import dev.daybreak.api.TableDefinition;
 import dev.daybreak.coordinator.leader.Planning;
 import dev.daybreak.coordinator.leader.ScriptCalls;
 import dev.daybreak.coordinator.leader.ScriptPlanning;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.coordinator.results.Results;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.OutputFormat;
+import dev.daybreak.plan.Query;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.TableWrite;
+import dev.daybreak.planner.QueryTarget;
 import dev.daybreak.scheduler.lineage.Job;
 import dev.daybreak.script.Bound;
 import dev.daybreak.script.CatalogChanges;
@@ -17,11 +24,14 @@ import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.script.ScriptTraces;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.script.StatementBinder;
+import dev.daybreak.script.ViewQueries;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.storage.iceberg.TableNeeds;
+import dev.daybreak.storage.iceberg.Targets;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.Room;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +69,35 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
         environmentOf(job),
         resourcesOf(job, statement.sql()),
         ScriptCalls.formatOf(job.submission()));
+  }
+
+  @Override
+  public Query planWithViews(Job job, JobException missing) {
+    Submission asked = job.submission();
+    Map<String, TableDefinition> given =
+        Maps.filterEntries(
+            asked.tables(),
+            table -> !table.getValue().path().equals(IcebergUrl.inCatalog(table.getKey())));
+    var resources =
+        new TeamResources(
+            store,
+            planning,
+            places,
+            job.team(),
+            job.grants(),
+            given,
+            Stored.digest(job.team() + " " + asked.sql()));
+    TableWrite write = TableWrite.of(asked.output(), asked.overwrite(), asked.write());
+    var target =
+        new QueryTarget(
+            OutputFormat.of(asked.output()),
+            write,
+            write == null
+                ? null
+                : Targets.look(
+                    store, planning.catalog(), asked.output(), write, resources::checkWrite));
+    return Room.OF_PROCESS.keeping(
+        job.team(), () -> ViewQueries.plan(asked.sql(), target, environmentOf(job), resources));
   }
 
   @Override

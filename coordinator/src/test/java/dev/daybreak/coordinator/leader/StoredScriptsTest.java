@@ -43,7 +43,8 @@ class StoredScriptsTest {
                   new StatementText("CREATE TEMP VIEW v AS SELECT 1", 2, 1),
                   false,
                   "Z",
-                  "default"));
+                  "default",
+                  List.of()));
   private static final ScriptCalls.Variable VARIABLE = new ScriptCalls.Variable("n", Type.BIGINT);
 
   private static List<Change> changes() {

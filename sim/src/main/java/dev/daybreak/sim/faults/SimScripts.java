@@ -135,7 +135,7 @@ final class SimScripts implements ScriptPlanning {
   /** Takes the id of a statement's job, or of its change of the catalog. */
   void tookEffect(String id) {
     String script = scriptOf(id);
-    int number = Integer.parseInt(id.split("-", -1)[2]);
+    int number = Integer.parseInt(id.split("[-_]", -1)[2]);
     List<Integer> done = effects.computeIfAbsent(script, _ -> new ArrayList<>());
     world.promises.require(!ended.contains(script), "%s acted after its script had ended", id);
     world.promises.require(

@@ -90,7 +90,8 @@ command
   | (DESCRIBE | DESC)
     ((schema | FUNCTION | TABLE)? (EXTENDED | FORMATTED)? target path? | QUERY? query)    # describe
   | (ANALYZE | REFRESH | MSCK | REPAIR) ~';'*                                             # refresh
-  | (RESET | SHOW | EXPLAIN | ADD) ~';'*                                                  # utility
+  | EXPLAIN (EXTENDED | FORMATTED)? query                                                 # explain
+  | (RESET | SHOW | ADD) ~';'*                                                  # utility
   ;
 viewColumn : name type? comment? ;
 alteration

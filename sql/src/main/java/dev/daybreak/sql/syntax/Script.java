@@ -63,6 +63,8 @@ public record Script(
         }
         case Statement.Tuning _ -> {}
         case Statement.Reset _,
+            Statement.ShowSettings _,
+            Statement.Explain _,
             Statement.SetVariables _,
             Statement.Use _,
             Statement.DropTemporary _ ->

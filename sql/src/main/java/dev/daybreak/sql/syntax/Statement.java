@@ -12,6 +12,8 @@ public sealed interface Statement extends Syntax
         Statement.Setting,
         Statement.Temporary,
         Statement.Reset,
+        Statement.ShowSettings,
+        Statement.Explain,
         Statement.Use,
         Statement.SetVariables,
         Statement.DropTemporary,
@@ -20,6 +22,12 @@ public sealed interface Statement extends Syntax
         Statement.Command {
   /** {@code SET name = value}. */
   record Setting(Position at, String name, String value) implements Statement {}
+
+  /** {@code SET name}, or {@code SET} alone for all that the session has set. */
+  record ShowSettings(Position at, @Nullable String name) implements Statement {}
+
+  /** Shows a query's plan. */
+  record Explain(Position at, Query query) implements Statement {}
 
   /** Takes back one SET, or all. */
   record Reset(Position at, @Nullable String name) implements Statement {}

@@ -13,6 +13,7 @@ import dev.daybreak.sql.grammar.SqlParser.CreateViewContext;
 import dev.daybreak.sql.grammar.SqlParser.DeclareContext;
 import dev.daybreak.sql.grammar.SqlParser.DescribeContext;
 import dev.daybreak.sql.grammar.SqlParser.DropContext;
+import dev.daybreak.sql.grammar.SqlParser.ExplainContext;
 import dev.daybreak.sql.grammar.SqlParser.ProcedureContext;
 import dev.daybreak.sql.grammar.SqlParser.RefreshContext;
 import dev.daybreak.sql.grammar.SqlParser.SetContext;
@@ -61,7 +62,9 @@ final class StatementReader {
     }
     ParserRuleContext command = rule.command();
     return switch (command) {
-      case SetContext set when set.getChildCount() > 1 -> setting(set);
+      case SetContext set ->
+          set.getChildCount() > 1 ? setting(set) : new Statement.ShowSettings(at, null);
+      case ExplainContext explain -> new Statement.Explain(at, queries.query(explain.query()));
       case CreateViewContext view
           when (view.TEMP() != null || view.TEMPORARY() != null)
               && view.GLOBAL() == null
@@ -180,6 +183,9 @@ final class StatementReader {
       return new Statement.Setting(at, SparkSettings.ZONE, zone.replaceFirst("$1$2"));
     }
     int sign = written.indexOf('=');
+    if (written.matches("[\\w.:`]+")) {
+      return new Statement.ShowSettings(at, written.replace("`", ""));
+    }
     return sign < 0
         ? new Statement.Command(at, "This form of SET")
         : new Statement.Setting(
