@@ -174,7 +174,7 @@ public record Tuning(
   /**
    * How much later than by its share a job may end, for one that goes out of turn: fair-order.md.
    */
-  public static final double SHARE_GRACE = 0.05;
+  public static final double SHARE_GRACE = 0.07;
 
   /** A job of under this part of the night's slot time is short. */
   public static final double SHORT_OF_NIGHT = 0.01;

@@ -2,6 +2,7 @@ package dev.daybreak.scheduler.sharing;
 
 import dev.daybreak.scheduler.Tuning;
 import dev.daybreak.scheduler.lineage.Job;
+import dev.daybreak.scheduler.membership.Pool;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,7 +23,7 @@ final class FairOrder {
    *
    * @param usedMicros the slot time of the night so far
    */
-  static void set(List<Job> smallestFirst, double usedMicros, int slots) {
+  static void set(List<Job> smallestFirst, double usedMicros, Pool pool) {
     Map<Team, Double> work = new HashMap<>();
     Map<Team, Job> lastJobs = new HashMap<>();
     List<Job> order = new ArrayList<>();
@@ -46,7 +47,8 @@ final class FairOrder {
     double allWeights = weights;
 
     int owed = 0;
-    double inTurnMicros = 0;
+    // The tasks that workers already have go first, whoever's they are.
+    double inTurnMicros = pool.usable.stream().mapToDouble(worker -> worker.activeMicros).sum();
     double ofEndedTeams = 0;
     for (int i = 0; i < order.size(); i++) {
       Job job = order.get(i);
@@ -63,10 +65,15 @@ final class FairOrder {
       }
     }
     order.subList(0, owed).forEach(job -> job.standing.owed = true);
+    // Passing a job that is all but done gains nothing, and keeps all its runs at risk.
+    for (Job job : order) {
+      job.standing.owed |= job.estimate.remainingMicros <= Tuning.MINOR * job.sizeMicros();
+    }
 
     // To end on time, a team's last job starts sooner by the time in which it cannot fill the pool.
     for (Job job : lastJobs.values()) {
-      double unfilled = Math.max(0, job.estimate.spanMicros * slots - job.estimate.remainingMicros);
+      double unfilled =
+          Math.max(0, job.estimate.spanMicros * pool.slots() - job.estimate.remainingMicros);
       double others = Math.max(job.team.weight, allWeights - job.team.weight);
       job.standing.fairEnd -= Math.min(unfilled, Tuning.SHARE_GRACE * usedMicros) / others;
     }

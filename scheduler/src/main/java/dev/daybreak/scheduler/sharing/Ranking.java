@@ -84,7 +84,7 @@ public final class Ranking {
             .sum();
     shares.update();
     jobs.sort(Comparator.comparingDouble(job -> job.estimate.remainingMicros));
-    FairOrder.set(jobs, shares.usedMicros(), slots);
+    FairOrder.set(jobs, shares.usedMicros(), state.pool);
 
     // Tiers but the first lift a job only for a while: it ends about when it would by size.
     Set<Job> atRisk = new LinkedHashSet<>(Deadlines.atRisk(jobs, state.now, slots));
