@@ -239,6 +239,11 @@ final class Forecasts {
     for (int i = 0; i < ends.length; i++) {
       Instant at = now.wall().plusMillis((long) (Math.min(ends[i], FURTHEST_S) * 1e3));
       played.put(all.get(i).id(), new Played(insights[i], new End(at, known[i])));
+      if (all.get(i).logged().parent() instanceof String script
+          && played.get(script) instanceof Played(Insight insight, End end)
+          && at.isAfter(end.at())) {
+        played.put(script, new Played(insight, new End(at, end.known())));
+      }
     }
     playedMicros = now.micros();
     outdated = false;
@@ -250,7 +255,7 @@ final class Forecasts {
     Map<JobRun, Rerun> reruns = new LinkedHashMap<>();
     double expectedS = 0;
     for (JobRun run : all) {
-      if (lastRuns.of(run.logged()) instanceof LastRun last) {
+      if (run instanceof QueryRun && lastRuns.of(run.logged()) instanceof LastRun last) {
         double growth = last.growth(sizes.of(run), run.staging() == null);
         var today = LastRun.byKey(Profiles.of(run, views.get(run.id()), pool, now).stages());
         reruns.put(run, new Rerun(last, growth, today));
@@ -275,7 +280,26 @@ final class Forecasts {
             demands.put(run.id(), left);
           }
         });
+    addScripts(all, demands);
     return demands;
+  }
+
+  private void addScripts(List<JobRun> all, Map<String, Demand> demands) {
+    Map<String, Double> ofStatements = new HashMap<>();
+    for (JobRun run : all) {
+      if (run.logged().parent() instanceof String script
+          && demands.get(run.id()) instanceof Demand left) {
+        ofStatements.merge(script, left.workS(), Double::sum);
+      }
+    }
+    for (JobRun run : all) {
+      if (run instanceof ScriptRun
+          && lastRuns.of(run.logged()) instanceof LastRun last
+          && last.leftOfScript(run.secondsRun(), ofStatements.getOrDefault(run.id(), 0.0))
+              instanceof Demand left) {
+        demands.put(run.id(), left);
+      }
+    }
   }
 
   private Need needOf(JobRun run, @Nullable JobView view, @Nullable Demand asLastTime, Moment now) {

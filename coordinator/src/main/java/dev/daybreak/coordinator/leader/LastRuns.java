@@ -61,7 +61,9 @@ final class LastRuns {
 
   /** Call before {@link #ended}. Adds what a job took, beside what its last run did. */
   void compare(LoggedJob job, NightPace pace) {
-    if (job.ending() instanceof Ending end
+    // A script's time is that of its statements, which have been added already.
+    if (job.cursor() == null
+        && job.ending() instanceof Ending end
         && end.conditions() instanceof Ending.Conditions today
         && ids.get(Kind.of(job)) instanceof String id
         && log.find(id) instanceof LoggedJob last
