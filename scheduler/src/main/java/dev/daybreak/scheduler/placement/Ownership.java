@@ -10,10 +10,12 @@ import dev.daybreak.scheduler.core.State;
 import dev.daybreak.scheduler.lineage.StageState;
 import dev.daybreak.scheduler.membership.Pool;
 import dev.daybreak.scheduler.membership.Worker;
+import dev.daybreak.scheduler.replication.StageCopies;
 import java.util.Comparator;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which worker a split belongs on, because its input is there or will be wanted there. */
@@ -122,8 +124,7 @@ public enum Ownership {
     }
     int middle = (main.fromSplit() + main.toSplit()) / 2;
     return stage.job.stage(main.stage()).runsOverlapping(new Range(middle, middle + 1)).stream()
-        .flatMap(run -> run.holders.stream())
-        .filter(Worker::usable)
+        .flatMap(run -> Stream.ofNullable(StageCopies.readAt(run)))
         .findFirst()
         .orElse(null);
   }

@@ -31,6 +31,7 @@ public final class ReplicationPolicy {
   private final Ranking ranking;
   private final Replicator replicator;
   private final LossRates rates;
+  private final Rebalancing rebalancing;
   private final Pacer secondLooks = new Pacer();
   private boolean riskHasRisen;
 
@@ -39,6 +40,7 @@ public final class ReplicationPolicy {
     this.ranking = ranking;
     this.replicator = replicator;
     rates = new LossRates(state);
+    rebalancing = new Rebalancing(state, replicator);
   }
 
   /** Call before the worker's runs are lost. */
@@ -49,6 +51,7 @@ public final class ReplicationPolicy {
 
   /** Call now and then. After a loss, runs that were not worth a copy may have become so. */
   public void review() {
+    rebalancing.review();
     if (riskHasRisen && secondLooks.isDue(state.now)) {
       riskHasRisen = false;
       for (Job job : state.jobs.all()) {
@@ -94,7 +97,9 @@ public final class ReplicationPolicy {
   private boolean isWorthCopying(Run run) {
     double cost = PoolShape.MICROS_PER_PEER + state.tuning.moveMicros((double) run.bytes);
     double chance = chanceOfLoss(run);
-    return chance * redoMicros(run) > Tuning.MARGIN * cost
+    // Slots that are slower than the planner thinks, as on shared cores, also move bytes slower.
+    double slowness = Math.max(1, state.jobs.pace.rate(1, Tuning.GUESS_MICROS));
+    return chance * redoMicros(run) > Tuning.MARGIN * slowness * cost
         || (isNearlyFree(run) && chance * lossMicros(run) > cost);
   }
 
@@ -223,13 +228,9 @@ public final class ReplicationPolicy {
    */
   private double neededMicros(StageState stage) {
     if (stage.job.shared instanceof SharedStage shared && !stage.inputs.isEmpty()) {
-      return shared.readers.stream().mapToDouble(this::leftMicros).max().orElse(0);
+      return Rebalancing.microsNeeded(shared, state.now);
     }
-    return leftMicros(stage.job) / 2;
-  }
-
-  private double leftMicros(Job job) {
-    return Math.max(0, job.estimate.forecastMicros - state.now);
+    return Math.max(0, stage.job.estimate.forecastMicros - state.now) / 2.0;
   }
 
   /**

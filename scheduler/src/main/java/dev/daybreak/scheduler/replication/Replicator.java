@@ -71,12 +71,15 @@ public final class Replicator {
 
   private void sendNext(Worker from, Backlog backlog) {
     StageState stage = backlog.runs.getFirst().stage;
-    Worker to = target(from, stage);
+    Run first = backlog.runs.getFirst();
+    Worker to =
+        stage.copies.movedTo.get(first) instanceof Worker chosen
+                && hasRoom(chosen)
+                && !first.holders.contains(chosen)
+            ? chosen
+            : target(from, stage);
     // A gathered exchange is read where it lies, and one heir would have a double share to run.
-    int most =
-        from.member.draining && stage.job.shared != null && !stage.inputs.isEmpty()
-            ? 1
-            : Tuning.RUNS_PER_COPY;
+    int most = stage.job.shared != null && !stage.inputs.isEmpty() ? 1 : Tuning.RUNS_PER_COPY;
     List<Run> batch = new ArrayList<>();
     while (batch.size() < most
         && !backlog.runs.isEmpty()
@@ -105,11 +108,7 @@ public final class Replicator {
     Checkpoint checkpoint = stage.copies.partners;
     List<Worker> crew = checkpoint == null ? stage.job.crew.members() : checkpoint.crew();
     int start = checkpoint == null ? turn++ * 7919 : checkpoint.partnerOf(from);
-    Predicate<Worker> hasRoom =
-        to ->
-            to != from
-                && to.usable()
-                && to.disk.usedBytes() < Tuning.TIGHT_DISK * to.disk.capacityBytes();
+    Predicate<Worker> hasRoom = to -> to != from && hasRoom(to);
     if (from.member.draining) {
       return heir(stage, hasRoom, start);
     }
@@ -127,6 +126,14 @@ public final class Replicator {
       }
     }
     return null;
+  }
+
+  static boolean hasRoom(Worker to) {
+    return to.usable() && to.disk.usedBytes() < Tuning.TIGHT_DISK * to.disk.capacityBytes();
+  }
+
+  boolean isCopying(Run run) {
+    return copying.contains(run);
   }
 
   /** A few steady machines among many spot ones could not take in all their copies. */

@@ -2,6 +2,9 @@ package dev.daybreak.scheduler.replication;
 
 import dev.daybreak.scheduler.lineage.Job;
 import dev.daybreak.scheduler.lineage.Run;
+import dev.daybreak.scheduler.membership.Worker;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Whether a stage's runs are to have second copies. */
@@ -16,6 +19,23 @@ public final class StageCopies {
 
   /** Whether a later checkpoint has shielded it. Its lost copies are then not made again. */
   boolean superseded;
+
+  /** The runs of a gathered exchange that {@link Rebalancing} has given to other workers. */
+  final Map<Run, Worker> movedTo = new HashMap<>();
+
+  /** The workers that there were when the gather began, and the part of them that it lay on. */
+  int poolAtStart;
+
+  double partOfPool;
+
+  /** The holder on which the run's readers belong, if any can be used. */
+  public static @Nullable Worker readAt(Run run) {
+    return run.stage.copies.movedTo.get(run) instanceof Worker to
+            && to.usable()
+            && run.holders.contains(to)
+        ? to
+        : run.holders.stream().filter(Worker::usable).findFirst().orElse(null);
+  }
 
   /** The work that a loss of its runs repeats, over their own; 0 until it is worked out. */
   double timesOwnWork;
