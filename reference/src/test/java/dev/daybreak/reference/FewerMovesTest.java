@@ -134,6 +134,16 @@ class FewerMovesTest extends StagedQueries {
         .hasSize(replicas);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 32", "60, 128"})
+  void aSmallSharedTableHasABucketForEachSlotThatMayJoinIt(int workers, int buckets) {
+    Run run =
+        runRecorded(
+            "SELECT k, max(name) AS name FROM owners GROUP BY k", new Sizing(2048), workers, true);
+
+    assertThat(run.labelled("gather").getFirst().buckets()).isEqualTo(buckets);
+  }
+
   private static boolean finishesGroups(List<Stage> stages) {
     return stages.stream()
         .flatMap(stage -> Nodes.find(stage.program().root(), Node.Aggregate.class).stream())

@@ -40,6 +40,7 @@ final class HotWindows {
   private static final int MIN_HOT_LANES = 8;
 
   private static final int SAMPLES_PER_SLOT = 128;
+  private static final int SAMPLES_PER_SLOT_IF_HOT = 16;
   private static final int SAMPLES_PER_PIECE = 4;
   private static final int MAX_PIECES = 1024;
 
@@ -75,7 +76,7 @@ final class HotWindows {
     double rows = cutter.estimator().rows(input.node());
     Sink sink = cutter.sinkBy(window.partition(), input.node());
     if (rows >= minHotRows() && canShare) {
-      int perTask = samplesPerTask(input, sink);
+      int perTask = samplesPerTask(input, sink, SAMPLES_PER_SLOT);
       sink =
           sink instanceof Sink.Hash hash
               ? new Sink.Hash(hash.keys(), hash.buckets(), sampled, perTask)
@@ -84,9 +85,9 @@ final class HotWindows {
     return Nodes.withInput(window, cutter.cut(input, sink));
   }
 
-  private int samplesPerTask(Flow rows, Sink sink) {
+  private int samplesPerTask(Flow rows, Sink sink, int perSlot) {
     double lanes = cutter.estimator().rows(rows.node()) / (double) cutter.sizing().laneRows();
-    double wanted = Math.max(SAMPLES_PER_SLOT * cutter.pool().slots(), SAMPLES_PER_PIECE * lanes);
+    double wanted = Math.max(perSlot * cutter.pool().slots(), SAMPLES_PER_PIECE * lanes);
     return Math.clamp(
         (int) Math.min(wanted, Samples.MAX_COUNT) / cutter.tasks(rows, sink), 8, 1024);
   }
@@ -121,7 +122,8 @@ final class HotWindows {
   }
 
   private Node.Read sampleOf(Flow rows) {
-    int perTask = samplesPerTask(rows, new Sink.Sample(sampled, 0));
+    // These rows are nearly all of hot partitions, so no samples are needed to find them.
+    int perTask = samplesPerTask(rows, new Sink.Sample(sampled, 0), SAMPLES_PER_SLOT_IF_HOT);
     return cutter.cut(rows, new Sink.Sample(sampled, perTask));
   }
 

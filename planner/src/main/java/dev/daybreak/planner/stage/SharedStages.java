@@ -40,6 +40,7 @@ public final class SharedStages {
   private static final int MIN_LANES_PER_GATHER = 16;
   private static final int LANES_PER_GATHER = 48;
   private static final int MAX_LANES_PER_BUCKET = 128;
+  private static final int MAX_BUCKETS_PER_LANE = 16;
 
   /** A bucket is cut among gatherers once it has this many slots' shares of the rows. */
   private static final int HOT_SHARES = 2;
@@ -151,7 +152,9 @@ public final class SharedStages {
     SharedExchange exchange = source.exchange();
     long[] bucketRows = cutter.summary(scattered).bucketRows();
     long total = cutter.summary(scattered).rows();
-    int buckets = Math.max(bucketRows.length, buckets(total / laneRows));
+    // A join has no more splits than its coarser side has buckets, however large the other is.
+    long forJoins = Math.min(exchange.pool().slots(), total * MAX_BUCKETS_PER_LANE / laneRows);
+    int buckets = Math.max(bucketRows.length, buckets(Math.max(total / laneRows, forJoins)));
     Replica replica =
         besideLarger(replicaFor(query, exchange, cutter.estimator().table(rows)), rows);
     long hotRows =
