@@ -7,8 +7,10 @@ import dev.daybreak.scheduler.lineage.Splits;
 import dev.daybreak.scheduler.lineage.StageState;
 import dev.daybreak.scheduler.membership.Worker;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Gives workers the splits that are theirs by {@link SplitAffinity}, and says when to take
@@ -19,6 +21,14 @@ final class OwnedSplits {
   private final State state;
   private final Map<Worker, Double> backlogs = new HashMap<>();
 
+  /**
+   * The stages whose splits this pass has found best left to their owners. Each look goes through
+   * every owner, and every other worker with room would otherwise look again.
+   */
+  private final Set<Look> inVain = new HashSet<>();
+
+  private record Look(StageState stage, boolean idle) {}
+
   OwnedSplits(State state) {
     this.state = state;
   }
@@ -26,6 +36,7 @@ final class OwnedSplits {
   /** Call before a pass. */
   void forgetBacklogs() {
     backlogs.clear();
+    inVain.clear();
   }
 
   /** The split to build the worker's next range round, or {@link Splits#NONE}. */
@@ -48,7 +59,15 @@ final class OwnedSplits {
     long since = Objects.requireNonNullElse(affinity.passedOverSince, state.now);
     affinity.passedOverSince = since;
     double waitedMicros = (double) (state.now - since - (idle ? 0 : Tuning.STUCK_MICROS));
-    return waitedMicros < 0 ? Splits.NONE : anothers(stage, waitedMicros, idle);
+    var look = new Look(stage, idle);
+    if (waitedMicros < 0 || inVain.contains(look)) {
+      return Splits.NONE;
+    }
+    int split = anothers(stage, waitedMicros, idle);
+    if (split == Splits.NONE) {
+      inVain.add(look);
+    }
+    return split;
   }
 
   /** Whether a split takes so much longer to run than to fetch that its owner saves nothing. */
