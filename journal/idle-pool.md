@@ -71,6 +71,30 @@ Having the gather take the window's sample was not built. It saves one job one b
 
 These were checked by the plans, with lanes and tables cut down in proportion for 220 workers. None has been timed alone.
 
+## On 220 machines, with those rules
+
+One run of e3b1aead, which has other changes too, and neither the last row above nor its final rule for filters. Every answer was right.
+
+| The second night | db0c7c3a | e3b1aead |
+|---|--:|--:|
+| Makespan, s | 78.5, with a slow store | 52.8 |
+| Discarded slot-seconds | 566 | 2 |
+| Rows that the window's job moved, millions | 896 | 156 |
+| Small jobs' p95, s | 43 | 27 |
+| The day's gathers, s | 5 | 5 to 9 |
+| The sample, s | 5.9 | 9.5 |
+
+**The last two did not gain.** The day's gathers now ran beside the month's scan, and their tasks took ten times the slot time. Urgent tasks get a slot at once, but share its core with the threads that read and serve for others.
+
+The sample ended with the other five jobs' first stages, seconds after the pool's CPU had fallen, and none of its splits had left its owner. We infer a few slow owners, on which the week's short jobs came first.
+By the time those were done, every job's rest was brief. Taking a split from such an owner does not help, since sending all of its columns costs more than running it. So the owners must be given less to begin with, which is not built.
+
+Three small changes followed from that trace, and have not been timed.
+
+- A join with a small shared table had only as many splits as that had buckets: 64 for 87 million rows. Such a table now has a bucket for each slot.
+- The leader took 1.6 s to plan from 56,000 samples. Rows that are known to be hot now give an eighth as many.
+- Workers with room each went through all owners for a split to take, which was 15% of the leader's loop. A pass now looks once.
+
 ## The leader
 
 One coordinator took in the night's 80 jobs over 1,268 files in MinIO, with its worker drained and a profiler on. Cold, and built without its caches, it used 26 core-seconds, and 11 for the same again.

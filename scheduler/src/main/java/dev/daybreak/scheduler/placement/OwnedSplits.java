@@ -27,7 +27,7 @@ final class OwnedSplits {
    */
   private final Set<Look> inVain = new HashSet<>();
 
-  private record Look(StageState stage, boolean idle) {}
+  private record Look(StageState stage, boolean idle, long atMicros) {}
 
   OwnedSplits(State state) {
     this.state = state;
@@ -59,7 +59,7 @@ final class OwnedSplits {
     long since = Objects.requireNonNullElse(affinity.passedOverSince, state.now);
     affinity.passedOverSince = since;
     double waitedMicros = (double) (state.now - since - (idle ? 0 : Tuning.STUCK_MICROS));
-    var look = new Look(stage, idle);
+    var look = new Look(stage, idle, state.now);
     if (waitedMicros < 0 || inVain.contains(look)) {
       return Splits.NONE;
     }
