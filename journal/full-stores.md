@@ -16,7 +16,7 @@ The reads were spread well enough already: each worker begins at its own stretch
 
 A refusal is a place in a queue. Repeats for one folder go one after another, with a pause that doubles when one is refused again and halves when any call is served (`Throttles`).
 A refused call keeps its thread, so first tries slow down too. A process thus offers a few times what it is served, and three calls a second when it is served nothing.
-Only 20 s of that fails a call, and the leader holds it against no worker. A scan that mostly waits for the store, and is late on many workers, gets no duplicates for 30 s.
+Only 20 s of that fails a call, and the leader holds it against no worker.
 
 | Option | Why not |
 |---|---|
@@ -35,7 +35,15 @@ Five workers read 50 files from a MinIO that took three requests at once, throug
 | Repeats paced, to 0.4 s | 23.8, 19.0, 18.1 | Never |
 | And fewer duplicates | 24.1, 19.5, 20.9 | Never |
 
-The rule for duplicates shows no gain there. It needs more than three late workers, and is meant for the tail of a large pool.
+On 220 machines, e3b1aead ran totals' scan without a pause, and each store sent 8.3 or 8.4 GB. That build had other changes too.
+
+## Duplicates
+
+A task that waits for a full store looks like a straggler, and its duplicate asks the same store. The first rule withheld duplicates from a stage that was late on a tenth of the workers.
+It gained nothing on five workers, as the last row above shows, and was not enough on 220 with private tables. There one store sent 27.3 GB where most sent 14.4, and the pool was half idle for a minute.
+We take that for duplicates: the next store, which has the next file, sent 16.4, and each of 200 scans was too small to be late on 22 workers.
+
+Late tasks of all stages that mostly wait for the store now count together, and get no duplicates for a minute. That has a test, and has not been timed.
 
 ## Reads that stand still
 

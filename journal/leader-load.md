@@ -60,6 +60,7 @@ The last row shows what the rule for pings gains by itself, since even bounded s
 ## What still grows
 
 - Each reader of a stage is sent all its holders, so the bytes go with the square of the pool. They cross as numbers (`PeerNumbers`), which makes about 1 MB a stage on 600 workers.
+  That changed nothing in `bench leader`, which sent 393 MB before and 392 after.
   A set of bits would be smaller still, but loses their order, and grows with every worker that has ever joined.
 - A holder that its neighbour cannot reach answers the leader directly. If no worker reaches another, all of them do.
 - The leader names no cover to readers. That would be runs times readers: about 37 MB a stage on 600 workers, at two bytes a run. Readers still ask each holder what it has.
@@ -74,3 +75,8 @@ A stage with under 0.3 slot-seconds of work took a median of 0.45 and 0.22 s in 
 It greets no worker until it has loaded the running jobs' plans, or for 5 s. With 80 joins of three tables of 1,000 files, a profile put over half of that loading in
 writing each query as text, whose estimates go through every row group. The text is now logged with a job's first step. In one run each, on four busy cores, loading took
 1.9 s before and 1.2 s after, on top of 1.1 and 1.3 s for the election. Decoding is what is left. Followers could keep plans decoded, at the cost of the leader's memory on each.
+
+## Idle workers' looks
+
+On 220 machines the loop was about 45% busy, and a sixth of that went on each idle worker looking for a stage's busiest owner, in every pass. The answer now stands for the pass.
+In the model's replay of that night the scheduler took 2.2 and 1.6 s against 2.7 and 2.0 on 220 workers, and 2.3 and 1.7 against 2.6 and 2.1 on 600, with the same makespans.

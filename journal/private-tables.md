@@ -51,6 +51,9 @@ They send bytes, which the leader parses as before, so a pinned table is the sam
 The leader, the workers and MinIO shared four cores of a busy machine, so only the CPU says anything. Waiting a fixed second for each answer had the leader read many footers twice.
 Handing fetched footers to the cache was not tried, since a full one may turn new entries away.
 
+On 220 machines, at e3b1aead, totals was accepted after 1.1 s. About 2 s of that gain are the benchmark's router's, which no longer makes a whole listing for each page.
+A night of private tables still took 4 to 19 s to be accepted there, with about 5,000 more calls by the leader than a shared one.
+
 Submissions also waited for turns whose holders were only waiting for a full store: one night's took 21 s to be accepted. A turn now lapses after 50 ms in which the leader's cores were half idle.
 
 ## Fewer bytes

@@ -47,7 +47,22 @@ class StragglersTest {
     Use waiting = Use.storeWait(Micros.SECOND);
     assertThat(duplicatesIfLateOn(6, Use.NONE, 20)).isEqualTo(6);
     assertThat(duplicatesIfLateOn(6, waiting, 20)).isZero();
-    assertThat(duplicatesIfLateOn(6, waiting, 31)).isEqualTo(6);
+    assertThat(duplicatesIfLateOn(6, waiting, 61)).isEqualTo(6);
+  }
+
+  @Test
+  void scansOfManyJobsThatWaitForTheStoreCountTogether() {
+    for (int jobs : List.of(2, 6)) {
+      Rig rig = new Rig(WORKERS, 1);
+      for (int job = 0; job < jobs; job++) {
+        rig.submit("job" + job, Rig.scan(0, 1));
+        var charge = new ToLeader.Charge("job" + job, 0, false, Use.storeWait(Micros.SECOND));
+        rig.say("w0", new ToLeader.Heartbeat(0, rig.disk, 0, 0, List.of(charge)));
+      }
+      List.copyOf(rig.tasks).forEach(rig::begin);
+      rig.pass(40 * Micros.SECOND);
+      assertThat(rig.tasks).hasSize(jobs == 2 ? 4 : 6);
+    }
   }
 
   private static int duplicatesIfLateOn(int workers) {

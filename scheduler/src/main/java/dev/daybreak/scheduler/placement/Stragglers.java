@@ -1,5 +1,6 @@
 package dev.daybreak.scheduler.placement;
 
+import dev.daybreak.plan.Use;
 import dev.daybreak.scheduler.Tuning;
 import dev.daybreak.scheduler.core.State;
 import dev.daybreak.scheduler.forecast.Lateness;
@@ -12,6 +13,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds tasks that are far behind the rate of their stage, and has their splits done elsewhere too.
@@ -31,6 +33,7 @@ public final class Stragglers {
     int spare = state.vacancies.idleCores();
     Map<StageState, Boolean> heldUp = new HashMap<>();
     Map<StageState, Boolean> slowStore = new HashMap<>();
+    boolean storeIsFull = isLateOnMany(attempts.all().stream().filter(Stragglers::mayWaitForStore));
     for (Attempt attempt : attempts.all()) {
       boolean hasOther = state.pool.usable.size() > (attempt.worker.usable() ? 1 : 0);
       if (!hasOther || attempt.writtenOff || !late(attempt, spare > 0)) {
@@ -38,8 +41,9 @@ public final class Stragglers {
       }
       boolean sourceIsSlow =
           attempt.started
-              ? (!late(attempt, false) || mayStillQueueAtStore(attempt))
-                  && slowStore.computeIfAbsent(attempt.stage, this::waitsForStore)
+              ? (storeIsFull && mayStillQueueAtStore(attempt))
+                  || (!late(attempt, false)
+                      && slowStore.computeIfAbsent(attempt.stage, this::waitsForStore))
               : heldUp.computeIfAbsent(attempt.stage, this::waitsForHolders);
       if (!sourceIsSlow) {
         attempts.writeOff(attempt);
@@ -66,25 +70,26 @@ public final class Stragglers {
 
   /** Whether a scan is late on many workers at once. A duplicate would ask the same slow server. */
   private boolean waitsForStore(StageState stage) {
-    if (!stage.inputs.isEmpty() && !isBoundByStore(stage)) {
-      return false;
-    }
+    return stage.inputs.isEmpty() && isLateOnMany(stage.attempts.stream());
+  }
+
+  private boolean isLateOnMany(Stream<Attempt> some) {
     long workers =
-        stage.attempts.stream()
-            .filter(attempt -> attempt.writtenOff || late(attempt, true))
+        some.filter(attempt -> attempt.writtenOff || late(attempt, true))
             .map(attempt -> attempt.worker)
             .distinct()
             .count();
     return (double) workers > Math.max(Tuning.SAMPLES, Tuning.MINOR * state.pool.usable.size());
   }
 
-  /** A full store can keep a task waiting for many times as long as it should take. */
+  /** A full store keeps tasks of every job waiting, for many times as long as they should take. */
   private boolean mayStillQueueAtStore(Attempt attempt) {
-    return isBoundByStore(attempt.stage) && state.now - attempt.sinceMicros < Tuning.RETURN_MICROS;
+    return mayWaitForStore(attempt) && state.now - attempt.sinceMicros < Tuning.PATIENCE_MICROS;
   }
 
-  private static boolean isBoundByStore(StageState stage) {
-    return stage.stats.use.storeWaitMicros() > stage.stats.use.cpuMicros();
+  private static boolean mayWaitForStore(Attempt attempt) {
+    Use used = attempt.stage.stats.use;
+    return attempt.started && used.storeWaitMicros() > used.cpuMicros();
   }
 
   private boolean late(Attempt attempt, boolean spare) {

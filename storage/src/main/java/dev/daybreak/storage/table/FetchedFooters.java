@@ -41,7 +41,7 @@ final class FetchedFooters implements AutoCloseable {
         files.stream()
             .filter(file -> !ObjectStores.isLocal(file.url()) && !footers.knows(file))
             .toList();
-    if (unknown.size() > Examiner.READS_IN_FLIGHT) {
+    if (unknown.size() > FILES_AT_ONCE) {
       unasked.addAll(unknown);
       askMore();
     }
