@@ -3,7 +3,6 @@ package dev.daybreak.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.plan.stage.Owners;
-import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.testkit.DuckDb;
@@ -40,24 +39,6 @@ class WideExchangesTest extends StagedQueries {
         .hasSize(7)
         .containsOnly(each.get(0))
         .allMatch(count -> count % 2 == 0);
-  }
-
-  @Test
-  void withTwoLevelsNoSplitReadsMoreThanAFewOfItsInputsSplits() {
-    System.setProperty("daybreak.relayBelow", "300000");
-    List<Stage> stages;
-    try {
-      stages = run(TOTALS + " ORDER BY most, id LIMIT 100", 64);
-    } finally {
-      System.clearProperty("daybreak.relayBelow");
-    }
-    assertThat(stages.get(1).program().sink()).isInstanceOf(Sink.Refine.class);
-    for (int reader = 1; reader <= 2; reader++) {
-      int producers = stages.get(reader - 1).splits().size();
-      assertThat(stages.get(reader).splits())
-          .flatMap(split -> split.slices())
-          .allMatch(slice -> 3 * (slice.toSplit() - slice.fromSplit()) <= producers);
-    }
   }
 
   private static List<Stage> run(String sql, int workers) {

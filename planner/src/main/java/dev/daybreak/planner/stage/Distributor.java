@@ -112,12 +112,7 @@ public final class Distributor {
     }
     if (input.groups(keys)) {
       Node cooled = new HotGroups(cutter, input).apart(node, keys, move);
-      if (cooled != null) {
-        return visit(cooled);
-      }
-      Node relayed =
-          input.node() instanceof Node.Read read ? Relays.below(cutter, node, read) : null;
-      return relayed == null ? input.with(inPlace) : Flow.waiting(relayed);
+      return cooled == null ? input.with(inPlace) : visit(cooled);
     }
     Node.Read stored = input.stored();
     boolean gathered = keys.isEmpty() && stored != null && !cutter.input(stored).shared();
