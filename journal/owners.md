@@ -61,3 +61,35 @@ Eight workers of 800 MB shared four cores of a busy machine, with links of 15 MB
 | `-Ddaybreak.owners=false` | 30.7 | 25.1 | 31 | 388 |
 | Owners | 29.5 | 21.9 | 30 | 616 |
 | Owners, with one wiped at 60% | | 24.9 | 32 | 512 |
+
+## On 220 machines
+
+The pool is [the same as before](pool-of-220.md), on e3b1aead, with the two settings in turn. Each figure is one run with every answer checked. Equal settings differ by about 4 s in a night.
+
+| | Owners | `-Ddaybreak.owners=false` |
+|---|--:|--:|
+| **Totals, s** | **40.0** | **53.9** |
+| Its scan, and then its aggregate, s | 27.8, 8.8 | 22.0, 28.2 |
+| A worker's CPU in it, s | 25.2 | 27.1 |
+| A worker's disk, written and read, MB | 452, 37 | 583, 66 |
+| The first and second night, s | 67.9, 52.8 | 63.1, 49.4 |
+| The month's gather in the second night, s | 16.7 | 17.4 |
+| A worker's CPU in the second night, s | 30.8 | 28.4 |
+| Its requests, and MB from peers | 3,208; 694 | 2,699; 644 |
+
+The switch also turns off the even splits and the fewer buckets, so the gain in totals is that of all three.
+
+**We had expected the night to gain as much, and it gained nothing.** The slow store had been mended meanwhile, so the cores were full while the month was scanned.
+The gather's wait for input fell from 1,566 to 557 task-seconds, but it mostly waits for its turn behind the week's jobs. A quarter of its bytes moved twice, probably where
+hot buckets were cut or splits went to other workers. So a shared scan is now taken in only once the pool has an idle core for every second worker.
+
+These changes came after that race, and it says nothing of them:
+
+- That rule.
+- Each worker had written half of its memory for blocks in one file, and the aggregate's last 4 s were nearly idle. Our guess is that its tasks waited for that write.
+  Runs that owners have taken in now leave an eighth at a time.
+- A piece of a hot bucket uses what its own worker has taken in.
+
+## Not built
+
+Joins and windows could have owners too, with no fold. But an intake holds only what fits in memory, which is little of a large job, and in a crowd it would lose as the night's did.

@@ -86,6 +86,18 @@ class IntakeRoundsTest {
         .containsExactly(new ToWorker.Disown(SCAN, WORKERS));
   }
 
+  @Test
+  void aSharedScanIsTakenInOnlyOnceThePoolFallsIdle() {
+    var logged = new Event.LoggedStage(scan, "digest", true);
+    rig.tell(
+        new Event.JobAdded("job", "team", null, false),
+        new Event.StagesAdded("job", List.of(logged), List.of(0), 0));
+    scanUpTo(SPLITS / 2);
+    assertThat(rig.sent("w0", ToWorker.Own.class)).isEmpty();
+    scanUpTo(SPLITS - 1);
+    assertThat(rig.sent("w0", ToWorker.TakeIn.class)).isNotEmpty();
+  }
+
   private void read() {
     rig.tell(Rig.stages("job", Rig.shuffle(1, 64, scan)));
     while (!rig.tasks.isEmpty()) {

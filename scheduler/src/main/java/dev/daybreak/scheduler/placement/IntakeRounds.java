@@ -121,10 +121,14 @@ public final class IntakeRounds {
     }
   }
 
-  /** Where several jobs share the pool, each one's moves hide behind the others' work. */
+  /**
+   * Where several jobs fill the pool, each one's moves hide behind the others' work, and rounds
+   * only add requests. A shared stage always has such company, unless much of the pool is idle.
+   */
   private boolean hasThePool(StageState stage) {
     return stage.job.shared != null
-        || Tuning.MARGIN * stage.job.estimate.remainingMicros >= ranking.backlogMicros();
+        ? Tuning.MARGIN * state.vacancies.idleCores() >= state.pool.usable.size()
+        : Tuning.MARGIN * stage.job.estimate.remainingMicros >= ranking.backlogMicros();
   }
 
   private boolean isDue(StageState stage) {
