@@ -96,7 +96,7 @@ Five of those 30 made nearly 800,000 disk reads of about 5 KB. That looks like s
 
 ## Two levels, and owners
 
-Neither is built. Two levels move every byte twice, each time among the square root of the pool. So they cost at least twice the rig's figure for that many peers,
+Both have since been built: see [two levels](two-levels.md) and [owners](owners.md). This is what we expected of them. Two levels move every byte twice, each time among the square root of the pool. So they cost at least twice the rig's figure for that many peers,
 before a further barrier and any second encoding.
 
 | Load, warm CPU s | 600 peers | Twice 25 | 2,000 peers | Twice 45 |

@@ -98,6 +98,11 @@ final class OwnedSplits {
    * Sending a split's input can cost its owner more than running it. Only a stuck one loses those.
    */
   private boolean relievesOwner(StageState stage, int split) {
+    // An owner that has folded its input has done most of the work.
+    if (OwnerSeats.ownerOf(stage, split) != null
+        && stage.inputs.stream().anyMatch(input -> input.plan.program().folds())) {
+      return false;
+    }
     return stage.inputs.isEmpty()
         || stage.micros(stage.splits.cost(split)) >= Tuning.FAR * moveMicros(stage, split);
   }
