@@ -21,7 +21,8 @@ record RangeRead(String url, String etag, long offset, byte[] into, int at, int 
     StalledReads.Watch first = stalls.watch(true);
     try (first) {
       request(line, first);
-    } catch (IOException e) {
+    } catch (IOException | IllegalStateException e) {
+      // The HTTP client may throw the latter if it is broken off just as it connects.
       if (!first.isBroken()) {
         throw e;
       }
