@@ -41,6 +41,9 @@ So an `INSERT INTO t SELECT … FROM t` is checked too, which Iceberg's own vali
 
 Checking each snapshot since the base is quadratic in a [backfill](backfills.md). A statement that reads none of the table's rows first compares only the two ends.
 
+A retry's id is its first try's and more, and a job's manifests were found by the start of their names. So the sweep of a try that had lost deleted what its successor had committed.
+Racing scripts on a pool showed that. Tests in one process had not, since `reference` gives each try a random id. Now no id is another one followed by a dash.
+
 ## What recording found
 
 The statements were written from the reference and from memory of Spark's analyzer, and then compared with Spark on about 120 scripts.

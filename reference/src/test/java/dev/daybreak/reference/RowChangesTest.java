@@ -12,6 +12,7 @@ import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.planner.stage.Sizing;
 import dev.daybreak.storage.store.ObjectStore;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -283,6 +284,21 @@ class RowChangesTest {
                         .commit()))
         .isEqualTo(2);
     expectAfter("DELETE FROM t WHERE id = 50", sql);
+  }
+
+  @Test
+  void aStatementsFilesAreNotReadAsPlainParquet() throws IOException {
+    Path files = Files.createDirectories(folder.resolve("new/data/j0123456789abcdef-2_try2"));
+    Files.move(tables.parquet("SELECT 1 AS id", ""), files.resolve("00000-00000.parquet"));
+    assertThatThrownBy(
+            () ->
+                ReferenceScript.run(
+                    "FROM t",
+                    Map.of("t", TableSpec.of(files.toString())),
+                    null,
+                    tables.store,
+                    TestTable.options()))
+        .hasMessageContaining("iceberg:URL");
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 
@@ -49,7 +50,7 @@ final class TableLogs {
   /** Daybreak's own, which are there before their table is, and stay if it never comes to be. */
   private static final Pattern OWN_DATA =
       Pattern.compile(
-          "(?<=/data/j\\p{XDigit}{16}/|/data/reference-[-\\p{XDigit}]{36}/)\\d{5,}-\\d{5,}(\\.[^/]*)?\\.parquet");
+          "(?<=/data/j\\p{XDigit}{16}[-\\w]{0,60}/|/data/reference-[-\\p{XDigit}]{36}/)\\d{5,}-\\d{5,}(\\.[^/]*)?\\.parquet");
 
   /** DuckLake keeps its log in a database, and Paimon in folders with everyday names. */
   private static final Pattern OTHER_DATA =
