@@ -7,6 +7,7 @@
  *   <li>{@code Laggards}: when one on a slow link is worked round.
  *   <li>{@code Sessions}: what is forgotten when one goes.
  *   <li>{@code Adoption}: what a registering worker brings, and how long a new leader waits.
+ *   <li>{@code Introductions}: when idle workers are told of their peers.
  *   <li>{@code Draining}: emptying one that is to be stopped.
  * </ul>
  */

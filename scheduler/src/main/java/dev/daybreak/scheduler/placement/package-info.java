@@ -11,6 +11,8 @@
  *   <li>{@code Ownership}: on which worker a split belongs. {@code GatherShares} says so for a
  *       shared exchange, {@code SplitAffinity} keeps the result, and {@code OwnedSplits} says when
  *       a split leaves its owner.
+ *   <li>{@code IntakeRounds}: who owns the buckets of an exchange, and when they take in runs.
+ *       {@code OwnerSeats} keeps that.
  *   <li>{@code TaskSize}: how many splits go in a task.
  *   <li>{@code WideTasks}: when one task takes a worker's whole share, from {@code KeyRepeats}.
  *   <li>{@code Stealing}: when a queued task is taken back.
