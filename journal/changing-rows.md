@@ -27,12 +27,12 @@ A second match is found by counting the matched numbers. As in Spark, that inclu
 The table has 100 million rows of six columns, in 2.1 GB that Spark wrote. The `DELETE` removes a hundredth, and the `MERGE` has a million rows, of which nine in ten match. Both touch every file.
 Spark 4.1.4 with Iceberg 1.12 copies on write, with 8 GB. Both had the same four cores, on a machine with a load of 40 to 50 on 32, and left the same rows.
 
-| Statement | Spark, s | `reference`, s |
-|---|--:|--:|
-| `DELETE` | 87.5 | 19.5 |
-| `MERGE` | 182.9 | 30.3 |
+| Statement | Spark, s | `reference`, s | A fresh pool with one worker, s |
+|---|--:|--:|--:|
+| `DELETE` | 87.5 | 19.5 | 20.9 |
+| `MERGE` | 182.9 | 30.3 | 28.0 |
 
-That is one run of each. Spark's time leaves out its start, and that of `reference` does not.
+That is one run of each. Spark's time leaves out its start, and that of `reference` does not. The pool was built without its start-up caches, and ran at a load of 80 to 100.
 
 ## Conflicts
 
