@@ -43,7 +43,8 @@ A task that waits for a full store looks like a straggler, and its duplicate ask
 It gained nothing on five workers, as the last row above shows, and was not enough on 220 with private tables. There one store sent 27.3 GB where most sent 14.4, and the pool was half idle for a minute.
 We take that for duplicates: the next store, which has the next file, sent 16.4, and each of 200 scans was too small to be late on 22 workers.
 
-Late tasks of all stages that mostly wait for the store now count together, and get no duplicates for a minute. That has a test, and has not been timed.
+Late tasks of all stages that mostly wait for the store now count together, and get no duplicates for a minute. Twenty small scans on six workers, from one full MinIO, hardly show it:
+two rounds took 16.0 and 15.3 s against 16.4 and 15.8, and discarded 10 slot-seconds against 27. Their waits were short, since no store was slower than the rest.
 
 ## Reads that stand still
 
