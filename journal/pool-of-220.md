@@ -78,3 +78,22 @@ A profiler keeps a JVM from using its cache, so those five nodes were colder tha
 Since then owners take in runs before the barrier, throttled reads queue, workers read footers, a table is shared from its first reader, and runs are denser.
 **Which of the direct exchange, owners and two levels is fastest on 220 workers, and what limits the pool then?** Loopback gives no cost to a peer, so it cannot rank them.
 The 30 workers then give the efficiency.
+
+On e3b1aead, with the caches in use. Each figure is one run, and every answer was right.
+
+| s | First night | Second | Totals | With faults | Private tables |
+|---|--:|--:|--:|--:|--:|
+| 30 workers | 39.8 | 28.4 | 26.6 | 29.0 | 44.5 |
+| 30, with eight slots on their one core | 53.9 | 34.0 | | | |
+| 220 | 67.9 | 52.8 | 40.0 | 56.2 | 144.7 |
+| 220, with no owners | 63.1 | 49.4 | 53.9 | | |
+| 220, with two levels | 61.7 | 49.0 | | | |
+
+Owners take a quarter off totals, and nothing off the night. [Two levels](two-levels.md) touched so few stages that their row shows the noise: about 4 s, and the first cluster was the slowest.
+The store's bytes are now 1.12 times those of 30 workers in proportion, and nothing is redone. With eight slots on one core, the first night gave one healthy worker up and redid 117 slot-seconds, and the second neither.
+With private tables one store again sent twice its share, and the pool stood half idle.
+
+## Twins of slow scans, and the race with Comet
+
+**Does holding back the twins of scans that wait for the store mend the private night on 220 workers, and are the later changes to plans and owners right at that size?**
+And, on the 48 two-core machines of [the benchmarks](../docs/benchmarks.md): **how far is the night from five times Comet, and from three times with private tables?** One machine has no network, which is where the two differ most.
