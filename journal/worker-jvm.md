@@ -52,6 +52,19 @@ moves that to the start (0.2 to 0.7 s for 3.5 GB with huge pages). `up` leaves i
 would take over half of the machine's memory, so that an idle test cluster stays small, and for
 [a replacement](cold-workers.md).
 
+Later, the collector took 7% of a warm night. Its log showed that it had grown each survivor space to a third of the young generation, for pages and
+tables that live as long as a task. One worker of 2 GB on one core ran the night at scale 0.25 twice. Each group ran at once, one run each:
+
+| Options | Collector in the second night, core-s | Young pauses of both nights, s | Full pauses, s |
+|---|--:|--:|--:|
+| Before | 2.7 | 8.2 | 0.9 |
+| Fixed sizes, survivors of a sixth each, promotion at the second collection | 1.8 | 5.1 | 1.2 |
+| That, with one thread | 1.8 | 5.7 | 1.5 |
+| Second group: before | 2.6 | 8.1 | 1.1 |
+| Second group: survivors of at most an eighth, and that promotion (**kept**) | 1.8 | 4.7 | 1.7 |
+
+The second night's CPU fell from 38.4 s to 37.1. The kept options leave sizing adaptive, and so change the least for a heap that is nearly full.
+
 ## Result
 
 On the whole night the compilers fell from 85 to 21 core-seconds and the collector from 25 to 2, with the

@@ -91,6 +91,11 @@ public final class NodeJvm {
             "-Xms" + (memory.heapBytes() >> 20) + "m",
             "-Xmx" + (memory.heapBytes() >> 20) + "m",
             "-Xmn" + (memory.youngBytes() >> 20) + "m",
+            // Large arrays live for a task. Left alone, the collector copies them again and again,
+            // and gives two thirds of the young generation to that.
+            "-XX:MinSurvivorRatio=8",
+            "-XX:InitialTenuringThreshold=1",
+            "-XX:MaxTenuringThreshold=1",
             "-XX:MaxDirectMemorySize=" + memory.directBytes(),
             "-XX:+UseTransparentHugePages",
             preTouch && memory.affordsPreTouch() ? "-XX:+AlwaysPreTouch" : "-XX:-AlwaysPreTouch",
