@@ -525,6 +525,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A job that had been throttled stood still when its one task hung](throttled-job-on-hung-disk.md)
 - [A job kept its turn at the disks while the leader could not open or complete its upload](throttled-open-keeps-turn.md)
 - [A job waited for the disks behind one that the store held up](throttled-turn.md)
+- [A store that was only full failed reads, and had workers set aside](full-store-fails-reads.md)
 - [Each `AT TIME ZONE` multiplied the work of those inside it](time-zones-multiply.md)
 - [A job that fitted nowhere never failed while one worker was cut off from the store](too-large-beside-cut-off-worker.md)
 - [A job that fitted nowhere never failed beside a worker with stale keys](too-large.md)
