@@ -42,6 +42,8 @@ public final class SplitAffinity {
   public void ownBy(Ownership chosen) {
     ownership = chosen;
     owners = new Worker[chosen == Ownership.NONE ? 0 : stage.splits.count()];
+    bytesOfSplits =
+        stage.plan.splits().stream().limit(owners.length).mapToDouble(Ownership::bytes).toArray();
   }
 
   /** Call before a pass, since the workers' backlogs have changed. */
@@ -71,12 +73,6 @@ public final class SplitAffinity {
   }
 
   double bytes(int split) {
-    if (bytesOfSplits.length == 0) {
-      bytesOfSplits = new double[stage.splits.count()];
-    }
-    if (bytesOfSplits[split] == 0) {
-      bytesOfSplits[split] = Ownership.bytes(stage.plan.splits().get(split));
-    }
     return bytesOfSplits[split];
   }
 
