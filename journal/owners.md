@@ -93,3 +93,6 @@ These changes came after that race, and it says nothing of them:
 ## Not built
 
 Joins and windows could have owners too, with no fold. But an intake holds only what fits in memory, which is little of a large job, and in a crowd it would lose as the night's did.
+
+An intake leaves out runs that have a copy, as a task's first request does, and tasks fetch those after the barrier. So a stage that is being copied loses its head start.
+In one run of ten workers with a restart and a pause, the aggregate fetched 238 MB itself, against none in a clean run. Copies are the likely cause.
