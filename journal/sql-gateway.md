@@ -35,6 +35,10 @@ With dbt-core 1.11.7, and dbt-spark 1.11.1 and dbt-adapters 1.24.6 from their so
 | Two nights of seeds, views, three kinds of incremental model, a snapshot and tests | 16 of 16 each, over the binary port |
 | The same over HTTPS on a follower, with a poll lost after each new `INSERT`, and the leader killed in one | 16 of 16 each |
 | jaffle-shop-classic | 28 of 28 |
+| dbt-spark's functional suite, with the profile `apache_spark` | 75 passed, 4 failed, 65 skipped, and one file could not be loaded without `tenacity` |
+
+Three of those failures need a later dbt-core, for empty seeds. The fourth expects a timeout of 1 s, and dbt looks at its clock only between polls, which we hold for up to 20 s.
+Shorter holds would add dbt's sleep of 5 s to more statements. Spark passed 70 of the suite's version 1.10.3, which we did not run again.
 
 With PyHive on a follower of a warm local pool, on four cores of a loaded machine:
 

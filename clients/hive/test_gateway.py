@@ -87,6 +87,9 @@ def test_every_type_and_page_arrives(pool, transport):
     assert run(connection, "SELECT id, nullif(id % 3, 0) FROM range(99999)") == [
         (n, n % 3 or None) for n in range(99999)
     ]
+    # Rows that are cut by the file's pieces, also within quotes and within a character.
+    long_rows = run(connection, """SELECT id, repeat('é"\\n,', 999) FROM range(999)""")
+    assert long_rows == [(n, 'é"\n,' * 999) for n in range(999)]
     with pytest.raises(hive.OperationalError, match="TABLE_OR_VIEW_NOT_FOUND"):
         run(connection, "SELECT * FROM absent")
 

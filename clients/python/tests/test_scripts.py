@@ -104,10 +104,11 @@ def test_a_restored_script_repeats_nothing_that_it_has_done_since(cluster: Clust
         INSERT INTO lake.restored VALUES (2)"""
     job = client.submit(script, dialect="spark")
     until(lambda: client.statements(job.id)[0].state)
+    later = client.submit("CREATE TABLE lake.later (n INT)", dialect="spark", after=[job.id])
     cluster.command("down", "--dir", home)
     shutil.copytree(home / "state", cluster.folder / "backup")
     cluster.command("up", "--dir", home)
-    client.wait(job.id).check()
+    client.wait(later.id).check()
 
     cluster.command("down", "--dir", home)
     for folder in "state", "nodes":
@@ -116,6 +117,7 @@ def test_a_restored_script_repeats_nothing_that_it_has_done_since(cluster: Clust
     cluster.command("up", "--dir", home)
     job = client.wait(job.id)
     assert job.outcome_unknown
+    assert client.wait(later.id).outcome_unknown
     assert "had gone on to statement 3" in str(job.reason)
     assert list(client.query("SELECT * FROM lake.restored")) == [(1,), (2,)]
 

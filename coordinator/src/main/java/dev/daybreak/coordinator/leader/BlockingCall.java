@@ -185,7 +185,7 @@ public sealed interface BlockingCall {
    * @param tables the team's named ones
    * @param attempt from 1: how often this statement has been bound, with this time
    * @param assigned the turn before, if its job has left the value of a variable
-   * @param look whether to look first for statements that a restore has forgotten
+   * @param look whether only to look for statements that a restore has forgotten
    * @param mayBeRestored whether jobs that a restore has forgotten may have had the plain ids
    */
   record Bind(
@@ -236,6 +236,9 @@ public sealed interface BlockingCall {
 
   /** The statements before this one have only changed the session, and this one cannot be run. */
   record Unbound(int statement, Failed cause) implements OfScript {}
+
+  /** No table shows a statement from that one on. */
+  record NoneForgotten() implements OfScript {}
 
   record CatalogChanged() implements OfScript {}
 

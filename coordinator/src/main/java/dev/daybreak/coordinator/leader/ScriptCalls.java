@@ -139,9 +139,10 @@ public final class ScriptCalls {
             call.script().submission(), call.script().at(), call.tables(), call.grants());
     List<StatementText> statements = planning.statements(job);
     SessionState before = unpack(call.session());
-    if (call.look()
-        && forgotten(call, job, statements, before) instanceof BlockingCall.Failed doubt) {
-      return new BlockingCall.Unbound(call.statement(), doubt);
+    if (call.look()) {
+      return forgotten(call, job, statements, before) instanceof BlockingCall.Failed doubt
+          ? new BlockingCall.Unbound(call.statement(), doubt)
+          : new BlockingCall.NoneForgotten();
     }
     return Room.OF_PROCESS.keeping(
         job.team(),

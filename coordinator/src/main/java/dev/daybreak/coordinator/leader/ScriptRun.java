@@ -89,7 +89,7 @@ final class ScriptRun extends JobRun {
 
   private void followChange(Turn turn, Blob intent) {
     if (changed instanceof BlockingCall.Failed cause) {
-      failAt(turn.statement(), cause.code(), cause.message());
+      failedIn(turn, cause.code(), cause.message());
     } else if (changed != null) {
       goOn(turn.statement() + 1, 1, null);
     } else if (turnVersion > leader.witnessed()) {
@@ -129,38 +129,52 @@ final class ScriptRun extends JobRun {
       goOn(turn.statement(), attempts + 1, null);
     } else {
       JobException told = succeeded == 0 ? cause : Failed.afterOtherInserts(cause);
-      failAt(turn.statement(), told.code(), told.getMessage());
+      failedIn(turn, told.code(), told.getMessage());
     }
   }
 
   /** Every statement before this one has succeeded, and no other can still have an effect. */
   private void goOn(int statement, int attempt, @Nullable Turn assigned) {
-    LoggedJob job = logged();
-    Cursor cursor = requireNonNull(job.cursor());
+    Cursor cursor = requireNonNull(logged().cursor());
     Failure stop =
         cursor.cancelled() instanceof String reason
             ? new Failure(ErrorCode.CANCELLED, reason, -1)
             : failure;
     if (statement == statements && assigned == null && statements > 0) {
       end(statements, null, JobState.SUCCEEDED, null, null);
-    } else if (stop != null && (accountedFor || !isAdmitted())) {
+    } else if (stop != null && accountedFor) {
       failAt(assigned == null ? statement : assigned.statement(), stop.code(), stop.message());
-    } else if (isAdmitted()) {
-      calls.run(
-          new BlockingCall.Bind(
-              job.submitted(),
-              leader.log().settings().tablesOf(job.team()),
-              grantsOf(job),
-              cursor.session() == null
-                  ? requireNonNull(job.submitted().script()).session()
-                  : cursor.session(),
-              statement,
-              attempt,
-              assigned,
-              !accountedFor,
-              mayBeRestored,
-              leader.now().wall()));
+    } else if (stop != null || isAdmitted()) {
+      bindOrLook(statement, attempt, assigned);
     }
+  }
+
+  /** In a time that is forgotten the same statement may have succeeded, and others after it. */
+  private void failedIn(Turn turn, ErrorCode code, @Nullable String cause) {
+    if (accountedFor || code == ErrorCode.OUTCOME_UNKNOWN) {
+      failAt(turn.statement(), code, cause);
+    } else {
+      bindOrLook(turn.statement(), 1, null);
+    }
+  }
+
+  private void bindOrLook(int statement, int attempt, @Nullable Turn assigned) {
+    LoggedJob job = logged();
+    Cursor cursor = requireNonNull(job.cursor());
+    calls.run(
+        new BlockingCall.Bind(
+            job.submitted(),
+            leader.log().settings().tablesOf(job.team()),
+            grantsOf(job),
+            cursor.session() == null
+                ? requireNonNull(job.submitted().script()).session()
+                : cursor.session(),
+            statement,
+            attempt,
+            assigned,
+            !accountedFor,
+            mayBeRestored,
+            leader.now().wall()));
   }
 
   @Override
@@ -199,10 +213,10 @@ final class ScriptRun extends JobRun {
       return;
     }
     switch (result) {
+      case BlockingCall.NoneForgotten() -> accountedFor = true;
       case BlockingCall.Bound next when next.statement() == statements ->
           end(statements, next.session(), JobState.SUCCEEDED, null, null);
       case BlockingCall.Bound next -> {
-        accountedFor = true;
         List<String> jobs =
             next.jobs().stream()
                 .filter(Change.Submitted.class::isInstance)

@@ -2,6 +2,7 @@ package dev.daybreak.coordinator.results;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.daybreak.api.CsvPage;
 import dev.daybreak.api.Rows;
 import dev.daybreak.coordinator.disks.StateFolder;
 import dev.daybreak.coordinator.log.Action;

@@ -1,4 +1,4 @@
-package dev.daybreak.coordinator.results;
+package dev.daybreak.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,16 +9,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * The whole records at the start of some bytes of a CSV output, in which only a null is empty.
  *
- * @param length how many of the bytes they take
+ * @param length where they end
  */
-record CsvPage(List<List<@Nullable String>> records, int length) {
-  static CsvPage of(byte[] bytes) {
+public record CsvPage(List<List<@Nullable String>> records, int length) {
+  public static CsvPage of(byte[] bytes) {
+    return of(bytes, 0, Integer.MAX_VALUE);
+  }
+
+  /** At most so many, from the start of a record on. */
+  public static CsvPage of(byte[] bytes, int from, int most) {
     List<List<@Nullable String>> records = new ArrayList<>();
     List<@Nullable String> record = new ArrayList<>();
-    int length = 0;
-    int start = 0;
+    int length = from;
+    int start = from;
     boolean inQuotes = false;
-    for (int at = 0; at < bytes.length; at++) {
+    for (int at = from; at < bytes.length && records.size() < most; at++) {
       inQuotes ^= bytes[at] == '"';
       if (!inQuotes && (bytes[at] == ',' || bytes[at] == '\n')) {
         record.add(value(bytes, start, at));
