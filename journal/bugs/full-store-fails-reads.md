@@ -1,6 +1,6 @@
 # A store that was only full failed reads, and had workers set aside
 
-- **Harm:** slow
+- **Harm:** misleads
 - **Found by:** a night on 220 machines
 - **Test:** `S3FaultsTest.aFullStoreFailsNoCallAsLongAsItServesSome`, `StoreBlameTest.aWorkerThatAloneIsThrottledIsNotSetAside`
 
