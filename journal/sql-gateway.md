@@ -7,14 +7,14 @@ No standard client could connect. dbt-spark follows no redirect and retries no 5
 ## What we chose
 
 The gateway is one more client of the HTTP API, with the user's own token. So it has no rights of its own, and finding the leader, keys and grants are written once.
-It keeps a connection's session as a sealed text that the leader hands back with each answer. The leader keeps nothing for a connection, and 200 idle ones cost it nothing.
+It keeps a connection's session as a sealed text that the leader hands back with each answer. The leader keeps nothing for a connection.
 
 | Option | Why not |
 |---|---|
 | Sessions in the Raft log | They would outlive the gateway's own coordinator, but a socket does not, and every `SET` would be logged and witnessed |
 | A job for every statement | `SELECT 1` took 0.4 s. The leader now answers what needs no worker, once its lease shows that the grants are current |
 | Thrift's `TSaslServerTransport` | The JDK has no server for PLAIN, and the frames' limits are simpler to hold by hand. The messages themselves are Hive's generated classes |
-| Parquet results, decoded in the gateway | It would hold row groups. Workers instead write nested values as JSON and times in the session's zone, and the gateway reads CSV pages |
+| Parquet results, decoded in the gateway | It would hold row groups. Workers instead write nested values as JSON and times in the session's zone, and the gateway reads CSV |
 
 None of the losers but the second was built.
 
@@ -48,3 +48,9 @@ With PyHive on a follower of a warm local pool, on four cores of a loaded machin
 | `SHOW TABLES` | 18 ms |
 | A sum over one small file | 115 ms |
 | An `INSERT` of one row | 193 ms |
+
+A million rows of five columns took 3.3 to 5.0 s through Hive's JDBC driver, of which the job took about 1 s. With `fetchSize=10000` they took 2.7 to 3.1 s. We had no Thrift server of Spark's to compare with.
+We guessed that the leader's JSON pages were the limit, and read the file in pieces instead. That gained little that could be told from the noise: 3.9 to 6.1 s before.
+The gateway takes about 2 s of CPU for those rows, and the driver about 1.5 s, one after the other. Preparing the next reply while the client reads the last was not tried.
+
+With 200 idle connections open, the small sum took 134 ms, against 117 ms before and 160 ms after they were closed. No night was timed beside them.
