@@ -7,6 +7,7 @@ from typing import Any
 
 import pytest
 from airflow.exceptions import AirflowFailException, AirflowTaskTimeout, TaskDeferralTimeout, TaskDeferred
+from conftest import Cluster
 
 from daybreak import Client, Job, JobFailed, Refused, State, Table
 from daybreak.airflow import DaybreakOperator
@@ -76,7 +77,8 @@ def a_try(
 ) -> tuple[DaybreakOperator, Any]:
     options.setdefault("retries", 3)
     options.setdefault("output_url", "out.csv")
-    operator = DaybreakOperator(task_id="t", sql="SELECT 1", **options)
+    options.setdefault("sql", "SELECT 1")
+    operator = DaybreakOperator(task_id="t", **options)
     task = SimpleNamespace(dag_id="d", run_id="r", task_id="t", map_index=-1, max_tries=max_tries, try_number=number)
     task.start_date = datetime.now(UTC)
     task._ti_context_from_server = SimpleNamespace(xcom_keys_to_clear=["return_value"] * after_success)
@@ -287,3 +289,18 @@ def test_a_stale_job_that_publishes_before_its_cancel_is_not_replaced(pool: Pool
     pool.changed["j1"] = ["input"]
     fails_naming("j1", 2)
     assert len(pool.by_key) == 1
+
+
+def test_a_script_is_run_again_only_if_it_changed_nothing_or_is_repeatable(cluster: Cluster) -> None:
+    client = cluster.client
+    script = """INSERT INTO lake.tries VALUES (1); SELECT assert_true(count(*) > 1) FROM lake.tries"""
+    task = {"sql": script, "output_url": None, "dialect": "spark", "cluster_file": str(cluster.file)}
+    with pytest.raises(JobFailed, match="Statement 1 of 2 failed"):
+        run(1, **task)
+    client.wait(client.submit("CREATE TABLE lake.tries (n INT)", dialect="spark").id).check()
+    for number in 2, 3:
+        with pytest.raises(AirflowFailException, match="Statement 2 of 2 failed"):
+            run(number, **task)
+    assert list(client.query("SELECT n FROM lake.tries")) == [(1,)]
+    assert run(4, repeatable=True, **task) == run(5, **task)
+    assert list(client.query("SELECT n FROM lake.tries")) == [(1,), (1,)]
