@@ -50,11 +50,13 @@ Refusing every sum beside a gap was not built, because a query's groups end in t
 
 A scan keeps a file's first 11 and last 22 rows. A row that its neighbours already outweigh is no total, so a clean file is seldom read again, and then only until its sums pass the row.
 
-Three shapes stay data, since clean files have the same bytes often enough that refusing them would be the greater harm:
+Two shapes stay data, since clean files have the same bytes often enough that refusing them would be the greater harm:
 
 - Short sums, such as `Oslo,2`, `Lyon,4`, `,6`, and under an unknown label round ones, such as 100, 200, 300, 600.
 - Subtotals with no grand total. That is how a table of statistics is published, with a `Total` for each country, and its readers filter on that value.
-- Under an unknown label, a sum with negative terms. To look for it, every ledger would have to be read twice.
+
+A review refused a third: a sum with negative terms under an unknown label, which only cost had excused. A large ledger is now read again if that row is ten times its neighbours.
+A smaller balance is still missed, and is a known issue. To find it, one task would read every file with a signed column twice; the splits should add up their own rows instead.
 
 ### Titles
 

@@ -7,6 +7,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,6 +87,35 @@ class ReportTotalsTest {
       String top = "hub,kg %s,%d ".formatted(label, rows);
       assertRefused(top + "Kristiansand,1 ".repeat(rows) + "Average,1", "total of the rows below");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1})
+  void soIsTheBalanceOfALargeLedger(int sign) {
+    assertRefused(ledger(sign * 180_327_878L), ABOVE);
+  }
+
+  @Test
+  void alsoIfItIsNoLargerThanAnEntry() {
+    KnownIssue.shows(
+        "small-balance-of-large-ledger",
+        "Expecting code to raise a throwable",
+        () -> assertRefused(ledger(1_237), ABOVE));
+  }
+
+  /** Too long for its types' sample. Its first 100 entries are negative, and the rest random. */
+  private static String ledger(long balance) {
+    int rows = 600_000;
+    var random = new Random(1);
+    var lines = new StringBuilder("item,kg");
+    long left = balance;
+    for (int row = 0; row < rows; row++) {
+      int noise = row < 100 ? -700 : row == rows - 1 ? 0 : random.nextInt(-900, 900);
+      long amount = left / (rows - row) + noise;
+      left -= amount;
+      lines.append(" item").append(row).append(',').append(amount);
+    }
+    return lines + " Balance," + balance;
   }
 
   @Test

@@ -21,9 +21,13 @@ final class AmountSum {
   /** Rounding of each amount explains no greater share of the total than this. */
   private static final BigDecimal MAX_ROUNDING = new BigDecimal("0.01");
 
+  /** So many terms show how large an ordinary one is. */
+  private static final int SAMPLE_TERMS = 32;
+
   private final String decimalMark;
   private BigDecimal sum = BigDecimal.ZERO;
   private BigDecimal latestTerm = BigDecimal.ZERO;
+  private BigDecimal largestSampled = BigDecimal.ZERO;
   private long amounts;
   private long terms;
   private boolean hasWords;
@@ -53,6 +57,7 @@ final class AmountSum {
     if (amount.signum() != 0) {
       varies |= terms > 0 && amount.compareTo(latestTerm) != 0;
       hasNegatives |= amount.signum() < 0;
+      largestSampled = terms < SAMPLE_TERMS ? largestSampled.max(amount.abs()) : largestSampled;
       latestTerm = amount;
       terms++;
     }
@@ -94,12 +99,17 @@ final class AmountSum {
             <= 0;
   }
 
-  /** Whether further amounts could bring the sum to the value, if none is negative. */
+  /**
+   * Whether further amounts could bring the sum to the value. Signed ones could bring it to any, so
+   * there the value must be ten times an ordinary one, or every such file would be read twice.
+   */
   boolean mayGrowTo(String value) {
-    return !hasWords
-        && !hasNegatives
-        && amountOf(value) instanceof BigDecimal total
-        && sum.compareTo(total.add(total.multiply(MAX_ROUNDING))) <= 0;
+    if (hasWords || !(amountOf(value) instanceof BigDecimal total)) {
+      return false;
+    }
+    return hasNegatives || total.signum() < 0
+        ? total.abs().compareTo(largestSampled.movePointRight(1)) > 0
+        : sum.compareTo(total.add(total.multiply(MAX_ROUNDING))) <= 0;
   }
 
   /** How many digits the value has, from the first that is not zero. */
