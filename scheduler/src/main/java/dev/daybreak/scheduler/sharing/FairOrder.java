@@ -17,6 +17,10 @@ import java.util.Map;
 final class FairOrder {
   private FairOrder() {}
 
+  static boolean isNearlyDone(Job job) {
+    return job.estimate.remainingMicros <= Tuning.MINOR * job.sizeMicros();
+  }
+
   /**
    * Sets each job's {@link Standing#fairEnd} and {@link Standing#owed}. A team's own jobs go
    * smallest first.
@@ -65,10 +69,6 @@ final class FairOrder {
       }
     }
     order.subList(0, owed).forEach(job -> job.standing.owed = true);
-    // Passing a job that is all but done gains nothing, and keeps all its runs at risk.
-    for (Job job : order) {
-      job.standing.owed |= job.estimate.remainingMicros <= Tuning.MINOR * job.sizeMicros();
-    }
 
     // To end on time, a team's last job starts sooner by the time in which it cannot fill the pool.
     for (Job job : lastJobs.values()) {
@@ -76,6 +76,13 @@ final class FairOrder {
           Math.max(0, job.estimate.spanMicros * pool.slots() - job.estimate.remainingMicros);
       double others = Math.max(job.team.weight, allWeights - job.team.weight);
       job.standing.fairEnd -= Math.min(unfilled, Tuning.SHARE_GRACE * usedMicros) / others;
+    }
+    // Passing a job that is all but done gains nothing, and keeps all its runs at risk.
+    for (Job job : order) {
+      if (isNearlyDone(job)) {
+        job.standing.owed = true;
+        job.standing.fairEnd = -Double.MAX_VALUE;
+      }
     }
   }
 }

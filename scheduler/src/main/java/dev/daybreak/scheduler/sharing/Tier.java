@@ -61,7 +61,8 @@ public enum Tier {
     return firstPriority()
         + switch (this) {
           case DEADLINE -> Math.min(job.standing.rank, PRIORITIES - 1);
-          case SHORT, OWED, ORDINARY, FLOODING -> sizeClass;
+          case OWED -> FairOrder.isNearlyDone(job) ? 0 : sizeClass;
+          case SHORT, ORDINARY, FLOODING -> sizeClass;
           case BRIEF, CRITICAL -> Math.max(0, PRIORITIES - 1 - halvings(job.estimate.afterMicros));
           case LATE, HOGGING -> 0;
         };

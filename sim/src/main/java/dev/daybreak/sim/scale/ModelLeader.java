@@ -145,8 +145,11 @@ final class ModelLeader {
       events.add(event);
       if (!stepDue) {
         stepDue = true;
-
-        time.after(ModelPool.LATENCY + pool.scenario.workers() * BATCHING_PER_WORKER, this::step);
+        // A scenario of long tasks that reviews seldom also lets events wait, to take fewer steps.
+        long lazyMicros = (pool.scenario.tuning().reviewMicros() - TICK) / 10;
+        time.after(
+            ModelPool.LATENCY + pool.scenario.workers() * BATCHING_PER_WORKER + lazyMicros,
+            this::step);
       }
     }
   }
