@@ -42,6 +42,7 @@ time that is in no team's estimate.
 - **The order of tiers was only half of the cause.** On real processes four or five jobs ended in the same second. Each worker took only its own splits of a scan
   that others shared, and so ran ahead into later jobs. A split that costs under 2% of its time to fetch now goes to anyone: 1.24 became 1.18.
 - **Slack must allow for tasks that are out.** They are billed when they end, and on three workers they were a job and a half. So critical jobs overdrew.
-- **A job's last stage waited for seconds** behind other jobs' scans, since with little left it was no longer critical.
+- **A job's last stage waited for seconds** behind other jobs' scans, since with little left it was no longer critical. A job that is nine tenths done now heads the owed,
+  and passes the workers' queues: 1.26 became 1.12 and 1.15 on real processes. Three seconds of those 19 go before the heavier team's first job is planned.
 - **We expected the flooding tier to become needless.** It stays: a job that is overestimated waits in proportion, and is not timed until it runs.
-- **A team's last job needs a head start** of its serial time. Without one, the job beside a flood got 47.4% where it had had 49.5%. Giving every job that start gained nothing, as they cancel.
+- **A team's last job needs a head start** of its serial time. Without one, the job beside a flood got 47.4% where it had had 49.5%. With it, and the two changes above, it has 49.5% again. Giving every job that start gained nothing, as they cancel.

@@ -31,8 +31,7 @@ takes n log n for n jobs, so the fewest workers that meet the deadlines is a bin
 
 ## What it does not know
 
-Teams' weights, and whether today's workers are warmer or faster than last time. A job that is
-slower is noticed only once the timed work that is left exceeds what its last run had left.
+Teams' weights, jobs that have yet to be submitted, and losses to come.
 
 ## Measured on separate machines
 
@@ -45,5 +44,28 @@ of [those nights](pool-of-220.md), against their real length.
 | The third, with losses and a failover that it could not foresee | -25 to +3% | -22 to -2% |
 
 At five of the 36 readings there was none: two at the failover, and three early in a night on 220, for a
-cause that was not traced. Scaling the last runs by how today's finished stages compare with them
-is the next thing to try.
+cause that was not traced.
+
+## Tonight's pace
+
+Four faults were found in how a last run was used, and mended together:
+
+- A finished stage that had been quicker than last time still counted for the difference. What is left now follows the splits that are done.
+- Stages were matched by id, which shifts when a job starts over to share an exchange. They are matched by label, and abandoned ones are left out.
+- Nothing learned from tonight. `NightPace` compares all that is done with what it took last time, and scales the rest.
+- One job that was planned but not yet ranked took the whole night's forecast away. That may be the cause that was not traced.
+
+The error at each tenth, in percent, on one loaded machine:
+
+| Night | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Before: 30 s, after a cold night | +5 | +29 | +16 | +9 | +13 | +9 | +9 | +13 | +13 |
+| Before: the next | -10 | +23 | +21 | +18 | +19 | +15 | +11 | +5 | +10 |
+| After: after a cold night | -26 | +10 | -10 | -11 | -7 | -4 | -4 | -4 | 0 |
+| After: the next | -29 | +9 | +9 | +6 | +4 | 0 | -2 | -2 | -3 |
+| [800 jobs](spot-machines.md), a zone and the leader lost at 62% | -60 | -48 | -26 | -12 | -9 | -10 | +2 | +4 | +3 |
+| The same, the pool doubled at 27% | +26 | +105 | +86 | +3 | -2 | -2 | +5 | -1 | 0 |
+| The same, every worker replaced | -53 | -28 | -2 | +10 | +13 | +25 | +14 | +14 | +9 |
+
+Jobs were still being submitted at the first tenth of the short nights, and until about the third of the long ones. The forecast knows neither those jobs nor workers that have yet to come, and takes a worker
+that is being replaced for gone. So the goal is still **not shown** from a tenth of the way.

@@ -1,4 +1,6 @@
-# Shares are still loose when all jobs fill the pool
+# Shares were loose when all jobs filled the pool
+
+[The fair order](fair-order.md) has since replaced these rules.
 
 With weights of 3 and 1 and eight equal jobs each, the first team should end at 67% of the night.
 Two small changes were tried, on three workers of a busy machine, and **neither was kept**: each

@@ -42,6 +42,12 @@ full queues, because a stage that replaced another as a job's only runnable one 
 work. Simulated consumers complain at once, which freed the queues and hid it. It cost time, not a
 promise, and the simulator checks only that jobs end.
 
+## The cost of the model
+
+`ModelPoolTest` took 11 minutes of a loaded machine, and 94% of that was the real scheduler: ranking hundreds of jobs ten times a second through nights of hours, and offering
+every worker to each urgent job at every step. The scenarios of sharing have splits of 15 s, so they now review once a second and let events wait 90 ms. That only makes
+their goals harder to meet, and no assertion changed. It now takes two and a half minutes on such a machine.
+
 ## Planted bugs
 
 They are patches, not switches in the product. Three invariants (routing, exact sums, pinned input) lie

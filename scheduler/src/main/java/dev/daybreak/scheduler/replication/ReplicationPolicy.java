@@ -46,7 +46,8 @@ public final class ReplicationPolicy {
   /** Call before the worker's runs are lost. */
   public void sessionEnded(Worker worker) {
     replicator.forget(worker);
-    riskHasRisen |= !worker.member.draining && rates.tryCount(worker);
+    // A worker that holds nothing stops on notice without waiting for the leader to hear of it.
+    riskHasRisen |= !worker.member.draining && !worker.runs.isEmpty() && rates.tryCount(worker);
   }
 
   /** Call now and then. After a loss, runs that were not worth a copy may have become so. */

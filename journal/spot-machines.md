@@ -1,0 +1,43 @@
+# Spot machines, zones and workers that join
+
+## The problem
+
+The leader took all workers to fail alike, and learned nothing before a fourth loss. A lost zone looked like many losses. A draining worker's runs went to anyone.
+And a shared exchange is read where it lies, so a worker that joined after its gather had no part in most of the night.
+
+## The design
+
+- `LossRates` keeps the last three events for spot machines and for steady ones. A rack's losses within 5 s are one.
+- A run is copied if its chance of loss times the work behind it is twice the cost. The older rule, which also prices a stall, still applies only to runs that are nearly free.
+  One loss moves this rate. Checkpoints wait for four as before, since they also delete.
+- `Rebalancing` copies a share of each gathered exchange to a new worker, if readers have 30 s left. A shorter night would wait for [cold code](cold-workers.md). Its gain alone was not measured.
+
+## Measured
+
+Six workers of half a core in three zones, all `--spot`, on four cores of a machine that other work kept at a load of 45 to 60. The night was the benchmark's at scale 0.5, ten times
+over: 800 jobs, every output checked. One run each. The ideal is the time in which the cores that were there could do the clean night's work and what was redone.
+
+| Case | Night, s | Over the ideal | Redone, slot-s | Workers' CPU, s |
+|---|---|---|---|---|
+| Clean | 238 | | 0 | 601 |
+| A zone and the leader go at 75% | 289 | 1.08 | 3 of 1,241 | 645 |
+| Three workers, and three more from 33% | 292 | 1.05 | 0 | 683 |
+| Every worker is replaced, with notice | 322 | **1.35** | 0 | 832 |
+
+Replacing every worker misses the goal of 1.15, and not for lost work. The six new JVMs took 230 more CPU seconds, most likely in starting and compiling. Each also took 13 s to join on its half core, and a drain
+took 7 to 15 s, all of which the ideal counts as working time. Replacement without notice was not run at this length.
+
+## Why losses had become dearer
+
+Three of eight workers were wiped in a night of 30 s, which redid 18 and 22 slot-seconds of about 210. About two thirds of that were shared scans and gathers. An exchange is needed from its gather until its last
+reader ends, and a lost share takes its part of the scan along. Unshared, a scan's runs lived only until their one job had read them. The rest were stages of jobs that had begun early and were then passed for
+most of the night, which also kept the week's exchange alive.
+
+| Remedy | Result |
+|---|---|
+| [The fair order](fair-order.md), which ends the week's jobs sooner | In the model of 48 workers, 1.3% of slot time is redone where it was 1.5 |
+| That, and copying the exchanges after the first loss | 17 and 9 slot-seconds redone of about 340. But 4.8 and 5.1 GB moved where 2.8 and 3.5 had, and the nights took 56 and 60 s against 39 and 38, on a machine that was by then busier |
+
+The second was an accident. Slots that share cores make work look three times as long, while a move was still priced at 400 MB/s. Its price now follows the pool's pace, which should leave
+so short a night uncopied; that was not run again. At one loss in a minute, insuring an exchange costs more than it saves. On 48 workers the model puts most of a loss's cost in the stall, not in the work:
+in the deep night the third loss leaves two slots busy for 8 s, while one lost split after another is made again. Cutting a lost split into parts is the next thing to try.
