@@ -27,7 +27,7 @@ over: 800 jobs, every output checked. One run each. The ideal is the time in whi
 Replacing every worker misses the goal of 1.15, and not for lost work. The six new JVMs took 230 more CPU seconds, most likely in starting and compiling. Each also took 13 s to join on its half core, and a drain
 took 7 to 15 s, all of which the ideal counts as working time. Replacement without notice was not run at this length.
 
-A race is left. If every holder gets notice within about half a second of a stage's end, that stage may be made again though all report drained. It happened in one of seven aimed tries, which redid
+A race is left. If every holder gets notice within about half a second of a stage's end, that stage may be made again though all report drained. It happened in one of eight aimed tries, which redid
 five splits of six, and once by chance. The cause is not known. One guess is a consumer's complaint that crosses with the copies.
 
 The example autoscaler was given 24 jobs that would take its one worker 150 s, due in 82. It grew to four workers, met every deadline by 72 s, and had shrunk to one, with nothing redone.
