@@ -71,6 +71,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [After a restore, a job committed the file of its earlier input](restored-job-keeps-old-file.md)
 - [After a restore, a job deleted a renamed table's files, or committed a second time](restored-job-sweeps-renamed-table.md)
 - [An old backup of the state erased the coordinators' newer logs](restored-state-erases-disks.md)
+- [A write undid a rollback to the snapshot that it had first seen](rollback-to-base-unnoticed.md)
 - [New files of a table at s3a:// were named s3://, which Spark cannot read](s3a-table.md)
 - [A manifest or a list that was cut short read as empty, and an append dropped every earlier row](short-manifest-drops-rows.md)
 - [An output was published again after a SlowDown](slowdown-publishes-twice.md)

@@ -49,7 +49,8 @@ record TableFit(Select select, TableOutput output) {
             partition,
             TableKeys.of(select, partition),
             partitioning.derived(),
-            null));
+            null,
+            List.of()));
   }
 
   /** A column that was left out by mistake would be null in every row, with no sign of it. */

@@ -6,10 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.hash.HashCode;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.table.FilePiece;
+import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.KeyBucket;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.planner.stage.Sizing;
+import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.iceberg.SnapshotReader;
+import dev.daybreak.storage.iceberg.TableCommit;
+import dev.daybreak.storage.iceberg.Targets;
 import dev.daybreak.storage.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,11 +26,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Types;
@@ -82,7 +90,11 @@ class RowChangesTest {
 
   private void expectAfter(String... statements) {
     Stream.of(statements).forEach(tables.duck::execute);
-    assertThat(tables.query(DIGEST)).as(statements[0]).isEqualTo(tables.expected(DIGEST));
+    expectSameRows(statements[0]);
+  }
+
+  private void expectSameRows(String what) {
+    assertThat(tables.query(DIGEST)).as(what).isEqualTo(tables.expected(DIGEST));
   }
 
   private List<String> files() {
@@ -241,6 +253,141 @@ class RowChangesTest {
     create(100, "day");
     assertThat(race(sql, () -> run(other))).isEqualTo(tries);
     expectAfter(other, sql);
+  }
+
+  /**
+   * A store with which a write sees one snapshot in its first look at the table, pins another, and
+   * finds the first again when it commits.
+   */
+  private ObjectStore storeThatShows(long first, Runnable pinned, Runnable afterRollback) {
+    var looked = new AtomicBoolean();
+    var changed = new AtomicBoolean();
+    var undone = new AtomicBoolean();
+    return tables.storeThatFirst(
+        (_, _) -> {
+          if (isCalledBy(Targets.class)) {
+            looked.set(true);
+          } else if (looked.get() && isCalledBy(SnapshotReader.class) && !changed.getAndSet(true)) {
+            TestTable.aside(pinned);
+          } else if (changed.get() && isCalledBy(TableCommit.class) && !undone.getAndSet(true)) {
+            TestTable.aside(
+                () -> {
+                  tables.table().manageSnapshots().setCurrentSnapshot(first).commit();
+                  afterRollback.run();
+                });
+          }
+        });
+  }
+
+  private static boolean isCalledBy(Class<?> type) {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(type.getName())));
+  }
+
+  private long snapshot() {
+    return tables.table().currentSnapshot().snapshotId();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          MERGE INTO t USING (SELECT 4 k) ON id = k WHEN NOT MATCHED THEN INSERT (id) VALUES (k) | DELETE FROM t WHERE id = 4 | false
+          MERGE INTO t USING (SELECT 500 k) ON id = k WHEN NOT MATCHED THEN INSERT (id) VALUES (k) | INSERT INTO t VALUES (500, 0, 'x') | true
+          INSERT INTO t SELECT * FROM t | INSERT INTO t VALUES (500, 0, 'bad') | false
+          DELETE FROM t WHERE id < 200  | DELETE FROM t WHERE day = 0          | false
+          UPDATE t SET s = 'new'        | DELETE FROM t WHERE day = 0          | true
+          """)
+  void aStatementThatHasReadARolledBackSnapshotComesAfterTheRollback(
+      String sql, String undone, boolean expired) {
+    create(100, "day");
+    long first = snapshot();
+    var read = new AtomicLong();
+    Runnable other =
+        () -> {
+          run(undone);
+          read.set(snapshot());
+        };
+    Runnable expiry =
+        () -> {
+          if (expired) {
+            tables
+                .table()
+                .expireSnapshots()
+                .expireSnapshotId(read.get())
+                .cleanExpiredFiles(false)
+                .commit();
+          }
+        };
+    run(sql, storeThatShows(first, other, expiry), TestTable.options());
+    assertThat(read).doesNotHaveValue(0);
+    expectAfter(sql);
+  }
+
+  @Test
+  void anOverwriteThatReadsDuringARollbackLosesNoRowThatIsBroughtBack() {
+    create(100, "day");
+    long old = snapshot();
+    change("INSERT INTO t VALUES (500, 0, 'kept')");
+    Runnable back = () -> tables.table().manageSnapshots().rollbackTo(old).commit();
+    run(
+        "INSERT OVERWRITE t FROM t",
+        storeThatShows(snapshot(), back, () -> {}),
+        TestTable.options());
+    expectSameRows("unchanged");
+
+    ObjectStore store = storeThatShows(snapshot(), back, () -> {});
+    var how = new TableWrite(TableWrite.Mode.OVERWRITE, List.of());
+    Map<String, TableSpec> own = Map.of("t", TableSpec.of(tables.url()));
+    assertThatThrownBy(
+            () -> Reference.run("FROM t", own, tables.url(), how, store, TestTable.options()))
+        .hasMessageContaining("another writer changed its rows");
+    expectSameRows("unchanged");
+  }
+
+  @Test
+  void aCompactionDoesNotKeepADeletionThatWasRolledBack() throws IOException {
+    tables.close();
+    tables = new TestTable(Files.createDirectories(folder.resolve("default")));
+    create(100);
+    change("INSERT INTO t VALUES (500, 0, 'x')");
+    Path keys = tables.parquet("SELECT 50::BIGINT AS id", "id: 1");
+    Runnable deletion =
+        () ->
+            tables
+                .table()
+                .newRowDelta()
+                .addDeletes(deletes(tables.table(), keys).ofEqualityDeletes(1).build())
+                .commit();
+    ObjectStore store = storeThatShows(snapshot(), deletion, () -> {});
+    run(
+        "CALL system.rewrite_data_files(table => 'default.table', options => map('min-input-files', '2'))",
+        store,
+        TestTable.options().withCatalog(Catalog.warehouse(store, folder.toString())));
+    assertThat(tables.table().snapshots())
+        .extracting(Snapshot::operation)
+        .containsExactly("append", "append", "delete", "replace");
+    expectSameRows("compacted");
+  }
+
+  @Test
+  void aTableCanBeOverwrittenFromItsOwnPast() {
+    create(100, "day");
+    long old = snapshot();
+    String file = ((BaseTable) tables.table()).operations().current().metadataFileLocation();
+    run("DELETE FROM t WHERE day = 0; INSERT OVERWRITE t FROM t VERSION AS OF " + old);
+    expectSameRows("unchanged");
+    run("DELETE FROM t WHERE day = 1");
+    Reference.run(
+        "FROM t",
+        Map.of("t", TableSpec.of(IcebergUrl.of(file))),
+        tables.url(),
+        new TableWrite(TableWrite.Mode.OVERWRITE, List.of()),
+        tables.store,
+        TestTable.options());
+    expectSameRows("unchanged");
   }
 
   @Test

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.Select;
 import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.planner.QueryTarget;
 import dev.daybreak.sql.Environment;
@@ -37,7 +38,10 @@ public final class QueryPlans {
         SqlCompiler.withJsonAsUsed(script, listed, FileKind::areAllJson, environment, misfits);
     Select select = SqlCompiler.compile(script, schemasOf(pinned), environment, misfits);
     Map<String, PinnedTable> guarded = PartialStars.guard(script, pinned, environment);
-    return finish.apply(select, OrderedShapes.guard(select, guarded));
+    Query query = finish.apply(select, OrderedShapes.guard(select, guarded));
+    return query.output() instanceof TableOutput output
+        ? new Query(query.select(), query.tables(), query.format(), output.having(listed.values()))
+        : query;
   }
 
   public static Map<String, TableSchema> schemasOf(Map<String, PinnedTable> tables) {

@@ -1,7 +1,9 @@
 package dev.daybreak.plan.table;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table's files, fixed for the life of a job.
@@ -10,13 +12,24 @@ import java.util.Map;
  * @param stats by column name
  * @param layout the row groups of the files whose footers were read, packed by the storage module;
  *     may be empty
+ * @param read null unless the files are of an Iceberg table's current snapshot
  */
 public record PinnedTable(
     TableSchema schema,
     List<PinnedFile> files,
     long rows,
     Map<String, ColumnStats> stats,
-    String layout) {
+    String layout,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TableRead read) {
+  public PinnedTable(
+      TableSchema schema,
+      List<PinnedFile> files,
+      long rows,
+      Map<String, ColumnStats> stats,
+      String layout) {
+    this(schema, files, rows, stats, layout, null);
+  }
+
   public PinnedTable(
       TableSchema schema, List<PinnedFile> files, long rows, Map<String, ColumnStats> stats) {
     this(schema, files, rows, stats, "");
@@ -27,6 +40,6 @@ public record PinnedTable(
   }
 
   public PinnedTable with(TableSchema other) {
-    return new PinnedTable(other, files, rows, stats, layout);
+    return new PinnedTable(other, files, rows, stats, layout, read);
   }
 }

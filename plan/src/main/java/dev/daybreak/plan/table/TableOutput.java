@@ -7,6 +7,7 @@ import dev.daybreak.plan.Ids;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  *     its columns, and {@code partition} has those positions
  * @param keys the positions of the columns whose hash decides a row's file
  * @param edit null unless the job is a statement
+ * @param reads the snapshots of the table, other than the base's, that the job's input was pinned
+ *     at
  */
 public record TableOutput(
     TableWrite.Mode mode,
@@ -29,7 +32,8 @@ public record TableOutput(
     List<Integer> partition,
     List<Integer> keys,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TargetTable.PartitionField> derived,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RowEdit edit) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RowEdit edit,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TableRead> reads) {
   public TableOutput(
       TableWrite.Mode mode,
       TargetTable.@Nullable Version base,
@@ -37,7 +41,8 @@ public record TableOutput(
       List<Integer> partition,
       List<Integer> keys,
       @Nullable List<TargetTable.PartitionField> derived,
-      @Nullable RowEdit edit) {
+      @Nullable RowEdit edit,
+      @Nullable List<TableRead> reads) {
     this.mode = mode;
     this.base = base;
     this.columns = columns;
@@ -45,6 +50,7 @@ public record TableOutput(
     this.keys = keys;
     this.derived = Objects.requireNonNullElse(derived, List.of());
     this.edit = edit;
+    this.reads = Objects.requireNonNullElse(reads, List.of());
   }
 
   public TableOutput(
@@ -53,15 +59,29 @@ public record TableOutput(
       List<Column> columns,
       List<Integer> partition,
       List<Integer> keys) {
-    this(mode, base, columns, partition, keys, List.of(), null);
+    this(mode, base, columns, partition, keys, List.of(), null, List.of());
   }
 
   public TableOutput with(RowEdit other) {
-    return new TableOutput(mode, base, columns, partition, keys, derived, other);
+    return new TableOutput(mode, base, columns, partition, keys, derived, other, reads);
   }
 
   public TableOutput keyedBy(List<Integer> others) {
-    return new TableOutput(mode, base, columns, partition, others, derived, edit);
+    return new TableOutput(mode, base, columns, partition, others, derived, edit, reads);
+  }
+
+  /** Another writer may have come between the look at the table and the pinning of these. */
+  public TableOutput having(Collection<PinnedTable> inputs) {
+    List<TableRead> others = new ArrayList<>();
+    for (PinnedTable input : inputs) {
+      if (base != null
+          && input.read() instanceof TableRead read
+          && read.uuid().equals(base.uuid())
+          && !Objects.equals(read.snapshot(), base.snapshot())) {
+        others.add(read);
+      }
+    }
+    return new TableOutput(mode, base, columns, partition, keys, derived, edit, others);
   }
 
   /** Whether the query also gives rows to remove. */

@@ -1,7 +1,6 @@
 package dev.daybreak.storage.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.plan.ErrorCode;
@@ -11,11 +10,14 @@ import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.RowEdit;
 import dev.daybreak.plan.table.TableOutput;
+import dev.daybreak.plan.table.TableRead;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.plan.table.Transform;
 import dev.daybreak.storage.parquet.FileReport;
+import dev.daybreak.storage.store.ObjectStores;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -137,7 +139,7 @@ final class NextVersion {
       throw changed("the files that it removes");
     }
     List<DataFile> files = dataFiles(draft.current(), location, removed);
-    requireSameRows(base, files);
+    snapshotsSeen().forEach(seen -> requireSameRows(base, files, seen));
     try {
       SnapshotUpdate<?> update = update(draft.table(), files, removed.values());
       update.scanManifestsWith(io.visit().threads);
@@ -156,8 +158,26 @@ final class NextVersion {
         TableMetadata.buildFrom(draft.current()).setProperties(receipts).build());
   }
 
-  private void requireSameRows(TableMetadata base, List<DataFile> files) {
-    Long planned = output.base() == null ? null : output.base().snapshot();
+  /**
+   * The base's, and then any other that the job has read. A rollback to the base would otherwise
+   * hide that the job's rows come from a snapshot which has been undone.
+   */
+  private List<@Nullable Long> snapshotsSeen() {
+    List<@Nullable Long> seen = new ArrayList<>();
+    seen.add(output.base() == null ? null : output.base().snapshot());
+    output.reads().stream().filter(this::isOfTarget).forEach(read -> seen.add(read.snapshot()));
+    return seen;
+  }
+
+  /** A copy of the table, or one of its old metadata files, is another input. */
+  private boolean isOfTarget(TableRead read) {
+    return IcebergUrl.catalogName(read.url()) instanceof String name
+        ? IcebergUrl.catalogName(url) instanceof String own && NameCase.same(name, own)
+        : ObjectStores.real(IcebergUrl.place(read.url()) + "/metadata")
+            .equals(ObjectStores.real(root + "/metadata"));
+  }
+
+  private void requireSameRows(TableMetadata base, List<DataFile> files, @Nullable Long planned) {
     if (output.mode() == TableWrite.Mode.OVERWRITE
         && !ReplacedRows.all(io, base).areAsIn(planned)) {
       throw changed("its rows");
@@ -284,8 +304,8 @@ final class NextVersion {
     if (output.edit() instanceof RowEdit edit && edit.keepsRows()) {
       // It fails if a row of those files has been deleted since, or if that cannot be told.
       RewriteFiles rewrite = table.newRewrite();
-      if (requireNonNull(output.base()).snapshot() instanceof Long planned) {
-        rewrite.validateFromSnapshot(planned);
+      if (snapshotsSeen().getLast() instanceof Long read) {
+        rewrite.validateFromSnapshot(read);
       }
       removed.forEach(rewrite::deleteFile);
       files.forEach(rewrite::addFile);

@@ -64,6 +64,7 @@ public final class ReplacedTable {
                     new TargetTable.PartitionField(
                         columns.get(before.indexOf(field.source())).id(), field.transform()))
             .toList(),
-        created.edit());
+        created.edit(),
+        List.of());
   }
 }

@@ -10,7 +10,9 @@ import dev.daybreak.plan.table.AsOf;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.SnapshotEntry;
+import dev.daybreak.plan.table.TableRead;
 import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.storage.source.Bounds;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
@@ -197,6 +199,7 @@ public final class SnapshotReader {
       throw new UncheckedIOException(e);
     }
     Map<String, PinnedFile> pinned = FilePins.ofTable(io.store(), root, sizes);
+    TargetTable.Version version = Targets.versionOf(table);
     return new LiveFiles(
         schema,
         measured,
@@ -204,7 +207,10 @@ public final class SnapshotReader {
             .filter(file -> file.data.recordCount() > 0)
             .map(file -> entryOf(file, measured, pinned))
             .sorted(Comparator.comparing(entry -> entry.file().url()))
-            .toList());
+            .toList(),
+        AsOf.in(schema.url()) == null
+            ? new TableRead(schema.url(), version.uuid(), version.snapshot())
+            : null);
   }
 
   /** A plan names each delete file again for each data file that it may apply to. */

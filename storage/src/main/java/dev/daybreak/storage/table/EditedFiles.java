@@ -72,6 +72,7 @@ public record EditedFiles(List<String> dropped, PinnedTable mixed) {
         files,
         table.rows(),
         table.stats(),
-        table.layout());
+        table.layout(),
+        table.read());
   }
 }

@@ -90,7 +90,8 @@ public final class KeptFiles {
         files,
         wholeFiles.stream().mapToLong(Layout.Group::rows).sum(),
         table.stats(),
-        Layout.packWithText(groups, table.schema().columns(), bounded(table, wholeFiles)));
+        Layout.packWithText(groups, table.schema().columns(), bounded(table, wholeFiles)),
+        table.read());
   }
 
   private static List<Field> bounded(PinnedTable table, List<Layout.Group> files) {

@@ -135,6 +135,7 @@ final class SnapshotSurvey {
         files.stream().map(LiveFiles.Entry::file).toList(),
         rows,
         stats,
-        Layout.packWithText(groups, live.schema().columns(), live.measured()));
+        Layout.packWithText(groups, live.schema().columns(), live.measured()),
+        live.read());
   }
 }
