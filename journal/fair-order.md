@@ -29,6 +29,9 @@ Medians of the model. *Late* is the most by which a team ends after its share al
 The right-hand column of the first five rows includes the tier for brief stages. Teams are still late in the recorded nights, where crews are confined and shared stages take
 time that is in no team's estimate.
 
+On three real workers of a loaded machine the last form gave the heavier team 1.12, 1.15 and 1.05 times its due. A giant job beside a stream of lesser ones took 1.25 times its due in the one run of that form,
+which **misses** 1.15. Earlier forms gave 1.11 and 0.97. The giant waits by its estimate until it first runs, which is the suspect.
+
 ## What each part gained
 
 | Step | The recorded night, clean, s |
