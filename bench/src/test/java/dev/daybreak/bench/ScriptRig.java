@@ -98,12 +98,16 @@ final class ScriptRig implements AutoCloseable {
   }
 
   Bound bind(String statement) {
+    return bind(statement, resourcesOver(stores));
+  }
+
+  Bound bind(String statement, Resources resources) {
     var environment = new Environment(Instant.now(), ZoneOffset.UTC, Map.of(), Language.SPARK);
     return StatementBinder.bind(
         new StatementText(statement, 1, 1),
         SessionState.INITIAL,
         environment,
-        resourcesOver(stores),
+        resources,
         OutputFormat.CSV);
   }
 

@@ -118,7 +118,12 @@ public final class Binding {
   String locate(String url, @Nullable String location) {
     String located =
         IcebergUrl.moved(resources.catalog().locate(url, location), ObjectStores::absolute);
-    return Catalog.checkFolder(located, "write", () -> resources.writable(located));
+    String granted = Catalog.checkFolder(located, "write", () -> resources.writable(located));
+    if (location != null) {
+      // A folder of its own must not give a team a name in another's schema.
+      var _ = locate(url, null);
+    }
+    return granted;
   }
 
   /** Looks at a located table. Call this before pinning any input, which may be that table. */

@@ -92,10 +92,6 @@ final class CatalogStatements {
 
   private String newTable(String name, @Nullable String location) {
     String located = binding.locate(IcebergUrl.inCatalog(name), location);
-    if (location != null) {
-      // A folder of its own must not give a team a name in another's schema.
-      requireWritable(resources.catalog().locate(IcebergUrl.inCatalog(name)));
-    }
     var _ =
         Targets.look(
             resources.store(),
