@@ -34,6 +34,9 @@ may have left no receipt, so it runs again and takes the inserted rows, and the 
 So before it binds anything, or ends in any way that names a statement, a script that may have been restored looks at the targets of *all* its remaining statements, by name. Any trace ends it as `OUTCOME_UNKNOWN`.
 A marker of progress beside the tables would be exact, but a REST catalog has no place for one. Jobs begun after a cold start get a suffix, since forgotten ones may have left files under the plain ids.
 
+That still let a forgotten `DROP` take a table that someone had created since. So the same look now ends the script if anything that it would drop, rename or redefine exists without one of its receipts.
+What is absent at the look needs no check later. We did not compare creation times: clocks differ, and an old table can be renamed into the name. The price is that a queued `DROP TABLE IF EXISTS` of an existing table does not survive a cold start.
+
 In the simulator, 1,500 seeds of scripts met 14,739 faults, and each statement acted once and in order. It restores no backup: a test on real processes does.
 
 ## What a statement costs

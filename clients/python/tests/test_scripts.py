@@ -97,6 +97,7 @@ def test_each_statement_acts_once_while_leaders_are_killed(cluster: Cluster) -> 
 def test_a_restored_script_repeats_nothing_that_it_has_done_since(cluster: Cluster) -> None:
     client, home = cluster.client, cluster.file.parent
     client.wait(client.submit("CREATE TABLE lake.restored (n INT)", dialect="spark").id).check()
+    client.wait(client.submit("CREATE TABLE lake.held (n INT)", dialect="spark").id).check()
     cluster.hold_work()
     # Run again, the DELETE would take the row of the last INSERT, whose commit the table shows.
     script = """INSERT INTO lake.restored VALUES (1);
@@ -105,10 +106,14 @@ def test_a_restored_script_repeats_nothing_that_it_has_done_since(cluster: Clust
     job = client.submit(script, dialect="spark")
     until(lambda: client.statements(job.id)[0].state)
     later = client.submit("CREATE TABLE lake.later (n INT)", dialect="spark", after=[job.id])
+    dropping = client.submit("INSERT INTO lake.held VALUES (1); DROP TABLE IF EXISTS lake.reused", dialect="spark")
+    until(lambda: client.statements(dropping.id)[0].state)
     cluster.command("down", "--dir", home)
     shutil.copytree(home / "state", cluster.folder / "backup")
     cluster.command("up", "--dir", home)
     client.wait(later.id).check()
+    client.wait(dropping.id).check()
+    client.wait(client.submit("CREATE TABLE lake.reused AS SELECT 7 AS n", dialect="spark").id).check()
 
     cluster.command("down", "--dir", home)
     for folder in "state", "nodes":
@@ -120,6 +125,9 @@ def test_a_restored_script_repeats_nothing_that_it_has_done_since(cluster: Clust
     assert client.wait(later.id).outcome_unknown
     assert "had gone on to statement 3" in str(job.reason)
     assert list(client.query("SELECT * FROM lake.restored")) == [(1,), (2,)]
+    assert "this one is newer" in str(client.wait(dropping.id).reason)
+    assert client.wait(dropping.id).outcome_unknown
+    assert list(client.query("SELECT * FROM lake.reused")) == [(7,)]
 
 
 def test_a_statement_that_loses_a_race_runs_again_and_outlives_the_sweep_of_its_first_try(cluster: Cluster) -> None:

@@ -13,6 +13,7 @@ import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.Statement;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Follows a session through a script that has not run, as far as the text alone tells. */
 final class Foresight {
@@ -66,6 +67,36 @@ final class Foresight {
       case CatalogStatement.Drop drop when drop.kind() == CatalogStatement.Kind.TABLE ->
           List.of(drop.name());
       default -> List.of();
+    };
+  }
+
+  /** What a statement may take away or overwrite without leaving a trace in a table. */
+  record Undone(CatalogStatement.Kind kind, Name name) {
+    boolean isKnown() {
+      return !name.toString().contains(UNKNOWN);
+    }
+  }
+
+  static @Nullable Undone undoneBy(Statement statement) {
+    return switch (statement) {
+      case CatalogStatement.Drop drop -> new Undone(drop.kind(), drop.name());
+      case Statement.DropView drop ->
+          new Undone(CatalogStatement.Kind.VIEW, new Name(drop.at(), drop.name()));
+      case CatalogStatement.Rename rename -> new Undone(CatalogStatement.Kind.TABLE, rename.name());
+      case CatalogStatement.Alter alter ->
+          // ALTER TABLE may also name a view.
+          new Undone(
+              alter.kind() == CatalogStatement.Kind.SCHEMA
+                  ? alter.kind()
+                  : CatalogStatement.Kind.VIEW,
+              alter.name());
+      case CatalogStatement.CreateView view
+          when view.ifTaken() == CatalogStatement.IfTaken.REPLACE ->
+          new Undone(CatalogStatement.Kind.VIEW, view.name());
+      case CatalogStatement.CreateFunction function
+          when function.ifTaken() == CatalogStatement.IfTaken.REPLACE ->
+          new Undone(CatalogStatement.Kind.FUNCTION, function.name());
+      default -> null;
     };
   }
 

@@ -196,7 +196,7 @@ public final class ScriptCalls {
       }
       return new BlockingCall.Failed(
           ErrorCode.OUTCOME_UNKNOWN,
-          "The pool may have been restored from a backup, and could not look whether the script had gone on since. "
+          "The pool may have been restored from a backup, and could not tell whether the script had gone on since. "
               + e.getMessage());
     }
     int last =

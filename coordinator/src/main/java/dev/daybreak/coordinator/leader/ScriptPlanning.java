@@ -56,7 +56,7 @@ public interface ScriptPlanning {
       @Nullable Grants grants,
       Function<String, TableNeeds> use);
 
-  /** The ids of the script's statements that have left a trace in any table that these name. */
+  /** As {@link dev.daybreak.script.ScriptTraces#of}, for the ids of the script's statements. */
   Set<String> traces(Job job, String script, List<StatementText> statements, SessionState session);
 
   /** Where a statement's job writes its rows. */
