@@ -26,6 +26,10 @@ another request follows, so there a statement whose end was told is never repeat
 We first required `node_id` in the statement itself. With a poll lost after each `INSERT`, both nights then passed 16 of 16, and yet a seed had 10 rows in place of 5:
 dbt puts no comment on a seed's inserts, and no test of the project counted them. They now take the node of the statement before.
 
+Over HTTP, a lost last poll and a deliberate repeat send the same requests, unless the first's result was fetched: dbt retries only while it polls. Its pause before a retry is no sign,
+since that is a setting, and a seed's next batch takes time to render too. Two equal batches of a seed so lost rows in silence. Such a batch now fails, as a seed can be loaded again.
+A model's `INSERT` cannot, so there the repeat still acts once.
+
 ## Results
 
 With dbt-core 1.11.7, and dbt-spark 1.11.1 and dbt-adapters 1.24.6 from their source. An empty module stood in for `sqlparams`, which only ODBC uses.

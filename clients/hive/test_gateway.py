@@ -182,8 +182,35 @@ def test_only_dbts_repeat_of_an_open_insert_acts_once(pool, transport):
     run(connection, FROM_DBT.replace("model.", "seed.") + "select 1")
     for cursor in insert(5, mark=""), insert(5, mark=""):
         end_of(cursor)
-    fours = [4] if transport == "http" else [4, 4]
-    assert [n for (n,) in run(connection, f"SELECT n FROM log_{transport}")] == [1, 2, 2, 3, 3, *fours, 5]
+    end_of(insert(6, mark=""))
+    if transport == "http":
+        with pytest.raises(hive.OperationalError, match="equals the one before"):
+            insert(6, mark="")
+    else:
+        end_of(insert(6, mark=""))
+    # Who asks for a result has heard of the end, as in dbt's run_query.
+    for _ in range(2):
+        end_of(fetched := insert(7))
+        fetched.fetchall()
+    times = 1 if transport == "http" else 2
+    expected = [1, 2, 2, 3, 3, *[4] * times, 5, *[6] * times, 7, 7]
+    assert [n for (n,) in run(connection, f"SELECT n FROM log_{transport}")] == expected
+
+
+class ActedOnce(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=ActedOnce, reason="Known issue: dbt-hook-twice-acts-once")
+def test_two_equal_hooks_both_act_over_http(pool):
+    connection = connect(pool, "http")
+    run(connection, "CREATE TABLE hooked (n INT)")
+    for _ in range(2):
+        end_of(start(connection, f"{FROM_DBT}insert into hooked select 1"))
+    rows = run(connection, "SELECT n FROM hooked")
+    if rows == [(1,)]:
+        raise ActedOnce
+    assert rows == [(1,), (1,)]
 
 
 def test_a_job_with_an_output_reads_a_view_that_a_client_has_stored(pool):

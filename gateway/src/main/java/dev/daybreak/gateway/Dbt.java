@@ -1,5 +1,7 @@
 package dev.daybreak.gateway;
 
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -37,11 +39,23 @@ final class Dbt {
    * After a poll that got no answer, dbt sends its statement again, and leaves the first open. A
    * client that has surely heard how the first ended means the second, as does one that has seen it
    * fail.
+   *
+   * @throws JobException for a seed's batch that may be either, since a seed can be loaded again
    */
   static boolean repeats(String sql, Operation last, boolean repliesMayBeLost) {
-    return sql.equals(last.sql)
-        && last.node != null
-        && (!last.endWasTold() || (repliesMayBeLost && last.mayHaveActed()));
+    if (!sql.equals(last.sql) || last.node == null || last.wasFetched()) {
+      return false;
+    }
+    if (!last.endWasTold()) {
+      return true;
+    }
+    boolean inDoubt = repliesMayBeLost && last.mayHaveActed();
+    if (inDoubt && nodeOf(sql).isEmpty()) {
+      throw new JobException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "This batch of the seed equals the one before, and over HTTP that cannot be told from a retry. Run the seed again. If it has two equal batches, use the binary port.");
+    }
+    return inDoubt;
   }
 
   /**

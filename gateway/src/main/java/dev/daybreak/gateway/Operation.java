@@ -21,6 +21,7 @@ final class Operation {
   private final StatementRun run;
   private final CompletableFuture<Cursor> ended = new CompletableFuture<>();
   private volatile boolean told;
+  private volatile boolean fetched;
   private volatile boolean timedOut;
 
   Operation(String sql, @Nullable String node, Connection connection) {
@@ -83,6 +84,13 @@ final class Operation {
     return told;
   }
 
+  /**
+   * Whether a client has asked for its result, which dbt does only once it has heard of its end.
+   */
+  boolean wasFetched() {
+    return fetched;
+  }
+
   boolean mayHaveActed() {
     return !(failure() instanceof Failure failure) || failure.is(ErrorCode.OUTCOME_UNKNOWN);
   }
@@ -91,6 +99,7 @@ final class Operation {
   Cursor rows() {
     var _ = ended.handle((_, _) -> true).join();
     told = true;
+    fetched = true;
     if (failure() instanceof Failure failure) {
       throw new Failure.Raised(failure);
     }
