@@ -97,3 +97,8 @@ With private tables one store again sent twice its share, and the pool stood hal
 
 **Does holding back the twins of scans that wait for the store mend the private night on 220 workers, and are the later changes to plans and owners right at that size?**
 And, on the 48 two-core machines of [the benchmarks](../docs/benchmarks.md): **how far is the night from five times Comet, and from three times with private tables?** One machine has no network, which is where the two differ most.
+
+On 72fb1de1 and 220 workers, the first night took 71.7 s, the second 45.5, totals 42.9 and the private night 87.7. Every answer was right. The private night read 309 GB against 327,
+and its median job took 48 s against 101. These were other machines and several changes had come together, so the twins are the likely cause, and not a proven one.
+The 30 workers were not run again. What is left in the night is the gather and the stages that follow it in place, which all seem to wait for the slowest owners.
+Smaller shares for slow machines are the next thing to try.
