@@ -568,6 +568,39 @@ class TableCommitTest {
   }
 
   @Test
+  void theLoserOfARaceToCreateTriesAgainAfterALostRequest() {
+    table = IcebergUrl.of(root.resolve("table").toString());
+    var due = new AtomicBoolean();
+    var leaderStore =
+        FaultyStore.of(
+            store,
+            (method, url, real) -> {
+              if (method.equals("put") && url.endsWith(".json") && due.getAndSet(false)) {
+                throw new StoreException(StoreException.Kind.DOUBTFUL, "No reply.");
+              }
+              return real.get();
+            });
+    var world = new World(leaderStore, store, root.resolve("state"));
+    world.hangs = call -> call.job().equals(JOB) && call instanceof BlockingCall.Publish;
+    submit(world, JOB, Mode.APPEND);
+    world.runUntil(() -> world.logged(JOB).exposedAt() != null);
+    submit(world, "rival", Mode.APPEND);
+    world.runUntil(() -> world.reported.containsKey("rival"));
+    due.set(true);
+    world.hangs = _ -> false;
+    world.settle();
+    assertThat(due).isFalse();
+    assertThat(seen()).contains("rival").doesNotHaveDuplicates();
+    KnownIssue.shows(
+        "lost-creation-race-unknown",
+        "OUTCOME_UNKNOWN",
+        () -> {
+          assertThat(world.status(JOB).errorCode()).isNull();
+          assertThat(seen()).containsExactlyInAnyOrder("rival", JOB);
+        });
+  }
+
+  @Test
   void aRestoredJobAddsNothingToATableThatWasRebuiltFromItsRows() {
     World world = rebuildAndRestore(url -> url.endsWith(".json") || url.endsWith(".text"));
     assertThat(seen()).containsExactly("rebuilder");
