@@ -26,3 +26,6 @@ Only Iceberg's own server was tried. One that forbids two tables in one folder w
 | End every lost creation as `OUTCOME_UNKNOWN` | A plain lost request, or a change of leader, would fail the job |
 | Create an empty table, and add the rows after | Readers see a table with no rows, and a failed job leaves one |
 | Look for the catalog's `00000-UUID.metadata.json` | A catalog writes it before it commits, so one that fails in between leaves the same file |
+
+The short fault check had shown the false reply to a rename only as a timeout, since it waited 16 minutes for the lost table's files to be swept. It did so in three runs of five on a loaded machine.
+It now gives its verdict first.

@@ -102,3 +102,14 @@ On 72fb1de1 and 220 workers, the first night took 71.7 s, the second 45.5, total
 and its median job took 48 s against 101. These were other machines and several changes had come together, so the twins are the likely cause, and not a proven one.
 The 30 workers were not run again. What is left in the night is the gather and the stages that follow it in place, which all seem to wait for the slowest owners.
 Smaller shares for slow machines are the next thing to try.
+
+On the 48 machines, 72fb1de1 and Comet each took one turn, on the fresh seed 63409. Every answer was right.
+
+| | Daybreak, s | Comet, s | Times as fast | On 0.2.0 | Goal |
+|---|--:|--:|--:|--:|--:|
+| First night | 42.1 | 193.3 | 4.6 | 3.6 | |
+| With three workers wiped | 39.0 | 174.2 | 4.5 | 4.1 | 5 |
+| That, with private tables | 74.3 | The same run | 2.3 | 1.9 | 3 |
+
+This is one round, so the manual keeps its three. **Most of the difference may be the machines':** Comet took 14% longer than it did beside 0.2.0, and Daybreak with losses about as long as it did then.
+Its wipes came at 14, 20 and 23 s, and at 28, 39 and 45 s with private tables. That is 36 to 61% of the way, and Comet's were at 43 to 72%. Later losses cost more, so this favours Daybreak a little.
