@@ -218,17 +218,20 @@ public final class Reference {
     for (String name : SqlCompiler.tablesUsed(sql, specs.keySet(), catalog.exists(), environment)) {
       used.put(name, specs.getOrDefault(name, TableSpec.of(IcebergUrl.inCatalog(name))));
     }
-    Map<String, PinnedTable> pinned;
     try {
-      pinned = resources.pin(used);
+      Map<String, PinnedTable> pinned = resources.pin(used);
+      return KeptFiles.pin(
+          QueryPlans.plan(environment.parse(sql), pinned, target, environment), store, _ -> {});
     } catch (JobException e) {
-      if (!ViewQueries.mayExplain(e, used.values().stream().map(TableSpec::url))) {
+      if (!ViewQueries.mayExplain(
+          e,
+          used.values().stream().map(TableSpec::url),
+          catalog.exists(),
+          () -> environment.parse(sql))) {
         throw e;
       }
       return ViewQueries.plan(sql, target, environment, resources);
     }
-    return KeptFiles.pin(
-        QueryPlans.plan(environment.parse(sql), pinned, target, environment), store, _ -> {});
   }
 
   private static void publish(Stage last, LocalStages stages, String url, ObjectStore store) {

@@ -3,7 +3,9 @@ package dev.daybreak.script;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Joiner;
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.sql.syntax.CatalogStatement;
@@ -12,6 +14,7 @@ import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.storage.iceberg.CatalogLookup;
 import dev.daybreak.storage.iceberg.StoredSql;
 import dev.daybreak.storage.iceberg.TableInfo;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -89,14 +92,23 @@ final class Descriptions {
         lookup
             .stored(StoredSql.Kind.VIEW, wanted)
             .orElseThrow(() -> CatalogNames.missing("table or view", wanted));
-    return new Subject(
-        view.sql().columns(),
-        List.of(),
-        view.sql().properties(),
-        List.of(
-            Map.entry("Name", view.name()),
-            Map.entry("Type", "VIEW"),
-            Map.entry("View Text", view.sql().sql())));
+    var details =
+        new ArrayList<>(List.of(Map.entry("Name", view.name()), Map.entry("Type", "VIEW")));
+    try {
+      details.add(Map.entry("View Text", readable(view, binding).sql().sql()));
+    } catch (JobException e) {
+      if (e.code() != ErrorCode.ACCESS_DENIED) {
+        throw e;
+      }
+    }
+    return new Subject(view.sql().columns(), List.of(), view.sql().properties(), details);
+  }
+
+  /** A view's text can hold data, as in VALUES, so the right to write it does not show it. */
+  static CatalogLookup.Stored readable(CatalogLookup.Stored view, Binding binding) {
+    return CatalogNames.forReading(binding.resources())
+        .stored(StoredSql.Kind.VIEW, view.name())
+        .orElseThrow(() -> CatalogNames.missing("view", view.name()));
   }
 
   private TextRows rowsOf(Subject subject, boolean extended) {
@@ -195,7 +207,7 @@ final class Descriptions {
     }
     String wanted = binding.tableName(name);
     CatalogLookup.Stored stored =
-        lookup
+        CatalogNames.forReading(binding.resources())
             .stored(StoredSql.Kind.FUNCTION, wanted)
             .orElseThrow(() -> CatalogNames.missing("stored function", wanted));
     return rows.add("Function: " + stored.name())

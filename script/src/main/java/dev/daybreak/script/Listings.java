@@ -235,7 +235,7 @@ final class Listings {
   private String creation(Name name) {
     return lookup.stored(StoredSql.Kind.VIEW, binding.tableName(name)).orElse(null)
             instanceof CatalogLookup.Stored view
-        ? spelling.creation(view)
+        ? spelling.creation(Descriptions.readable(view, binding))
         : spelling.creation(table(name));
   }
 }

@@ -6,22 +6,43 @@ import dev.daybreak.plan.Query;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.planner.QueryTarget;
 import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.SqlException;
+import dev.daybreak.sql.bind.BuiltIns;
+import dev.daybreak.sql.syntax.Invocation;
+import dev.daybreak.sql.syntax.Origin;
 import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.StatementText;
+import dev.daybreak.sql.syntax.Syntax;
+import dev.daybreak.sql.syntax.SyntaxTrees;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Plans a job that has an output and reads stored views. Its submission has taken their names for
- * those of tables.
+ * Plans a job that has an output and uses stored views or functions. Its submission has taken the
+ * views' names for those of tables, and its first planning knew no stored function.
  */
 public final class ViewQueries {
   private ViewQueries() {}
 
-  /** Whether a job's failure to pin its tables may mean that one of them is a view. */
-  public static boolean mayExplain(JobException failure, Stream<String> tableUrls) {
+  /** Whether a job may have failed to be planned only for want of stored definitions. */
+  public static boolean mayExplain(
+      JobException failure, Stream<String> tableUrls, boolean hasCatalog, Supplier<Script> parsed) {
     return failure.code() == ErrorCode.TABLE_NOT_FOUND
-        && tableUrls.anyMatch(IcebergUrl::isInCatalog);
+        ? tableUrls.anyMatch(IcebergUrl::isInCatalog)
+        : failure instanceof SqlException && hasCatalog && callsIntoCatalog(parsed.get());
+  }
+
+  private static boolean callsIntoCatalog(Script script) {
+    return callsIntoCatalog(script.query(), script.origin())
+        || script.defined().stream()
+            .anyMatch(each -> callsIntoCatalog(each.statement(), each.origin()));
+  }
+
+  private static boolean callsIntoCatalog(Syntax user, Origin origin) {
+    return SyntaxTrees.find(user, Invocation.class)
+        .flatMap(call -> BuiltIns.inCatalog(call, origin, BuiltIns.dialectOf(origin)).stream())
+        .anyMatch(call -> call.name().contains("."));
   }
 
   /** The target must have been looked at already. */

@@ -23,6 +23,8 @@ import dev.daybreak.plan.stage.Stager;
 import dev.daybreak.plan.stage.Step;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.script.ViewQueries;
+import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.storage.iceberg.WrittenFiles;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
@@ -30,6 +32,7 @@ import dev.daybreak.storage.store.Room;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.storage.store.Versions;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -208,9 +211,14 @@ public final class BlockingCalls {
     try {
       return planning.compile(job, at, grants);
     } catch (JobException e) {
+      var environment =
+          new Environment(at, ZoneOffset.UTC, job.parameters(), Language.named(job.dialect()));
       if (scripts == null
           || !ViewQueries.mayExplain(
-              e, job.tables().values().stream().map(TableDefinition::path))) {
+              e,
+              job.tables().values().stream().map(TableDefinition::path),
+              planning.catalog().exists(),
+              () -> planning.aside(() -> environment.parse(job.sql())))) {
         throw e;
       }
       return scripts.planning().planWithViews(new ScriptPlanning.Job(job, at, Map.of(), grants), e);
