@@ -8,6 +8,7 @@ import socket
 import ssl
 import struct
 import subprocess
+import time
 from collections.abc import Iterator
 from datetime import datetime
 from decimal import Decimal
@@ -18,6 +19,7 @@ from urllib.request import Request, urlopen
 import pytest
 import sqlalchemy
 from conftest import Cluster, until
+from lossy_proxy import LossyProxy
 from pyhive import hive
 from TCLIService.ttypes import TGetOperationStatusReq, TOperationState, TStatusCode
 from thrift.transport.THttpClient import THttpClient
@@ -71,9 +73,9 @@ def start(connection, sql):
     return cursor
 
 
-def end_of(cursor):
+def end_of(cursor, pause_s=1.5):
     while (state := cursor.poll().operationState) == TOperationState.RUNNING_STATE:
-        pass
+        time.sleep(pause_s)
     return state
 
 
@@ -175,42 +177,55 @@ def test_only_dbts_repeat_of_an_open_insert_acts_once(pool, transport):
     for _ in range(2):
         end_of(closed := insert(3))
         closed.close()
-    # Only over HTTP can an answer that was sent be lost, and the connection go on.
+    # Two equal hooks.
     for _ in range(2):
         end_of(insert(4))
     # A seed's inserts have no comment of their own.
     run(connection, FROM_DBT.replace("model.", "seed.") + "select 1")
     for cursor in insert(5, mark=""), insert(5, mark=""):
         end_of(cursor)
-    end_of(insert(6, mark=""))
-    if transport == "http":
-        with pytest.raises(hive.OperationalError, match="equals the one before"):
-            insert(6, mark="")
-    else:
+    for _ in range(2):
         end_of(insert(6, mark=""))
     # Who asks for a result has heard of the end, as in dbt's run_query.
     for _ in range(2):
         end_of(fetched := insert(7))
         fetched.fetchall()
-    times = 1 if transport == "http" else 2
-    expected = [1, 2, 2, 3, 3, *[4] * times, 5, *[6] * times, 7, 7]
+    expected = [1, 2, 2, 3, 3, 4, 4, 5, 6, 6, 7, 7]
     assert [n for (n,) in run(connection, f"SELECT n FROM log_{transport}")] == expected
 
 
-class ActedOnce(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=ActedOnce, reason="Known issue: dbt-hook-twice-acts-once")
-def test_two_equal_hooks_both_act_over_http(pool):
-    connection = connect(pool, "http")
-    run(connection, "CREATE TABLE hooked (n INT)")
-    for _ in range(2):
-        end_of(start(connection, f"{FROM_DBT}insert into hooked select 1"))
-    rows = run(connection, "SELECT n FROM hooked")
-    if rows == [(1,)]:
-        raise ActedOnce
-    assert rows == [(1,), (1,)]
+@pytest.mark.parametrize(
+    ("loss", "cookies", "gap_s", "pause_s", "succeeds", "rows"),
+    [
+        ("whole", True, 0, 0, True, 1),
+        (None, False, 0, 1.5, True, 2),
+        # A retry and a second hook would look the same in each of these.
+        ("body", True, 1, 1, False, 1),
+        ("body", True, 0, 0, False, 1),
+        ("error page", True, 1, 1, False, 1),
+        ("whole", False, 1, 1, False, 1),
+        (None, True, 1, 1, False, 1),
+    ],
+)
+def test_a_statement_sent_again_after_its_end_is_never_silently_wrong(
+    pool, loss, cookies, gap_s, pause_s, succeeds, rows
+):
+    with LossyProxy(follower(pool)["http_port"], cookies) as proxy:
+        connection = over_http(THttpClient(proxy.url), pool.description["token"])
+        run(connection, "CREATE OR REPLACE TABLE hooked (n INT)")
+        sql = f"{FROM_DBT}insert into hooked select 1"
+        first = start(connection, sql)
+        proxy.next_loss = loss
+        if loss:
+            with pytest.raises((ConnectionResetError, EOFError, TTransportException)):  # dbt retries after these.
+                first.poll()
+        else:
+            end_of(first)
+        time.sleep(gap_s)
+        second = start(connection, sql)
+        assert (end_of(second, pause_s) == TOperationState.FINISHED_STATE) == succeeds
+        assert succeeds or "the one before, which has acted" in second.poll().errorMessage
+        assert run(connection, "SELECT count(*) FROM hooked") == [(rows,)]
 
 
 def test_a_job_with_an_output_reads_a_view_that_a_client_has_stored(pool):

@@ -73,7 +73,7 @@ final class BinaryPort implements Closeable {
       var in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
       var out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
       if (logIn(socket, in, out) instanceof Login login) {
-        var service = new HiveService(login, connections, false);
+        var service = new HiveService(login, connections, Heard.EVERYTHING);
         try {
           while (!socket.isClosed()) {
             write(out, service.process(read(in, HiveService.MAX_MESSAGE_BYTES)));

@@ -83,27 +83,31 @@ final class Connection {
     }
   }
 
-  /**
-   * Starts a statement, unless it is dbt's repeat of the last one.
-   *
-   * @param repliesMayBeLost whether the client may not have got an answer that was sent
-   */
-  synchronized UUID execute(String sql, boolean repliesMayBeLost) {
-    if (last != null
-        && operations.containsValue(last)
-        && Dbt.repeats(sql, last, repliesMayBeLost)) {
-      return add(last);
+  /** Starts a statement, unless it is dbt's retry of the last one. */
+  synchronized UUID execute(String sql, Heard heard) {
+    Function<StatementRun, Result> work = run -> run.execute(Dbt.withOwnStagingView(sql));
+    if (last == null || !operations.containsValue(last)) {
+      return start(sql, null, work);
     }
-    return start(sql, run -> run.execute(Dbt.withOwnStagingView(sql)));
+    return switch (Dbt.sendingOf(sql, heard, last)) {
+      case NEW -> start(sql, null, work);
+      case NEW_OR_RETRY -> start(sql, new RetryPause(last.sinceEndWasTold()), work);
+      case RETRY -> {
+        last.stopMeasuring();
+        yield add(last);
+      }
+    };
   }
 
   /** Starts work that gives rows, in the background. */
-  synchronized UUID start(String sql, Function<StatementRun, Result> work) {
+  synchronized UUID start(
+      String sql, @Nullable RetryPause pause, Function<StatementRun, Result> work) {
     if (closed) {
       throw new JobException(ErrorCode.CANCELLED, "The session is closed.");
     }
     makeRoomFor(1);
-    var operation = new Operation(sql, Dbt.nodeOf(sql, last == null ? null : last.node), this);
+    var operation =
+        new Operation(sql, Dbt.nodeOf(sql, last == null ? null : last.node), pause, this);
     last = operation;
     operation.start(work);
     return add(operation);

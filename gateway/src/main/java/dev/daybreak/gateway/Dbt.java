@@ -1,7 +1,5 @@
 package dev.daybreak.gateway;
 
-import dev.daybreak.plan.ErrorCode;
-import dev.daybreak.plan.JobException;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -35,27 +33,33 @@ final class Dbt {
     return ofSeed ? last : nodeOf(sql).orElse(null);
   }
 
+  /** How a statement stands to the one before it. */
+  enum Sending {
+    NEW,
+    RETRY,
+    NEW_OR_RETRY
+  }
+
   /**
-   * After a poll that got no answer, dbt sends its statement again, and leaves the first open. A
-   * client that has surely heard how the first ended means the second, as does one that has seen it
-   * fail.
-   *
-   * @throws JobException for a seed's batch that may be either, since a seed can be loaded again
+   * After a call that got no answer, dbt sends its statement again, and leaves the first open. Two
+   * equal hooks send the same calls, so all depends on whether it has heard how the first ended.
    */
-  static boolean repeats(String sql, Operation last, boolean repliesMayBeLost) {
+  static Sending sendingOf(String sql, Heard heard, Operation last) {
     if (!sql.equals(last.sql) || last.node == null || last.wasFetched()) {
-      return false;
+      return Sending.NEW;
     }
     if (!last.endWasTold()) {
-      return true;
+      return Sending.RETRY;
     }
-    boolean inDoubt = repliesMayBeLost && last.mayHaveActed();
-    if (inDoubt && nodeOf(sql).isEmpty()) {
-      throw new JobException(
-          ErrorCode.OUTCOME_UNKNOWN,
-          "This batch of the seed equals the one before, and over HTTP that cannot be told from a retry. Run the seed again. If it has two equal batches, use the binary port.");
+    if (!last.mayHaveActed()) {
+      return Sending.NEW;
     }
-    return inDoubt;
+    return switch (heard) {
+      case EVERYTHING -> Sending.NEW;
+      case RUNNING -> Sending.RETRY;
+      // A statement of unknown outcome fails again, which is right either way.
+      case UNKNOWN -> last.failure() == null ? Sending.NEW_OR_RETRY : Sending.RETRY;
+    };
   }
 
   /**

@@ -99,14 +99,15 @@ final class HiveService implements TCLIService.Iface {
 
   private final Login login;
   private final Connections connections;
-  private final boolean overHttp;
+  private final Heard heard;
   private final Set<Connection> opened = new HashSet<>();
   private final TCLIService.Processor<HiveService> processor = new TCLIService.Processor<>(this);
+  private boolean leftRunning;
 
-  HiveService(Login login, Connections connections, boolean overHttp) {
+  HiveService(Login login, Connections connections, Heard heard) {
     this.login = login;
     this.connections = connections;
-    this.overHttp = overHttp;
+    this.heard = heard;
   }
 
   /** The reply to one message. It throws if that is malformed. */
@@ -116,6 +117,11 @@ final class HiveService implements TCLIService.Iface {
         new TBinaryProtocol(new TMemoryInputTransport(message), message.length, MAX_ITEMS),
         new TBinaryProtocol(new TIOStreamTransport(reply)));
     return reply.toByteArray();
+  }
+
+  /** Whether the reply to an HTTP request leaves its client waiting for a statement's end. */
+  boolean leftRunning() {
+    return leftRunning;
   }
 
   /** Its socket is closed, so nobody is left to use the sessions. */
@@ -190,7 +196,12 @@ final class HiveService implements TCLIService.Iface {
         TExecuteStatementResp::new,
         reply -> {
           Connection connection = connections.get(request.getSessionHandle(), login);
-          UUID handle = connection.execute(requireNonNull(request.getStatement()), overHttp);
+          // dbt retries only statements that it polls.
+          UUID handle =
+              connection.execute(
+                  requireNonNull(request.getStatement()),
+                  request.isRunAsync() ? heard : Heard.EVERYTHING);
+          leftRunning = request.isRunAsync();
           Operation operation = connection.get(handle);
           if (request.getQueryTimeout() > 0) {
             operation.cancelAfter(
@@ -222,7 +233,8 @@ final class HiveService implements TCLIService.Iface {
       @Nullable TSessionHandle session, Function<Metadata, Result> question) {
     Connection connection = connections.get(session, login);
     return onceEnded(
-        connection, connection.start("", run -> question.apply(new Metadata(run, connection))));
+        connection,
+        connection.start("", null, run -> question.apply(new Metadata(run, connection))));
   }
 
   private Operation operation(@Nullable TOperationHandle handle) {
@@ -235,8 +247,11 @@ final class HiveService implements TCLIService.Iface {
         TGetOperationStatusResp::new,
         reply -> {
           Operation operation = operation(request.getOperationHandle());
-          var _ = operation.await(operation.node != null ? DBT_POLL : POLL);
+          if (!operation.polled()) {
+            var _ = operation.await(operation.node != null ? DBT_POLL : POLL);
+          }
           TOperationState state = operation.tell();
+          leftRunning = state == TOperationState.RUNNING_STATE;
           reply.setOperationState(state);
           reply.setHasResultSet(true);
           if (state != TOperationState.RUNNING_STATE

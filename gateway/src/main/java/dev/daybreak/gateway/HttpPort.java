@@ -17,9 +17,14 @@ import javax.net.ssl.SSLContext;
 import org.apache.thrift.TException;
 import org.jspecify.annotations.Nullable;
 
-/** Thrift over HTTP: each POST, to any path, is one message. */
+/**
+ * Thrift over HTTP: each POST, to any path, is one message. Each reply sets a cookie, and Thrift's
+ * client for Python sends back that of the last reply that it got. So a lost reply shows.
+ */
 final class HttpPort implements Closeable {
   private static final int BACKLOG = 1024;
+  private static final String RUNNING_COOKIE = "daybreak_heard=running";
+  private static final String END_COOKIE = "daybreak_heard=end";
 
   private final HttpServer server;
   private final Logins logins;
@@ -70,11 +75,17 @@ final class HttpPort implements Closeable {
           exchange, 413, "A message can have %d bytes.".formatted(HiveService.MAX_MESSAGE_BYTES));
       return;
     }
-    send(
-        exchange,
-        200,
-        "application/x-thrift",
-        new HiveService(login, connections, true).process(message));
+    var service = new HiveService(login, connections, heardBy(exchange));
+    byte[] reply = service.process(message);
+    exchange
+        .getResponseHeaders()
+        .set("Set-Cookie", service.leftRunning() ? RUNNING_COOKIE : END_COOKIE);
+    send(exchange, 200, "application/x-thrift", reply);
+  }
+
+  private static Heard heardBy(HttpExchange exchange) {
+    String cookies = requireNonNullElse(exchange.getRequestHeaders().getFirst("Cookie"), "");
+    return cookies.contains(RUNNING_COOKIE) ? Heard.RUNNING : Heard.UNKNOWN;
   }
 
   private static String tokenOf(HttpExchange exchange) {

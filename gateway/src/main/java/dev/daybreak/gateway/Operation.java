@@ -1,5 +1,7 @@
 package dev.daybreak.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.daybreak.plan.ErrorCode;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -20,14 +22,16 @@ final class Operation {
   private final Connection connection;
   private final StatementRun run;
   private final CompletableFuture<Cursor> ended = new CompletableFuture<>();
-  private volatile boolean told;
+  private final @Nullable RetryPause pause;
+  private volatile @Nullable Long toldNanos;
   private volatile boolean fetched;
   private volatile boolean timedOut;
 
-  Operation(String sql, @Nullable String node, Connection connection) {
+  Operation(String sql, @Nullable String node, @Nullable RetryPause pause, Connection connection) {
     connection.hold(sql.length());
     this.sql = sql;
     this.node = node;
+    this.pause = pause;
     this.connection = connection;
     run = new StatementRun(connection);
   }
@@ -35,7 +39,13 @@ final class Operation {
   void start(Function<StatementRun, Result> work) {
     var _ =
         ended.completeAsync(
-            () -> new Cursor(work.apply(run), connection), Thread::startVirtualThread);
+            () -> {
+              if (pause != null) {
+                pause.awaitProof();
+              }
+              return new Cursor(work.apply(run), connection);
+            },
+            Thread::startVirtualThread);
   }
 
   void cancelAfter(Duration limit) {
@@ -70,7 +80,7 @@ final class Operation {
     if (!hasEnded()) {
       return TOperationState.RUNNING_STATE;
     }
-    told = true;
+    toldNanos = System.nanoTime();
     if (!(failure() instanceof Failure failure)) {
       return TOperationState.FINISHED_STATE;
     }
@@ -80,8 +90,23 @@ final class Operation {
     return TOperationState.ERROR_STATE;
   }
 
+  /** Notes a poll, and says whether it must be answered at once. */
+  boolean polled() {
+    return pause != null && pause.polled();
+  }
+
+  void stopMeasuring() {
+    if (pause != null) {
+      pause.giveUp();
+    }
+  }
+
   boolean endWasTold() {
-    return told;
+    return toldNanos != null;
+  }
+
+  Duration sinceEndWasTold() {
+    return Duration.ofNanos(System.nanoTime() - requireNonNull(toldNanos));
   }
 
   /**
@@ -97,8 +122,8 @@ final class Operation {
 
   /** Waits for its rows, or throws its failure. */
   Cursor rows() {
+    stopMeasuring();
     var _ = ended.handle((_, _) -> true).join();
-    told = true;
     fetched = true;
     if (failure() instanceof Failure failure) {
       throw new Failure.Raised(failure);
@@ -113,6 +138,7 @@ final class Operation {
   void cancel() {
     if (!hasEnded()) {
       run.cancel();
+      stopMeasuring();
     }
   }
 
