@@ -34,8 +34,20 @@ may have left no receipt, so it runs again and takes the inserted rows, and the 
 So before it binds anything, or ends in any way that names a statement, a script that may have been restored looks at the targets of *all* its remaining statements, by name. Any trace ends it as `OUTCOME_UNKNOWN`.
 A marker of progress beside the tables would be exact, but a REST catalog has no place for one. Jobs begun after a cold start get a suffix, since forgotten ones may have left files under the plain ids.
 
-That still let a forgotten `DROP` take a table that someone had created since. So the same look now ends the script if anything that it would drop, rename or redefine exists without one of its receipts.
-What is absent at the look needs no check later. We did not compare creation times: clocks differ, and an old table can be renamed into the name. The price is that a queued `DROP TABLE IF EXISTS` of an existing table does not survive a cold start.
+That still let a forgotten `DROP` take a table that someone had created since. A special case for drops followed, which left forgotten writes and `CREATE OR REPLACE` to run on a recreated table.
+It also passed `CREATE tmp; DROP t; RENAME tmp TO t` restored after its first statement: `t` had the script's receipt, so the `DROP` would have run again.
+
+One rule replaced both, the one that jobs have: no proof, no action. A submission pins the UUID and the newest receipt of each name that the script acts on, and a warehouse's count of drops there.
+The look then needs an unbroken history from that pin, or from the receipt of an earlier statement *on that name*. A free name must be expected to be free.
+It costs one look for each name at submission, side by side, and lets a queued `DROP TABLE IF EXISTS` survive a cold start, which the special case did not.
+
+| Option | Why not |
+|---|---|
+| Pin nothing, and doubt every table without a receipt of the script | No queued `INSERT` would survive a power cut |
+| Pin again at each turn | Looks grow with the square of the script's length, and a queued script gains nothing |
+| Compare creation times | Clocks differ, and an old table can be renamed into the name |
+
+What is left is [the assumption of all jobs](restores.md#what-nothing-can-prevent): what was created and then removed with its folder is created again. That replaces nothing.
 
 In the simulator, 1,500 seeds of scripts met 14,739 faults, and each statement acted once and in order. It restores no backup: a test on real processes does.
 

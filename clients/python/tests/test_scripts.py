@@ -98,6 +98,7 @@ def test_a_restored_script_repeats_nothing_that_it_has_done_since(cluster: Clust
     client, home = cluster.client, cluster.file.parent
     client.wait(client.submit("CREATE TABLE lake.restored (n INT)", dialect="spark").id).check()
     client.wait(client.submit("CREATE TABLE lake.held (n INT)", dialect="spark").id).check()
+    client.wait(client.submit("CREATE TABLE lake.rebuilt (n INT)", dialect="spark").id).check()
     cluster.hold_work()
     # Run again, the DELETE would take the row of the last INSERT, whose commit the table shows.
     script = """INSERT INTO lake.restored VALUES (1);
@@ -107,12 +108,15 @@ def test_a_restored_script_repeats_nothing_that_it_has_done_since(cluster: Clust
     until(lambda: client.statements(job.id)[0].state)
     later = client.submit("CREATE TABLE lake.later (n INT)", dialect="spark", after=[job.id])
     dropping = client.submit("INSERT INTO lake.held VALUES (1); DROP TABLE IF EXISTS lake.reused", dialect="spark")
-    until(lambda: client.statements(dropping.id)[0].state)
+    adding = client.submit("INSERT INTO lake.held VALUES (2); INSERT INTO lake.rebuilt VALUES (1)", dialect="spark")
+    until(lambda: client.statements(dropping.id)[0].state and client.statements(adding.id)[0].state)
     cluster.command("down", "--dir", home)
     shutil.copytree(home / "state", cluster.folder / "backup")
     cluster.command("up", "--dir", home)
     client.wait(later.id).check()
     client.wait(dropping.id).check()
+    client.wait(adding.id).check()
+    client.wait(client.submit("DROP TABLE lake.rebuilt; CREATE TABLE lake.rebuilt AS SELECT 1 AS n").id).check()
     client.wait(client.submit("CREATE TABLE lake.reused AS SELECT 7 AS n", dialect="spark").id).check()
 
     cluster.command("down", "--dir", home)
@@ -128,6 +132,8 @@ def test_a_restored_script_repeats_nothing_that_it_has_done_since(cluster: Clust
     assert "this one is newer" in str(client.wait(dropping.id).reason)
     assert client.wait(dropping.id).outcome_unknown
     assert list(client.query("SELECT * FROM lake.reused")) == [(7,)]
+    assert client.wait(adding.id).outcome_unknown
+    assert list(client.query("SELECT * FROM lake.rebuilt")) == [(1,)]
 
 
 def test_a_statement_that_loses_a_race_runs_again_and_outlives_the_sweep_of_its_first_try(cluster: Cluster) -> None:

@@ -221,10 +221,7 @@ final class CatalogStatements {
       IfTaken ifTaken,
       Supplier<StoredSql> sql) {
     if (old == null) {
-      // In lower case, so that a query can find it in any case with no listing.
-      int dot = name.lastIndexOf('.');
-      String spelt =
-          resources.catalog().spelt(name.substring(0, dot) + NameCase.fold(name.substring(dot)));
+      String spelt = resources.catalog().speltForStored(name);
       String folder = resources.catalog().folderFor(spelt);
       requireWritable(IcebergUrl.inCatalog(spelt, folder));
       return new CatalogIntent.Store(kind, spelt, folder, null, ifTaken, sql.get());

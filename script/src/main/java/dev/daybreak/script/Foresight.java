@@ -1,9 +1,10 @@
 package dev.daybreak.script;
 
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.CatalogStatement;
-import dev.daybreak.sql.syntax.Change;
+import dev.daybreak.sql.syntax.CatalogStatement.Kind;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Invocation;
@@ -13,7 +14,7 @@ import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.Statement;
 import java.util.List;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /** Follows a session through a script that has not run, as far as the text alone tells. */
 final class Foresight {
@@ -56,54 +57,96 @@ final class Foresight {
     return text.length() > MAX_NAME_CHARS ? UNKNOWN : text;
   }
 
-  /** The tables that a statement changes. After a restore, they show whether it has run. */
-  static List<Name> targetsOf(Statement statement) {
-    return switch (statement) {
-      case RowChange change -> change.changes().stream().map(Change::table).toList();
-      case CatalogStatement.CreateTable create -> List.of(create.name());
-      case CatalogStatement.Alter alter when alter.kind() == CatalogStatement.Kind.TABLE ->
-          List.of(alter.name());
-      case CatalogStatement.Rename rename -> List.of(rename.name(), rename.to());
-      case CatalogStatement.Drop drop when drop.kind() == CatalogStatement.Kind.TABLE ->
-          List.of(drop.name());
-      default -> List.of();
-    };
+  /** What a statement does to a name. */
+  enum Effect {
+    CHANGES,
+    CREATES,
+    /** It creates one only if there is none. */
+    ENSURES,
+    REMOVES,
+    /** It removes a schema with all that it holds, whatever that is by then. */
+    CASCADES
   }
 
-  /** What a statement may take away or overwrite without leaving a trace in a table. */
-  record Undone(CatalogStatement.Kind kind, Name name) {
+  /** A name that a statement acts on. */
+  record Target(Kind kind, Name name, Effect effect) {
     boolean isKnown() {
       return !name.toString().contains(UNKNOWN);
     }
   }
 
-  static @Nullable Undone undoneBy(Statement statement) {
+  static List<Target> targetsOf(Statement statement, SessionState session) {
     return switch (statement) {
-      case CatalogStatement.Drop drop -> new Undone(drop.kind(), drop.name());
-      case Statement.DropView drop ->
-          new Undone(CatalogStatement.Kind.VIEW, new Name(drop.at(), drop.name()));
-      case CatalogStatement.Rename rename -> new Undone(CatalogStatement.Kind.TABLE, rename.name());
+      case RowChange rows ->
+          rows.changes().stream()
+              .map(change -> new Target(Kind.TABLE, change.table(), Effect.CHANGES))
+              .toList();
+      case CatalogStatement.CreateTable create ->
+          creation(Kind.TABLE, create.name(), create.ifTaken());
+      case CatalogStatement.CreateView create ->
+          creation(Kind.VIEW, create.name(), create.ifTaken());
+      case CatalogStatement.CreateFunction create ->
+          creation(Kind.FUNCTION, create.name(), create.ifTaken());
+      case CatalogStatement.CreateSchema create ->
+          creation(Kind.SCHEMA, create.name(), create.ifTaken());
       case CatalogStatement.Alter alter ->
           // ALTER TABLE may also name a view.
-          new Undone(
-              alter.kind() == CatalogStatement.Kind.SCHEMA
-                  ? alter.kind()
-                  : CatalogStatement.Kind.VIEW,
-              alter.name());
-      case CatalogStatement.CreateView view
-          when view.ifTaken() == CatalogStatement.IfTaken.REPLACE ->
-          new Undone(CatalogStatement.Kind.VIEW, view.name());
-      case CatalogStatement.CreateFunction function
-          when function.ifTaken() == CatalogStatement.IfTaken.REPLACE ->
-          new Undone(CatalogStatement.Kind.FUNCTION, function.name());
-      default -> null;
+          (alter.kind() == Kind.TABLE ? Stream.of(Kind.TABLE, Kind.VIEW) : Stream.of(alter.kind()))
+              .map(kind -> new Target(kind, alter.name(), Effect.CHANGES))
+              .toList();
+      case CatalogStatement.Rename rename ->
+          List.of(
+              new Target(rename.kind(), rename.name(), Effect.REMOVES),
+              new Target(rename.kind(), destinationOf(rename), Effect.CREATES));
+      case CatalogStatement.Drop drop ->
+          List.of(
+              new Target(
+                  drop.kind(),
+                  drop.name(),
+                  drop.kind() == Kind.SCHEMA && drop.cascade() ? Effect.CASCADES : Effect.REMOVES));
+      case Statement.DropView drop ->
+          List.of(new Target(Kind.VIEW, new Name(drop.at(), drop.name()), Effect.REMOVES));
+      case CatalogStatement.Call call ->
+          Procedures.tableArgument(call).stream()
+              .map(
+                  table ->
+                      new Target(
+                          Kind.TABLE, Procedures.nameOf(textOf(table, session)), Effect.CHANGES))
+              .toList();
+      default -> List.of();
     };
   }
 
-  /** Refuses a statement whose target only running could tell. */
-  static void requireKnownTargets(Statement statement, SqlText text) {
-    for (Name name :
-        statement instanceof Statement.Use use ? List.of(use.namespace()) : targetsOf(statement)) {
+  private static List<Target> creation(Kind kind, Name name, CatalogStatement.IfTaken ifTaken) {
+    return List.of(
+        new Target(
+            kind,
+            name,
+            ifTaken == CatalogStatement.IfTaken.KEEP ? Effect.ENSURES : Effect.CREATES));
+  }
+
+  /** A bare new name is in the schema of the old one. */
+  private static Name destinationOf(CatalogStatement.Rename rename) {
+    List<String> old = rename.name().parts();
+    return rename.to().isSimple()
+        ? new Name(
+            rename.to().at(), Nodes.concat(old.subList(0, old.size() - 1), rename.to().parts()))
+        : rename.to();
+  }
+
+  /** Refuses a statement whose table only running could tell. */
+  static void requireKnownTargets(Statement statement, SessionState session, SqlText text) {
+    List<Name> names =
+        switch (statement) {
+          case Statement.Use use -> List.of(use.namespace());
+          case CatalogStatement.Call _ -> List.of();
+          default ->
+              targetsOf(statement, session).stream()
+                  .filter(target -> target.kind == Kind.TABLE)
+                  .map(Target::name)
+                  .toList();
+        };
+    for (Name name : names) {
       if (name.toString().contains(UNKNOWN)) {
         throw text.unsupported(
             name, "In the name of what is changed, a variable that is more than joined strings");

@@ -15,7 +15,9 @@ import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.planner.TableCompaction;
 import dev.daybreak.sql.syntax.CatalogStatement;
+import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Name;
+import dev.daybreak.sql.syntax.Expression.NamedArgument;
 import dev.daybreak.sql.syntax.Origin;
 import dev.daybreak.sql.syntax.Position;
 import dev.daybreak.sql.syntax.Query;
@@ -30,6 +32,7 @@ import dev.daybreak.storage.table.EditedFiles;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -67,11 +70,21 @@ record Procedures(Binding binding) {
     };
   }
 
+  /** Each procedure's first parameter is its table. */
+  static Optional<Expression> tableArgument(CatalogStatement.Call call) {
+    return call.arguments().stream()
+        .filter(
+            each -> !(each instanceof NamedArgument named) || NameCase.same(named.name(), "table"))
+        .findFirst()
+        .map(each -> each instanceof NamedArgument named ? named.value() : each);
+  }
+
+  static Name nameOf(String table) {
+    return new Name(new Position(0), List.of(table.replaceAll("[`\"]", "").split("\\.", -1)));
+  }
+
   private TableInfo table(ProcedureArguments arguments) {
-    String written = requireNonNull(arguments.text("table"));
-    String name =
-        binding.tableName(
-            new Name(new Position(0), List.of(written.replaceAll("[`\"]", "").split("\\.", -1))));
+    String name = binding.tableName(nameOf(requireNonNull(arguments.text("table"))));
     return CatalogNames.forWriting(binding.resources())
         .table(name)
         .orElseThrow(() -> CatalogNames.missing("table", name));

@@ -1,129 +1,221 @@
 package dev.daybreak.script;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.script.Foresight.Effect;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.CatalogStatement.Kind;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Origin;
+import dev.daybreak.sql.syntax.RowChange;
 import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.sql.syntax.TableNames;
 import dev.daybreak.storage.iceberg.CatalogLookup;
+import dev.daybreak.storage.iceberg.NameHistory;
+import dev.daybreak.storage.iceberg.SideBySide;
 import dev.daybreak.storage.iceberg.StoredSql;
-import dev.daybreak.storage.iceberg.TableInfo;
 import dev.daybreak.storage.iceberg.Targets;
 import dev.daybreak.storage.store.StoreException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Looks for signs that statements have run, without binding them: their input may be long gone. */
+/**
+ * Finds out whether a script has run statements that a restore has forgotten. It binds none, since
+ * their input may be long gone.
+ *
+ * <p>Invariant: a statement may run only if each name that it acts on has an unbroken history since
+ * the script was submitted, or since one of its earlier statements. A table that has been dropped
+ * and made again would show nothing of a forgotten write.
+ */
 public final class ScriptTraces {
-  private ScriptTraces() {}
+  /** What had each name that a script acts on, when it was submitted. */
+  public record Pins(Map<String, NameHistory.Pin> byName) {
+    public static final Pins NONE = new Pins(Map.of());
+  }
 
   /**
-   * The ids that begin with the prefix, among those left in any table that the statements would
-   * change, or in anything that they would drop or replace.
+   * A statement's effect on a name, or on the URL of a table outside the catalog.
    *
-   * @throws JobException if one of the latter exists and has no such id: the statement may have
-   *     run, and someone else may have made this since
+   * @param name null if only running could tell
    */
-  public static Set<String> of(
-      String prefix,
+  private record Use(int statement, Kind kind, @Nullable String name, Effect effect) {
+    String key() {
+      return kind + " " + (name == null || IcebergUrl.is(name) ? name : NameCase.fold(name));
+    }
+  }
+
+  private final Resources resources;
+  private final CatalogLookup lookup;
+  private final Map<String, List<Use>> uses = new TreeMap<>();
+
+  /** Takes the whole script, and the session that it starts in. */
+  public ScriptTraces(
       List<StatementText> statements,
       SessionState start,
       Environment environment,
       Resources resources) {
-    var lookup =
-        new CatalogLookup(resources.catalog(), resources.store(), resources::checkWrite, "write");
-    Set<String> ids = new TreeSet<>();
-    Set<String> urls = new TreeSet<>();
+    this.resources = resources;
+    lookup = CatalogNames.forWriting(resources);
     SessionState session = start;
-    for (StatementText written : statements) {
-      StatementText source = Settings.fill(written, session, environment);
+    for (int n = 0; n < statements.size(); n++) {
+      StatementText source = Settings.fill(statements.get(n), session, environment);
       Statement statement = source.parse(environment.language(), environment.parameters());
       var origin = new Origin(source.placed(), null, session.namespace());
-      urls.addAll(tablesChangedBy(statement, origin, resources));
-      if (resources.catalog().exists()
-          && Foresight.undoneBy(statement) instanceof Foresight.Undone undone) {
-        List<String> jobs = jobsOf(undone, origin, lookup).orElse(null);
-        if (!undone.isKnown()
-            || (jobs != null && jobs.stream().noneMatch(id -> id.startsWith(prefix)))) {
-          throw new JobException(
-              ErrorCode.OUTCOME_UNKNOWN,
-              "It has yet to drop or change the %s %s, or has done so, and this one is newer. Look at it, and submit what is left."
-                  .formatted(
-                      NameCase.fold(undone.kind().name()),
-                      undone.isKnown() ? undone.name() : "that a variable names"));
+      for (Foresight.Target target : Foresight.targetsOf(statement, session)) {
+        String given = statement instanceof RowChange ? urlOf(target.name()) : null;
+        if (given == null ? resources.catalog().exists() : IcebergUrl.is(given)) {
+          String name =
+              given == null
+                  ? nameOf(target, origin)
+                  : requireNonNullElse(IcebergUrl.catalogName(given), given);
+          var use = new Use(n, target.kind(), name, target.effect());
+          uses.computeIfAbsent(use.key(), _ -> new ArrayList<>()).add(use);
         }
-        ids.addAll(jobs == null ? List.of() : jobs);
       }
       session = Foresight.after(statement, session, environment);
     }
-    for (String url : urls) {
-      try {
-        if (IcebergUrl.catalogName(url) instanceof String name) {
-          lookup.table(name).ifPresent(table -> ids.addAll(jobsOf(table)));
-        } else {
-          Targets.infoAt(resources.store(), resources.catalog(), url, resources::checkWrite)
-              .ifPresent(table -> ids.addAll(jobsOf(table)));
-        }
-      } catch (StoreException e) {
-        throw e.asJobException();
-      }
+  }
+
+  private @Nullable String urlOf(Name table) {
+    return resources.tableNames().stream()
+        .filter(NameCase.sameAs(table.toString()))
+        .sorted()
+        .findFirst()
+        .map(given -> resources.table(given).url())
+        .orElse(null);
+  }
+
+  private static @Nullable String nameOf(Foresight.Target target, Origin origin) {
+    if (!target.isKnown()) {
+      return null;
     }
-    ids.removeIf(id -> !id.startsWith(prefix));
-    return ids;
+    return target.kind() == Kind.SCHEMA
+        ? TableNames.schema(target.name())
+        : TableNames.qualified(target.name(), origin);
   }
 
-  private static List<String> jobsOf(TableInfo table) {
-    return Stream.concat(
-            table.receipts().stream(),
-            table.snapshots().stream().flatMap(snapshot -> snapshot.summary().values().stream()))
-        .toList();
+  /** A name that cannot be looked at is left out. Its statement reports that in its turn. */
+  public Pins pin() {
+    Map<String, NameHistory.Pin> pins = new TreeMap<>();
+    SideBySide.map(uses.values(), all -> pinOf(all.getFirst())).forEach(pins::putAll);
+    return new Pins(pins);
   }
 
-  /** Those that are known to have changed it; empty if there is no such thing. */
-  private static Optional<List<String>> jobsOf(
-      Foresight.Undone undone, Origin origin, CatalogLookup lookup) {
-    Name name = undone.name();
+  private Map<String, NameHistory.Pin> pinOf(Use use) {
     try {
-      return switch (undone.kind()) {
-        case TABLE -> lookup.table(TableNames.qualified(name, origin)).map(ScriptTraces::jobsOf);
-        case SCHEMA ->
-            lookup
-                .schema(TableNames.schema(name))
-                .map(schema -> Stream.ofNullable(schema.receipt()).toList());
-        case VIEW, FUNCTION ->
-            lookup
-                .stored(
-                    undone.kind() == Kind.VIEW ? StoredSql.Kind.VIEW : StoredSql.Kind.FUNCTION,
-                    TableNames.qualified(name, origin))
-                .map(stored -> Stream.ofNullable(stored.receipt()).toList());
-      };
+      return Map.of(use.key(), historyOf(use).pin());
+    } catch (JobException | StoreException _) {
+      return Map.of();
+    }
+  }
+
+  /**
+   * The number, from 1, of the script's last statement that shows under any name that it has yet to
+   * act on; 0 if none does.
+   *
+   * @param done how many statements the log knows to have run
+   * @throws JobException if no later one shows, but one of those names cannot prove that none ran
+   */
+  public int lastShown(String script, int done, Pins pins) {
+    int last = 0;
+    Use unproven = null;
+    try {
+      for (List<Use> all : uses.values()) {
+        Use use = all.getLast();
+        if (use.statement >= done) {
+          NameHistory now = historyOf(use);
+          List<String> left =
+              now.uuid() == null
+                      && use.kind != Kind.SCHEMA
+                      && IcebergUrl.isName(requireNonNull(use.name))
+                  ? lookup.filesLeftUnder(use.name)
+                  : now.snapshotJobs();
+          last = numbersIn(Nodes.concat(now.receipts(), left), script).reduce(last, Math::max);
+          if (!isUnbroken(all, done, pins.byName.get(use.key()), now, script)) {
+            unproven = use;
+          }
+        }
+      }
     } catch (StoreException e) {
       throw e.asJobException();
     }
+    if (last <= done && unproven != null) {
+      throw unknown(unproven);
+    }
+    return last;
   }
 
-  private static Set<String> tablesChangedBy(
-      Statement statement, Origin origin, Resources resources) {
-    Set<String> urls = new TreeSet<>();
-    for (Name name : Foresight.targetsOf(statement)) {
-      resources.tableNames().stream()
-          .filter(NameCase.sameAs(name.toString()))
-          .map(given -> resources.table(given).url())
-          .filter(IcebergUrl::is)
-          .forEach(urls::add);
-      if (resources.catalog().exists()) {
-        urls.add(IcebergUrl.inCatalog(TableNames.qualified(name, origin)));
-      }
+  private static boolean isUnbroken(
+      List<Use> all, int done, NameHistory.@Nullable Pin pin, NameHistory now, String script) {
+    List<Use> past = all.stream().filter(use -> use.statement < done).toList();
+    List<Effect> coming = all.stream().skip(past.size()).map(Use::effect).toList();
+    boolean expected = pin == null || pin.uuid() != null;
+    int drops = 0;
+    for (Use use : past) {
+      boolean removes = use.effect == Effect.REMOVES || use.effect == Effect.CASCADES;
+      drops += removes && expected ? 1 : 0;
+      expected = use.effect == Effect.CHANGES ? expected : !removes;
     }
-    return urls;
+    if (now.uuid() == null) {
+      return pin != null
+          && !expected
+          && now.drops() <= pin.drops() + drops
+          && (now.receipts().isEmpty() || now.hasReceiptsSince(pin));
+    }
+    if (coming.stream().allMatch(Effect.ENSURES::equals)) {
+      return true;
+    }
+    return expected
+        && !coming.contains(Effect.CASCADES)
+        && ((pin != null && now.continues(pin))
+            || numbersIn(now.receipts(), script)
+                .anyMatch(number -> past.stream().anyMatch(use -> use.statement + 1 == number)));
+  }
+
+  /** A statement's id is its script's, a hyphen and its number, and then perhaps more. */
+  private static IntStream numbersIn(List<String> ids, String script) {
+    Pattern id = Pattern.compile(Pattern.quote(script) + "-(\\d{1,9})");
+    return ids.stream()
+        .map(id::matcher)
+        .filter(Matcher::lookingAt)
+        .mapToInt(found -> Integer.parseInt(requireNonNull(found.group(1))));
+  }
+
+  private NameHistory historyOf(Use use) {
+    if (!(use.name instanceof String name)) {
+      throw unknown(use);
+    }
+    return switch (use.kind) {
+      case TABLE ->
+          IcebergUrl.is(name)
+              ? Targets.historyAt(
+                  resources.store(), resources.catalog(), name, resources::checkWrite)
+              : lookup.historyOfTable(name);
+      case VIEW -> lookup.historyOf(StoredSql.Kind.VIEW, name);
+      case FUNCTION -> lookup.historyOf(StoredSql.Kind.FUNCTION, name);
+      case SCHEMA -> lookup.historyOfSchema(name);
+    };
+  }
+
+  private static JobException unknown(Use use) {
+    return new JobException(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "It has yet to act on the %s %s, or has done so, and that one is gone or this one is newer. Look at it, and submit what is left."
+            .formatted(
+                NameCase.fold(use.kind.name()),
+                requireNonNullElse(use.name, "that a variable names")));
   }
 }

@@ -47,7 +47,7 @@ public final class StatementBinder {
       SqlText text = source.placed();
       SessionState before = session;
       Statement statement = source.parse(environment.language(), environment.parameters());
-      Foresight.requireKnownTargets(statement, text);
+      Foresight.requireKnownTargets(statement, session, text);
       session = text.at(statement, () -> Foresight.after(statement, before, environment));
       switch (statement) {
         case Statement.Command command -> throw text.unsupported(command, command.name());

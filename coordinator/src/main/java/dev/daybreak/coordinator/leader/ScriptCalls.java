@@ -25,6 +25,7 @@ import dev.daybreak.script.Bound;
 import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.script.Discarded;
 import dev.daybreak.script.KnownRows;
+import dev.daybreak.script.ScriptTraces;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.script.Variables;
 import dev.daybreak.sql.syntax.StatementText;
@@ -33,7 +34,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -140,7 +140,7 @@ public final class ScriptCalls {
     List<StatementText> statements = planning.statements(job);
     SessionState before = unpack(call.session());
     if (call.look()) {
-      return forgotten(call, job, statements, before) instanceof BlockingCall.Failed doubt
+      return forgotten(call, job) instanceof BlockingCall.Failed doubt
           ? new BlockingCall.Unbound(call.statement(), doubt)
           : new BlockingCall.NoneForgotten();
     }
@@ -180,16 +180,19 @@ public final class ScriptCalls {
    * A statement whose effect is gone cannot be told from one that never ran, and a later one may
    * have removed it. So no statement is run, or passed over, once any has left a trace.
    */
-  private BlockingCall.@Nullable Failed forgotten(
-      BlockingCall.Bind call,
-      ScriptPlanning.Job job,
-      List<StatementText> statements,
-      SessionState session) {
-    Set<String> traces;
+  private BlockingCall.@Nullable Failed forgotten(BlockingCall.Bind call, ScriptPlanning.Job job) {
+    Change.Submitted.Script start = requireNonNull(call.script().script());
+    int last;
     try {
-      traces =
-          planning.traces(
-              job, call.job(), statements.subList(call.statement(), statements.size()), session);
+      last =
+          planning.lastShown(
+              job,
+              call.job(),
+              unpack(start.session()),
+              call.statement(),
+              start.pins() instanceof Blob pins
+                  ? pins.decode(ScriptTraces.Pins.class)
+                  : ScriptTraces.Pins.NONE);
     } catch (JobException e) {
       if (e.codeAtLeader().fault() == ErrorCode.Fault.ENVIRONMENT) {
         throw e;
@@ -199,12 +202,6 @@ public final class ScriptCalls {
           "The pool may have been restored from a backup, and could not tell whether the script had gone on since. "
               + e.getMessage());
     }
-    int last =
-        traces.stream()
-            .mapToInt(
-                id -> Integer.parseInt(id.substring(call.job().length()).split("[-_]", -1)[1]))
-            .max()
-            .orElse(0);
     return last <= call.statement()
         ? null
         : new BlockingCall.Failed(

@@ -12,6 +12,7 @@ import dev.daybreak.plan.Query;
 import dev.daybreak.plan.Type;
 import dev.daybreak.script.Bound;
 import dev.daybreak.script.CatalogIntent;
+import dev.daybreak.script.ScriptTraces;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.storage.iceberg.TableNeeds;
@@ -19,7 +20,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -56,8 +56,8 @@ public interface ScriptPlanning {
       @Nullable Grants grants,
       Function<String, TableNeeds> use);
 
-  /** As {@link dev.daybreak.script.ScriptTraces#of}, for the ids of the script's statements. */
-  Set<String> traces(Job job, String script, List<StatementText> statements, SessionState session);
+  /** As {@link ScriptTraces#lastShown}. */
+  int lastShown(Job job, String script, SessionState start, int done, ScriptTraces.Pins pins);
 
   /** Where a statement's job writes its rows. */
   String resultOf(String job, OutputFormat format);

@@ -63,8 +63,20 @@ public sealed interface Change {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Script script,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Part part)
       implements Change {
-    /** What a script starts with. Its session is null if it is a new one. */
-    public record Script(int statements, @Nullable Blob session) {}
+    /**
+     * What a script starts with.
+     *
+     * @param session null if it is a new one
+     * @param pins what had the names that it acts on; null if there are none
+     */
+    public record Script(
+        int statements,
+        @Nullable Blob session,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Blob pins) {
+      public Script(int statements, @Nullable Blob session) {
+        this(statements, session, null);
+      }
+    }
 
     /**
      * Whose statement a job is.

@@ -18,6 +18,7 @@ import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Query;
 import dev.daybreak.script.Bound;
 import dev.daybreak.script.KnownRows;
+import dev.daybreak.script.ScriptTraces;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.script.StatementBinder;
 import dev.daybreak.sql.syntax.StatementText;
@@ -68,6 +69,7 @@ record ScriptIntake(SqlScripts scripts, BlockingCalls calls, Sessions sessions) 
     StatementBinder.Checked checked = scripts.check(job, session);
     List<StatementText> statements = checked.statements();
     Requests.require(!statements.isEmpty() || terms.takesAnswer(), "The script has no statement.");
+    ScriptTraces.Pins pins = scripts.tracesOf(job, statements, session).pin();
     var whole =
         new Change.Submitted(
             id,
@@ -78,7 +80,8 @@ record ScriptIntake(SqlScripts scripts, BlockingCalls calls, Sessions sessions) 
             sender.grants() != null,
             null,
             null,
-            new Change.Submitted.Script(statements.size(), packed),
+            new Change.Submitted.Script(
+                statements.size(), packed, pins.byName().isEmpty() ? null : Blob.of(pins)),
             null);
     boolean atOnce = !script.output().isEmpty() && script.after().isEmpty() && !checked.writes();
     Optional<Prepared> bound =

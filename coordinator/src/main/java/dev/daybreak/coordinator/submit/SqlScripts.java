@@ -36,7 +36,6 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -117,10 +116,14 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
   }
 
   @Override
-  public Set<String> traces(
-      Job job, String script, List<StatementText> statements, SessionState session) {
-    return ScriptTraces.of(
-        script + "-", statements, session, environmentOf(job), resourcesOf(job, script));
+  public int lastShown(
+      Job job, String script, SessionState start, int done, ScriptTraces.Pins pins) {
+    return tracesOf(job, statements(job), start).lastShown(script, done, pins);
+  }
+
+  ScriptTraces tracesOf(Job job, List<StatementText> statements, SessionState start) {
+    return planning.aside(
+        () -> new ScriptTraces(statements, start, environmentOf(job), resourcesOf(job, "")));
   }
 
   @Override

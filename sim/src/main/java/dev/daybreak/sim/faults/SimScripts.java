@@ -14,6 +14,7 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.scheduler.lineage.Job;
 import dev.daybreak.script.Bound;
 import dev.daybreak.script.CatalogIntent;
+import dev.daybreak.script.ScriptTraces;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.storage.iceberg.TableNeeds;
@@ -175,9 +176,9 @@ final class SimScripts implements ScriptPlanning {
 
   /** The simulator restores no backup. */
   @Override
-  public Set<String> traces(
-      Job job, String script, List<StatementText> left, SessionState session) {
-    return Set.of();
+  public int lastShown(
+      Job job, String script, SessionState start, int done, ScriptTraces.Pins pins) {
+    return 0;
   }
 
   @Override

@@ -110,6 +110,13 @@ public final class Catalog {
         : NameCase.fold(schema) + "." + Directory.lastOf(name);
   }
 
+  /**
+   * A view or a function is in lower case, so that a query finds it in any case with no listing.
+   */
+  public String speltForStored(String name) {
+    return spelt(Directory.schemaOf(name) + "." + NameCase.fold(Directory.lastOf(name)));
+  }
+
   /** The folder that a new view or function of this name gets. Its schema must exist. */
   public String folderFor(String name) {
     return directory(name).newFolder(name);

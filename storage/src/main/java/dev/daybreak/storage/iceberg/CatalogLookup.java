@@ -130,6 +130,45 @@ public final class CatalogLookup {
             });
   }
 
+  public NameHistory historyOfTable(String name) {
+    Directory directory = catalog.directory(name);
+    Optional<TableInfo> table = table(name);
+    return NameHistory.ofTable(
+        table,
+        (table.isPresent() ? Stream.of(table.get().name()) : directory.spellings(name))
+            .mapToInt(directory::dropsOf)
+            .sum());
+  }
+
+  public NameHistory historyOf(StoredSql.Kind kind, String name) {
+    String spelt = stored(kind, name).map(Stored::name).orElse(catalog.speltForStored(name));
+    return NameHistory.of(
+        catalog.directory(name).stored(kind, spelt, new StoreIo(store, check)).look(),
+        ViewMetadata::uuid);
+  }
+
+  public NameHistory historyOfSchema(String name) {
+    String spelt = schema(name).map(Schema::name).orElse(name);
+    return NameHistory.of(
+        catalog.directory(name + ".any").schema(spelt, new StoreIo(store, _ -> {})).look(),
+        _ -> "");
+  }
+
+  /**
+   * The names of the metadata files in the folder that a free name would get. A REST catalog leaves
+   * those of what it drops, and Daybreak's begin with the id of their job.
+   */
+  public List<String> filesLeftUnder(String name) {
+    String spelt = catalog.spelt(name);
+    if (!catalog.directory(name).hasSchema(Directory.schemaOf(spelt))) {
+      return List.of();
+    }
+    return new StoreIo(store, _ -> {})
+        .metadataFiles(StoreIo.plain(catalog.folderFor(spelt))).stream()
+            .map(file -> file.url().substring(file.url().lastIndexOf('/') + 1))
+            .toList();
+  }
+
   /** The live files that a table has now. */
   public List<ListedFile> files(TableInfo table) {
     var io = new StoreIo(store, check);

@@ -110,7 +110,11 @@ public final class Expiry {
     TableNeeds needed = use.get();
     List<Snapshot> removable = removable(chosen, table, needed, files);
     if (!removable.isEmpty()) {
-      TableMetadata next = TableMetadata.buildFrom(table).removeSnapshots(removable).build();
+      TableMetadata next =
+          TableMetadata.buildFrom(table)
+              .removeSnapshots(removable)
+              .setProperties(Map.of(Receipts.KEY, Receipts.of(table).with(attempt.job())))
+              .build();
       var change = new TableHome.Next(next, next.changes());
       home.prepare(
           current,

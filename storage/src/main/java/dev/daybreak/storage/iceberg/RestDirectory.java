@@ -45,6 +45,11 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
   }
 
   @Override
+  public int dropsOf(String table) {
+    return 0;
+  }
+
+  @Override
   public String newUrl(String table, @Nullable String location) {
     requireSchemaOf(table);
     if (isView(table)) {

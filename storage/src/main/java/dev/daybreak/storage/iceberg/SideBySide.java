@@ -12,7 +12,7 @@ import java.util.concurrent.Future;
 import java.util.function.Function;
 
 /** Makes many small calls to a store or a catalog at once. */
-final class SideBySide {
+public final class SideBySide {
   private static final int AT_ONCE = 32;
 
   private SideBySide() {}
@@ -20,7 +20,7 @@ final class SideBySide {
   /**
    * The results in order, or else the first failure. Each call gives back the room that it takes.
    */
-  static <T, R> List<R> map(Collection<T> items, Function<T, R> call) {
+  public static <T, R> List<R> map(Collection<T> items, Function<T, R> call) {
     Room.Share room = Room.current();
     ExecutorService threads = Executors.newFixedThreadPool(AT_ONCE, Thread.ofVirtual().factory());
     try {

@@ -14,7 +14,6 @@ import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -105,13 +104,15 @@ public final class Targets {
     }
   }
 
-  /** What a table at a path is now; empty if there is none. */
-  public static Optional<TableInfo> infoAt(
+  /** What the table at a URL shows of its past. */
+  public static NameHistory historyAt(
       ObjectStore store, Catalog catalog, String url, Consumer<String> check) {
     String root = IcebergUrl.place(url);
     StoreIo io = StoreIo.below(root, store, check);
-    return io.briefly(root, catalog.homeOf(url, io)::current)
-        .map(found -> TableInfo.of(url, url, found.metadata()));
+    return NameHistory.ofTable(
+        io.briefly(root, catalog.homeOf(url, io)::current)
+            .map(found -> TableInfo.of(url, url, found.metadata())),
+        0);
   }
 
   /** A job that waited for others may find that its inputs of this name now mean another table. */
