@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param rows that it wrote; known once it is complete
  * @param shared if several jobs may share the stage, a name that it has in them all
  * @param account null in a profile that an older version stored
+ * @param tail null if its tasks took less than a second from first to last, or none has ended
  */
 public record StageProfile(
     int id,
@@ -37,7 +38,56 @@ public record StageProfile(
     List<HotKey> hotKeys,
     @Nullable String shared,
     @Nullable Account account,
-    @Nullable Floor floor) {
+    @Nullable Floor floor,
+    @Nullable StageTail tail) {
+
+  /** A stage without a tail, as older versions described it. */
+  public StageProfile(
+      int id,
+      String label,
+      String plan,
+      List<Integer> inputs,
+      @Nullable State state,
+      int splits,
+      int splitsDone,
+      int tasksRunning,
+      int splitsRedone,
+      @Nullable String waitingFor,
+      @Nullable Instant startedAt,
+      @Nullable Instant finishedAt,
+      double slotS,
+      double medianTaskS,
+      double maxTaskS,
+      @Nullable Long rows,
+      @Nullable Long bytes,
+      List<HotKey> hotKeys,
+      @Nullable String shared,
+      @Nullable Account account,
+      @Nullable Floor floor) {
+    this(
+        id,
+        label,
+        plan,
+        inputs,
+        state,
+        splits,
+        splitsDone,
+        tasksRunning,
+        splitsRedone,
+        waitingFor,
+        startedAt,
+        finishedAt,
+        slotS,
+        medianTaskS,
+        maxTaskS,
+        rows,
+        bytes,
+        hotKeys,
+        shared,
+        account,
+        floor,
+        null);
+  }
 
   /**
    * What has become of the stage, now that its job has ended.
@@ -74,7 +124,8 @@ public record StageProfile(
         hotKeys,
         shared,
         account,
-        floor);
+        floor,
+        tail);
   }
 
   /** Where a stage is in its life. */

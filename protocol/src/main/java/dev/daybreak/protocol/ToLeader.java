@@ -94,8 +94,16 @@ public sealed interface ToLeader {
    */
   record FootersRead(long request, List<byte[]> tails) implements ToLeader {}
 
-  /** The task has its inputs and has taken a slot. */
-  record TaskStarted(long task) implements ToLeader {}
+  /**
+   * The task has its inputs and has taken a slot.
+   *
+   * @param inputMicros how long it waited for those inputs
+   */
+  record TaskStarted(long task, long inputMicros) implements ToLeader {
+    public TaskStarted(long task) {
+      this(task, 0);
+    }
+  }
 
   /**
    * A started task is waiting for a slot, as after giving way to a more urgent one, or has one

@@ -67,5 +67,6 @@ public record JobView(
       long runningMicros,
       Use use,
       long medianTaskMicros,
-      long maxTaskMicros) {}
+      long maxTaskMicros,
+      TailView tail) {}
 }

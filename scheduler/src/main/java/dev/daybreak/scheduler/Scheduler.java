@@ -324,7 +324,14 @@ public final class Scheduler {
 
   private void receiveInSession(Worker worker, ToLeader message) {
     switch (message) {
-      case ToLeader.TaskStarted(long task) -> withAttempt(worker, task, attempts::started);
+      case ToLeader.TaskStarted(long task, long inputMicros) ->
+          withAttempt(
+              worker,
+              task,
+              attempt -> {
+                attempt.stats.inputMicros = inputMicros;
+                attempts.started(attempt);
+              });
       case ToLeader.TaskPaused(long task, boolean paused) ->
           withAttempt(worker, task, attempt -> attempts.setPaused(attempt, paused));
       case ToLeader.KeysSeen report ->
@@ -343,7 +350,13 @@ public final class Scheduler {
               });
       case ToLeader.InputsMissing report ->
           withAttempt(worker, report.task(), attempt -> missingInputs.complain(attempt, report));
-      case ToLeader.Heartbeat(long ping, ToLeader.Disk disk, long movedBytes, _, _) -> {
+      case ToLeader.Heartbeat(
+              long ping,
+              ToLeader.Disk disk,
+              long movedBytes,
+              long cpuMicros,
+              _) -> {
+        accounts.heard(worker, cpuMicros);
         worker.lastPingAnswered = Math.max(worker.lastPingAnswered, ping);
         worker.heardAtPing = state.ping;
         worker.disk = disk;

@@ -46,6 +46,31 @@ class ViewsTest {
   }
 
   @Test
+  void aStagesTailNamesItsLastWorkersAndWhatTheyWaitedFor() {
+    Rig rig = new Rig(10, 1);
+    rig.submit("job", Rig.scan(0, 10));
+    Held last = rig.tasks.getLast();
+    rig.pass(SECOND);
+    rig.say(last.worker(), new ToLeader.TaskStarted(last.order().task(), SECOND / 2));
+    rig.finishWhile(task -> !task.equals(last));
+    rig.pass(SECOND);
+    rig.finish(last, 77);
+
+    TailView tail = job(rig).stages().getFirst().tail();
+    assertThat(tail.doneMicros()).containsExactly(SECOND, SECOND, 2 * SECOND, 2 * SECOND);
+    assertThat(tail.lastTasks()).hasSize(5);
+    assertThat(tail.lastTasks().getFirst())
+        .extracting(
+            TailView.Task::worker,
+            TailView.Task::assignedMicros,
+            TailView.Task::inputMicros,
+            TailView.Task::startedMicros,
+            TailView.Task::endedMicros,
+            TailView.Task::outputBytes)
+        .containsExactly(last.worker(), 0L, SECOND / 2, SECOND, 2 * SECOND, 77L);
+  }
+
+  @Test
   void theMedianOfTwoTasksLiesBetweenThem() {
     Rig rig = new Rig(1, 2);
     rig.submit("job", Rig.scan(0, 2));

@@ -6,17 +6,23 @@ import dev.daybreak.api.JobProfile;
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.SlotSeconds;
 import dev.daybreak.api.StageProfile;
+import dev.daybreak.api.StageTail;
 import dev.daybreak.coordinator.log.Entry;
 import dev.daybreak.plan.stage.PoolShape;
 import dev.daybreak.scheduler.JobView;
+import dev.daybreak.scheduler.TailView;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Describes jobs' stages, as the API's records. */
 final class Profiles {
+  /** A shorter stage's tail interests nobody, and a profile's size is limited. */
+  private static final long LEAST_TAIL_MICROS = 1_000_000;
+
   private Profiles() {}
 
   static JobProfile of(JobRun run, @Nullable JobView view, Pool pool, Moment now) {
@@ -109,7 +115,45 @@ final class Profiles {
         figures.account(),
         pool.shape() instanceof PoolShape shape
             ? Floor.of(figures.account(), shape.workers(), shape.slots(), pool.rates())
-            : null);
+            : null,
+        tail(view, staging.inherited().get(outline.id())));
+  }
+
+  private static @Nullable StageTail tail(
+      JobView.@Nullable StageView view, @Nullable StageProfile inherited) {
+    if (inherited != null) {
+      return inherited.tail();
+    }
+    if (view == null
+        || view.tail().lastTasks().stream()
+            .allMatch(task -> task.endedMicros() < LEAST_TAIL_MICROS)) {
+      return null;
+    }
+    List<Long> done = view.tail().doneMicros();
+    return new StageTail(
+        IntStream.range(0, done.size())
+            .mapToObj(i -> new StageTail.Done(TailView.PERCENTS.get(i), Pool.seconds(done.get(i))))
+            .toList(),
+        view.tail().lastTasks().stream().map(Profiles::task).toList());
+  }
+
+  private static StageTail.Task task(TailView.Task task) {
+    return new StageTail.Task(
+        task.worker(),
+        task.firstSplit(),
+        task.splits(),
+        task.atOwner(),
+        Pool.seconds(task.assignedMicros()),
+        Pool.seconds(task.startedMicros()),
+        Pool.seconds(task.endedMicros()),
+        Pool.seconds(task.inputMicros()),
+        Pool.seconds(task.slotMicros()),
+        Pool.seconds(task.blockedMicros()),
+        task.inputBytes(),
+        task.outputBytes(),
+        Math.rint(100 * task.slowness()) / 100,
+        Pool.seconds(task.workerCpuMicros()),
+        Pool.seconds(task.heartbeatGapMicros()));
   }
 
   private static StageProfile.State stateOf(

@@ -4,6 +4,7 @@ import dev.daybreak.plan.stage.KeySketch;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.TaskKind;
 import dev.daybreak.scheduler.membership.Worker;
+import dev.daybreak.scheduler.reporting.TaskStats;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -22,6 +23,7 @@ public final class Attempt {
   final TaskKind kind;
   public final int slots;
   public final long expectedMicros;
+  public final TaskStats stats = new TaskStats();
 
   /** What a probe has reported. */
   public @Nullable KeySketch keys;

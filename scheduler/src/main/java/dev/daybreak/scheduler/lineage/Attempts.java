@@ -63,6 +63,8 @@ public final class Attempts {
       worker.unstarted().forEach(this::recall);
     }
     Attempt attempt = new Attempt(state.newId(), stage, range, worker, priority, alone, kind);
+    attempt.stats.atOwner =
+        stage.affinity.owner(range.start()) instanceof Worker owner ? owner == worker : null;
     add(attempt);
     stage.lastHandedMicros = state.now;
     state.jobs.touch(stage.job);
@@ -137,6 +139,7 @@ public final class Attempts {
   private void add(Attempt attempt) {
     StageState stage = attempt.stage;
     attempt.restartClock(state.now);
+    attempt.stats.assignedMicros = state.now;
     byId.put(attempt.id, attempt);
     attempt.worker.add(attempt);
     stage.mutableAttempts.add(attempt);

@@ -107,7 +107,7 @@ public final class SplitAffinity {
         .orElse(Splits.NONE);
   }
 
-  @Nullable Worker owner(int split) {
+  public @Nullable Worker owner(int split) {
     return owners.length == 0 ? null : owners[split];
   }
 

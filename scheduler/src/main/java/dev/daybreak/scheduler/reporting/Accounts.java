@@ -49,9 +49,11 @@ public final class Accounts {
     long cost = stage.splits.cost(attempt.range);
     long duplicateCost = 0;
     long redoneCost = 0;
+    int newSplits = attempt.range.size();
     for (int split = attempt.range.start(); split < attempt.range.end(); split++) {
       if (stage.splits.covered(split)) {
         duplicateCost += stage.splits.cost(split);
+        newSplits--;
       } else if (stage.splits.everDone(split) || stage.isRepair()) {
         redoneCost += stage.splits.cost(split);
         stage.stats.splitsRedone++;
@@ -78,8 +80,20 @@ public final class Accounts {
           (long) ((double) report.bytes() * (cost - duplicateCost - redoneCost) / cost);
     }
     stage.stats.lastTaskEndMicros = state.now;
+    stage.stats.tail.finished(attempt, report, newSplits, state.now);
     stage.stats.recordTask(report.slotMicros());
     learn(attempt, cost, report.slotMicros());
+  }
+
+  /** Notes with each of a worker's tasks how busy and how responsive the worker has been. */
+  public void heard(Worker worker, long cpuMicros) {
+    for (Attempt attempt : worker.attempts) {
+      TaskStats stats = attempt.stats;
+      long gap = state.now - Math.max(worker.stats.heartbeatMicros, stats.assignedMicros);
+      stats.heartbeatGapMicros = Math.max(stats.heartbeatGapMicros, gap);
+      stats.workerCpuMicros += cpuMicros;
+    }
+    worker.stats.heartbeatMicros = state.now;
   }
 
   /** Books what came with a message, even if the message itself is too late to count. */

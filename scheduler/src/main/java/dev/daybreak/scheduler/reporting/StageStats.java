@@ -15,6 +15,7 @@ public final class StageStats {
   /** Pays for moving the stage's runs: the last stage that was added to read them, if any was. */
   public StageStats reader = this;
 
+  final Tail tail = new Tail();
   int splitsMade;
   int splitsRedone;
   public @Nullable Long startedMicros;

@@ -166,7 +166,8 @@ public final class Views {
         held,
         stats.use,
         stats.medianTaskMicros(),
-        longest);
+        longest,
+        stats.tail.view());
   }
 
   private @Nullable String waitingFor(StageState stage) {

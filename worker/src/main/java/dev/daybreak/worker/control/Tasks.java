@@ -6,7 +6,6 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.stage.Split;
 import dev.daybreak.protocol.Priorities;
 import dev.daybreak.protocol.Range;
-import dev.daybreak.protocol.StageId;
 import dev.daybreak.protocol.TaskKind;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
@@ -271,8 +270,8 @@ final class Tasks {
     return held;
   }
 
-  void forEachWaiting(BiConsumer<StageId, Boolean> action) {
-    waiting.values().forEach(task -> action.accept(task.stage.id, task.hasInput()));
+  void forEachWaiting(BiConsumer<Command.Work, Boolean> action) {
+    waiting.values().forEach(task -> action.accept(task.work, task.hasInput()));
   }
 
   /** Whether a task is to run with nothing beside it, so that a crash would be its own. */

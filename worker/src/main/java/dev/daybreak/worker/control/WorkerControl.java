@@ -150,8 +150,8 @@ public final class WorkerControl {
     return blob == null ? OptionalLong.empty() : OptionalLong.of(blob.file);
   }
 
-  /** Gives the stage of each task that has not started, and whether its input is here. */
-  public void forEachWaiting(BiConsumer<StageId, Boolean> action) {
+  /** Gives each task that has not started, and whether its input is here. */
+  public void forEachWaiting(BiConsumer<Command.Work, Boolean> action) {
     tasks.forEachWaiting(action);
   }
 
