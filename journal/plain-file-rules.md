@@ -29,8 +29,6 @@ The clean files had the same labels, but random numbers beside them. Each cell c
 | This rule | 1,000 | 1,000 | 5 | 3 |
 
 The cost is that a table of statistics whose corner is a true total needs declared columns. So does a clean file in which a number adds up by chance.
-The second read of a large file stops once the last row's label has been seen above and every sum is a hundred times its number. A ledger whose
-running sums swing that far in every column, with subtotals labelled as its total is, would pass.
 
 ### Totals with no label, or above other figures
 
@@ -48,15 +46,12 @@ Refusing every sum beside a gap was not built, because a query's groups end in t
 | | 100 | 0 | 1 | 10,000 |
 | | 10,000 | 0 | 0 | 10,000 |
 
-A scan keeps a file's first 11 and last 22 rows. A row that its neighbours already outweigh is no total, so a clean file is seldom read again, and then only until its sums pass the row.
-
 Two shapes stay data, since clean files have the same bytes often enough that refusing them would be the greater harm:
 
 - Short sums, such as `Oslo,2`, `Lyon,4`, `,6`, and under an unknown label round ones, such as 100, 200, 300, 600.
 - Subtotals with no grand total. That is how a table of statistics is published, with a `Total` for each country, and its readers filter on that value.
 
-A review refused a third: a sum with negative terms under an unknown label, which only cost had excused. A large ledger is now read again if that row is ten times its neighbours.
-A smaller balance is still missed, and is a known issue. To find it, one task would read every file with a signed column twice; the splits should add up their own rows instead.
+A review refused a third: a sum with negative terms under an unknown label, which only cost had excused. So [each split adds up its own rows](splits-add-up-csv.md).
 
 ### Titles
 

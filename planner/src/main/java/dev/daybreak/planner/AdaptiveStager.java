@@ -23,6 +23,7 @@ import dev.daybreak.planner.stage.SharedStages;
 import dev.daybreak.planner.stage.Sizing;
 import dev.daybreak.planner.stage.TableStages;
 import dev.daybreak.planner.stage.TableUses;
+import dev.daybreak.storage.text.CsvTotals;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,7 @@ public final class AdaptiveStager implements Stager {
   @Override
   public Step advance(
       Query query, Remainder remainder, Map<Integer, StageSummary> complete, PoolShape pool) {
+    complete.values().forEach(summary -> CsvTotals.requireNone(summary.csvPieces()));
     Cutter cutter = new Cutter(query, remainder, complete, pool, sizing);
     Node node = new SharedStages(cutter).advance(remainder.node());
     if (remainder.inputs().isEmpty()) {

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TextOptions;
+import dev.daybreak.planner.stage.Sizing;
 import dev.daybreak.storage.store.ObjectStores;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,7 +35,7 @@ class ReportTotalsTest {
         Map.of("t", new TableSpec(table.toString(), null, List.of(), List.of(), TextOptions.NONE)),
         output.toString(),
         ObjectStores.fromEnvironment(),
-        Reference.Options.defaults().withPool(1, 1, 64 << 20));
+        Reference.Options.defaults().withPool(3, 1, 192 << 20).withSizing(new Sizing(4096)));
     return Integer.parseInt(Files.readAllLines(output).getLast());
   }
 
@@ -61,6 +61,7 @@ class ReportTotalsTest {
         "hub,kg Oslo,100 Lyon,65 ,165 Average,82.5",
         "hub,kg Oslo,100 Lyon,65 Subtotal,165 Tax,33 Due,198",
         "hub,kg Oslo,100 Lyon,40 Rome,25 Overall,165",
+        "kg,a,b,c,d 300,-1,-1,-1,-1 -200,2,2,2,2 25,500,5,5,5 125,501,3,3,3",
         "kg 100 40 25 165"
       })
   void aTotalIsRefused(String lines) {
@@ -97,10 +98,30 @@ class ReportTotalsTest {
 
   @Test
   void alsoIfItIsNoLargerThanAnEntry() {
-    KnownIssue.shows(
-        "small-balance-of-large-ledger",
-        "Expecting code to raise a throwable",
-        () -> assertRefused(ledger(1_237), ABOVE));
+    assertRefused(ledger(1_237), ABOVE);
+  }
+
+  /** Three splits, of which only the second has a negative amount. They come to 1,237. */
+  private static String cutLedger() {
+    String half = ("x".repeat(100) + ",9000 ").repeat(120_000);
+    return half + "out,-2159998763 " + half;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Balance,1237", ",1237 Printed,2026"})
+  void alsoIfSeveralTasksReadIt(String end) {
+    assertRefused("item,kg " + cutLedger() + end, "the line at byte 25440024: it is the " + ABOVE);
+  }
+
+  @Test
+  void alsoAtTheTopOfSuchAFile() {
+    assertRefused(
+        "item,kg Balance,1237 " + cutLedger(), "byte 8: it is the total of the rows below");
+  }
+
+  @Test
+  void aLastEntryThatIsOneOffIsData() throws IOException {
+    assertThat(count("item,kg " + cutLedger() + "Balance,1238")).isEqualTo(240_002);
   }
 
   /** Too long for its types' sample. Its first 100 entries are negative, and the rest random. */
@@ -132,6 +153,8 @@ class ReportTotalsTest {
         "hub,note,kg Oslo,a,100 Lyon,b,65 Rome,,165",
         "hub,kg Oslo,1111 Lyon,2222 Rome,3333",
         "hub,kg Oslo,100 Lyon,200 Rome,300 Bern,600",
+        "account,kg a,700 b,-700 tax,125 fee,125 cash,-250",
+        "kg,a,b,c,d 300,-1,-1,-1,-1 -200,2,2,2,2 25,5,5,5,5 125,3,3,3,3",
         "grade,year,kg Good,2026,30 Poor,2026,20 Average,2026,50"
       })
   void sumsThatChanceExplainsAreData(String lines) throws IOException {

@@ -16,8 +16,13 @@ import dev.daybreak.plan.stage.KeySketch;
 import dev.daybreak.plan.stage.Program;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.plan.table.PieceSums;
 import dev.daybreak.storage.scan.Scanner;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.text.CsvTotals;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Runs a worker's tasks, and holds what they share. Thread-safe. */
 public final class TaskRunner {
@@ -42,7 +47,7 @@ public final class TaskRunner {
   public StageSummary run(Task task, TaskContext context, Inputs inputs, BlockSink run) {
     StageSummary summary = Effort.of(context, () -> compute(task, context, inputs, run));
     context.passSparesOn();
-    return summary;
+    return summary.with(CsvTotals.takeUnjudged(context));
   }
 
   private StageSummary compute(Task task, TaskContext context, Inputs inputs, BlockSink run) {
@@ -77,7 +82,8 @@ public final class TaskRunner {
     prepareScratch(task, context);
     try (var rows = new SketchedRows(open(task, context, inputs), keys, sketch)) {
       return Effort.of(
-          context, () -> ExchangeWriter.write(rows, root.outputs(), sink, run, context));
+              context, () -> ExchangeWriter.write(rows, root.outputs(), sink, run, context))
+          .with(CsvTotals.takeUnjudged(context));
     }
   }
 
@@ -90,14 +96,16 @@ public final class TaskRunner {
   public StageSummary runWide(Task task, TaskContext first, TaskSlots slots, BlockSink run) {
     var queue = new SplitQueue(task, slots.count(), this::prefetch);
     var sink = (Sink.Hash) task.program().sink();
+    Queue<PieceSums> csvPieces = new ConcurrentLinkedQueue<>();
     try (var combiner = new Combiner(task.program().root(), sink, slots.count(), run, first)) {
       slots.inEach(
           (context, inputs) -> {
             prepareScratch(task, context);
             Effort.in(context, () -> absorb(queue, combiner, context, inputs));
+            csvPieces.addAll(CsvTotals.takeUnjudged(context));
           });
       slots.inEach((context, _) -> Effort.in(context, () -> combiner.finish(context)));
-      return combiner.summary();
+      return combiner.summary().with(List.copyOf(csvPieces));
     }
   }
 

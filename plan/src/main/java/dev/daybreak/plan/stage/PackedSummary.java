@@ -1,5 +1,6 @@
 package dev.daybreak.plan.stage;
 
+import dev.daybreak.plan.table.PieceSums;
 import java.util.List;
 
 /**
@@ -11,7 +12,8 @@ public record PackedSummary(
     List<StageSummary.Bounds> bounds,
     PackedSamples samples,
     List<StageSummary.HotKey> hotKeys,
-    List<StageSummary.Result> results) {
+    List<StageSummary.Result> results,
+    List<PieceSums> csvPieces) {
 
   /** Keeps at most so many samples, which stand for all the rows. */
   public static PackedSummary of(StageSummary summary, int mostSamples) {
@@ -21,7 +23,8 @@ public record PackedSummary(
         summary.bounds(),
         PackedSamples.of(Samples.fitted(summary.samples(), mostSamples)),
         summary.hotKeys(),
-        summary.results());
+        summary.results(),
+        summary.csvPieces());
   }
 
   /** As {@link StageSummary#merge}, but that samples cost nothing until they are read. */
@@ -34,7 +37,8 @@ public record PackedSummary(
     }
     var samples = new LazySamples(parts.stream().map(PackedSummary::samples).toList());
     StageSummary rest = StageSummary.merge(parts.stream().map(PackedSummary::plainParts).toList());
-    return new StageSummary(rows, bytes, rest.bounds(), samples, rest.hotKeys(), rest.results());
+    return new StageSummary(
+        rows, bytes, rest.bounds(), samples, rest.hotKeys(), rest.results(), rest.csvPieces());
   }
 
   public StageSummary unpack() {
@@ -42,6 +46,7 @@ public record PackedSummary(
   }
 
   private StageSummary plainParts() {
-    return new StageSummary(new long[0], new long[0], bounds, List.of(), hotKeys, results);
+    return new StageSummary(
+        new long[0], new long[0], bounds, List.of(), hotKeys, results, csvPieces);
   }
 }

@@ -1,6 +1,10 @@
 package dev.daybreak.plan.stage;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.table.PieceSums;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -16,6 +20,7 @@ import java.util.TreeMap;
  * @param bounds by column, or empty
  * @param hotKeys estimates, the hottest first
  * @param results in order of split
+ * @param csvPieces of the files that no one task read whole
  */
 @SuppressWarnings(
     "ArrayRecordComponent") // Nothing writes to the arrays, and boxes would triple them.
@@ -25,8 +30,20 @@ public record StageSummary(
     List<Bounds> bounds,
     List<Sample> samples,
     List<HotKey> hotKeys,
-    List<Result> results) {
+    List<Result> results,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<PieceSums> csvPieces) {
   private static final int MAX_HOT_KEYS = 4;
+
+  public StageSummary(
+      long[] bucketRows,
+      long[] bucketBytes,
+      List<Bounds> bounds,
+      List<Sample> samples,
+      List<HotKey> hotKeys,
+      List<Result> results) {
+    this(bucketRows, bucketBytes, bounds, samples, hotKeys, results, List.of());
+  }
 
   /** No value of a column that is held in a long, and is not floating, lies outside these. */
   public record Bounds(long min, long max) {
@@ -46,6 +63,10 @@ public record StageSummary(
   /** A summary that has counts only. */
   public static StageSummary of(long[] bucketRows, long[] bucketBytes) {
     return new StageSummary(bucketRows, bucketBytes, List.of(), List.of(), List.of(), List.of());
+  }
+
+  public StageSummary with(List<PieceSums> pieces) {
+    return new StageSummary(bucketRows, bucketBytes, bounds, samples, hotKeys, results, pieces);
   }
 
   public long rows() {
@@ -75,7 +96,8 @@ public record StageSummary(
         parts.stream()
             .flatMap(part -> part.results.stream())
             .sorted(Comparator.comparingInt(Result::split))
-            .toList());
+            .toList(),
+        parts.stream().flatMap(part -> part.csvPieces.stream()).toList());
   }
 
   private static List<Bounds> mergeBounds(List<StageSummary> parts) {

@@ -1,5 +1,8 @@
 package dev.daybreak.storage.text;
 
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.regex.Pattern;
@@ -10,6 +13,7 @@ final class AmountSum {
   private static final Pattern AMOUNT =
       Pattern.compile("-?(\\d{1,38}(\\.\\d{1,38})?|\\.\\d{1,38})([eE][-+]?\\d\\d?)?");
   private static final Pattern CURRENCY = Pattern.compile("\\p{Sc}");
+  private static final BigDecimal HALF = new BigDecimal("0.5");
   private static final BigDecimal THREE = BigDecimal.valueOf(3);
 
   /** What a spreadsheet's rounding may leave between its total and the exact one. */
@@ -21,18 +25,25 @@ final class AmountSum {
   /** Rounding of each amount explains no greater share of the total than this. */
   private static final BigDecimal MAX_ROUNDING = new BigDecimal("0.01");
 
-  /** So many terms show how large an ordinary one is. */
-  private static final int SAMPLE_TERMS = 32;
+  private static final int SLOTS = 8;
 
   private final String decimalMark;
-  private BigDecimal sum = BigDecimal.ZERO;
-  private BigDecimal latestTerm = BigDecimal.ZERO;
-  private BigDecimal largestSampled = BigDecimal.ZERO;
+
+  /**
+   * The latest digits, each at its scale. They join {@link #spilled} before they would overflow.
+   */
+  private final long[] slots = new long[SLOTS];
+
+  private final int[] scales = new int[SLOTS];
+  private BigDecimal spilled = BigDecimal.ZERO;
+  private double firstTerm;
   private long amounts;
   private long terms;
   private boolean hasWords;
-  private boolean hasNegatives;
   private boolean varies;
+
+  /** A bit for negative amounts, one for zeros, and one for positive ones. */
+  private int signs;
 
   AmountSum(String decimalMark) {
     this.decimalMark = decimalMark;
@@ -40,27 +51,80 @@ final class AmountSum {
 
   /** With either decimal mark. */
   static boolean isAmount(String value) {
-    return new AmountSum(".").amountOf(value) != null || new AmountSum(",").amountOf(value) != null;
+    return amountOf(value, ".") != null || amountOf(value, ",") != null;
   }
 
   void add(String value) {
-    if (hasWords || value.isEmpty()) {
-      return;
-    }
-    BigDecimal amount = amountOf(value);
-    if (amount == null) {
+    if (!hasWords && amountOf(value) instanceof BigDecimal amount) {
+      spilled = spilled.add(amount);
+      amounts++;
+      signs |= 1 << (amount.signum() + 1);
+      addTerms(Math.abs(amount.signum()), amount.doubleValue());
+    } else if (!hasWords) {
       hasWords = Look.of(value) != Look.STAND_IN;
-      return;
     }
-    sum = sum.add(amount);
+  }
+
+  /** Adds the amount that has these digits, of which so many are decimals. */
+  void add(long digits, int scale) {
+    addDigits(digits, scale);
     amounts++;
-    if (amount.signum() != 0) {
-      varies |= terms > 0 && amount.compareTo(latestTerm) != 0;
-      hasNegatives |= amount.signum() < 0;
-      largestSampled = terms < SAMPLE_TERMS ? largestSampled.max(amount.abs()) : largestSampled;
-      latestTerm = amount;
-      terms++;
+    signs |= 1 << (Long.signum(digits) + 1);
+    if (varies) {
+      terms += digits == 0 ? 0 : 1;
+    } else if (digits != 0) {
+      addTerms(1, scale == 0 ? (double) digits : digits / StrictMath.pow(10, scale));
     }
+  }
+
+  void add(AmountSum later) {
+    hasWords |= later.hasWords;
+    if (!hasWords) {
+      spilled = spilled.add(later.sum());
+      amounts += later.amounts;
+      varies |= later.varies;
+      signs |= later.signs;
+      addTerms(later.terms, later.firstTerm);
+    }
+  }
+
+  private void addTerms(long count, double first) {
+    varies |= count > 0 && terms > 0 && first != firstTerm;
+    firstTerm = terms == 0 ? first : firstTerm;
+    terms += count;
+  }
+
+  /** Adds up to 18 further digits of an amount. */
+  void addDigits(long digits, int scale) {
+    int slot = scale & (SLOTS - 1);
+    if (scales[slot] != scale || Math.abs(slots[slot]) > Long.MAX_VALUE / 8 * 7) {
+      spill(slot);
+      scales[slot] = scale;
+    }
+    slots[slot] += digits;
+  }
+
+  private void spill(int slot) {
+    spilled = spilled.add(BigDecimal.valueOf(slots[slot], scales[slot]));
+    slots[slot] = 0;
+  }
+
+  BigDecimal sum() {
+    for (int slot = 0; slot < SLOTS; slot++) {
+      if (slots[slot] != 0 || scales[slot] != 0) {
+        spill(slot);
+      }
+    }
+    return spilled;
+  }
+
+  /** Makes this no column of amounts. */
+  void addWord() {
+    hasWords = true;
+  }
+
+  boolean hasWords() {
+    return hasWords;
   }
 
   /** How many amounts are not zero. A column with words has none. */
@@ -68,9 +132,14 @@ final class AmountSum {
     return hasWords ? 0 : terms;
   }
 
+  /** Whether there are terms of both signs, so that their sum may be no larger than one of them. */
+  boolean cancels() {
+    return !hasWords && (signs & 0b101) == 0b101;
+  }
+
   /** Whether the terms are 1 and then 2, so that the next id would be their sum. */
   boolean mayBeIds() {
-    return terms == 2 && latestTerm.compareTo(BigDecimal.TWO) == 0 && sum.compareTo(THREE) == 0;
+    return terms == 2 && firstTerm == 1 && sum().compareTo(THREE) == 0;
   }
 
   /** Whether the value is this sum, but for rounding, and is not zero. */
@@ -78,13 +147,31 @@ final class AmountSum {
     if (terms() == 0 || !(amountOf(value) instanceof BigDecimal total) || total.signum() == 0) {
       return false;
     }
-    BigDecimal rounding =
-        sum.scale() > 0
-            ? BigDecimal.valueOf(5 * amounts, sum.scale() + 1)
-                .min(total.abs().multiply(MAX_ROUNDING))
-                .max(total.abs().multiply(FLOAT_ERROR))
-            : BigDecimal.ZERO;
-    return total.subtract(sum).abs().compareTo(rounding.max(TOLERANCE)) <= 0;
+    return total.subtract(sum()).abs().compareTo(allowance(total.abs().multiply(MAX_ROUNDING)))
+        <= 0;
+  }
+
+  /** Whether this sum is zero, but for rounding, which explains no more than half of the value. */
+  boolean isZeroBeside(String value) {
+    return terms() > 0
+        && amountOf(value) instanceof BigDecimal amount
+        && sum().abs().compareTo(allowance(amount.abs().multiply(HALF))) <= 0;
+  }
+
+  /**
+   * Each amount is off by half of its last digit at most. Where terms cancel, chance would often
+   * come that close, so five standard deviations must do.
+   */
+  private BigDecimal allowance(BigDecimal most) {
+    BigDecimal sum = sum();
+    long tenths =
+        cancels() ? Math.min(5 * amounts, (long) (15 * Math.sqrt((double) amounts))) : 5 * amounts;
+    return sum.scale() > 0
+        ? BigDecimal.valueOf(tenths, sum.scale() + 1)
+            .min(most)
+            .max(sum.abs().multiply(FLOAT_ERROR))
+            .max(TOLERANCE)
+        : TOLERANCE;
   }
 
   /** Whether the value is the mean, to as many decimals as it has, of amounts that differ. */
@@ -92,24 +179,12 @@ final class AmountSum {
     return terms() > 1
         && varies
         && amountOf(value) instanceof BigDecimal mean
-        && sum.divide(BigDecimal.valueOf(amounts), mean.scale(), RoundingMode.HALF_UP)
+        && sum()
+                .divide(BigDecimal.valueOf(amounts), mean.scale(), RoundingMode.HALF_UP)
                 .subtract(mean)
                 .abs()
                 .compareTo(TOLERANCE)
             <= 0;
-  }
-
-  /**
-   * Whether further amounts could bring the sum to the value. Signed ones could bring it to any, so
-   * there the value must be ten times an ordinary one, or every such file would be read twice.
-   */
-  boolean mayGrowTo(String value) {
-    if (hasWords || !(amountOf(value) instanceof BigDecimal total)) {
-      return false;
-    }
-    return hasNegatives || total.signum() < 0
-        ? total.abs().compareTo(largestSampled.movePointRight(1)) > 0
-        : sum.compareTo(total.add(total.multiply(MAX_ROUNDING))) <= 0;
   }
 
   /** How many digits the value has, from the first that is not zero. */
@@ -124,15 +199,37 @@ final class AmountSum {
         : 0;
   }
 
-  /** Whether the value is no amount, or the sum is already a hundred times as large. */
-  boolean isFarBeyond(String value) {
-    return hasWords
-        || !(amountOf(value) instanceof BigDecimal total)
-        || total.signum() == 0
-        || sum.abs().compareTo(total.abs().movePointRight(2)) > 0;
+  void write(DataOutput out) throws IOException {
+    out.writeBoolean(hasWords);
+    if (!hasWords) {
+      out.writeUTF(sum().toString());
+      out.writeLong(amounts);
+      out.writeLong(terms);
+      out.writeDouble(firstTerm);
+      out.writeBoolean(varies);
+      out.writeByte(signs);
+    }
+  }
+
+  void addWritten(DataInput in) throws IOException {
+    var written = new AmountSum(decimalMark);
+    written.hasWords = in.readBoolean();
+    if (!written.hasWords) {
+      written.spilled = new BigDecimal(in.readUTF());
+      written.amounts = in.readLong();
+      written.terms = in.readLong();
+      written.firstTerm = in.readDouble();
+      written.varies = in.readBoolean();
+      written.signs = in.readByte();
+    }
+    add(written);
   }
 
   private @Nullable BigDecimal amountOf(String value) {
+    return amountOf(value, decimalMark);
+  }
+
+  static @Nullable BigDecimal amountOf(String value, String decimalMark) {
     String plain = Spelling.number(CURRENCY.matcher(value).replaceAll(""), decimalMark);
     return plain != null && AMOUNT.matcher(plain).matches() ? new BigDecimal(plain) : null;
   }

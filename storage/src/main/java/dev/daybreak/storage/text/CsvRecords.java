@@ -4,15 +4,13 @@ import static dev.daybreak.storage.text.CsvTokenizer.INCOMPLETE;
 import static dev.daybreak.storage.text.CsvTokenizer.MAX_RECORD_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.storage.source.MalformedException;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.HashSet;
-import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +25,8 @@ final class CsvRecords implements Records {
   /** Blank lines or a footer may put the end of a file in the piece after that of its total. */
   private static final int MAX_FOOTER_BYTES = 4096;
 
-  /** Those that may be a total, and as many above, which mostly show that they are none. */
-  private static final int TAIL_ROWS = 2 * EdgeRows.EDGE_ROWS;
-
   private final TextFile file;
+  private final long start;
   private final long end;
   private final TextWindow text;
   private final CsvHeader header;
@@ -50,25 +46,13 @@ final class CsvRecords implements Records {
   private final boolean skipsEmpty;
   private final boolean refusesEmptyEnd;
   private boolean endChecked;
+  private boolean hasFilledRow;
 
   /** Whether this piece has yet to show that the file is not all empty rows. The first one does. */
   private boolean seeksRealRow;
 
-  /** The texts of the file's first records that are not empty. Only the first piece has any. */
-  private final List<String> head = new ArrayList<>();
-
-  private final int headRows;
-
-  /** How many records so far are not empty. */
-  private long filledRows;
-
-  /** The texts of the last records so far that are not empty. */
-  private final Deque<String> tail = new ArrayDeque<>();
-
-  /** Where those of the batch lie in the window, as rings. */
-  private final int[] tailStarts = new int[TAIL_ROWS];
-
-  private final int[] tailEnds = new int[TAIL_ROWS];
+  /** Null if no total is looked for, or once they have been handed on. */
+  private @Nullable EdgeRows edges;
 
   /** Whether empty rows follow the last, which may go on to the end of the file. */
   private boolean endsEmpty;
@@ -78,9 +62,9 @@ final class CsvRecords implements Records {
 
   CsvRecords(TextFile file, long start, long end, TextWindow text, Columns columns) {
     this.file = file;
+    this.start = start;
     this.end = end;
     this.text = text;
-    headRows = start == 0 ? EdgeRows.EDGE_ROWS : 0;
     TextWindow top = start == 0 ? text : file.open(0, 0, TextFile.USUAL_BLOCK_BYTES);
     try {
       header = CsvHeader.read(file, top);
@@ -114,6 +98,10 @@ final class CsvRecords implements Records {
         };
     wantedFields =
         IntStream.range(0, columnOfField.length).filter(i -> columnOfField[i] >= 0).toArray();
+    if (file.declared().columns().isEmpty() && columns.seeksTotal()) {
+      String mark = Objects.requireNonNullElse(file.options().decimalMark(), "");
+      edges = new EdgeRows(new RowSums(names.length, mark));
+    }
     if (start > 0) {
       skipTo(new CsvBoundary(file, header).find(text));
     }
@@ -151,7 +139,6 @@ final class CsvRecords implements Records {
   @Override
   public int read(Cells cells) {
     int rows = 0;
-    int filled = 0;
     try {
       while (rows < cells.capacity && text.offset() < end && !text.exhausted()) {
         int next = tokens.read(text, text.position(), false);
@@ -161,16 +148,12 @@ final class CsvRecords implements Records {
             endsEmpty = isEmpty();
             bareRow = endsEmpty && !tokens.anyQuoted() ? text.offset() : -1;
             seeksRealRow &= bareRow >= 0;
+            hasFilledRow |= !endsEmpty;
+            if (edges != null && !endsEmpty) {
+              edges.add(text.offset()).fill(tokens, text.bytes(), text.position(), next, spelling);
+            }
             if (bareRow < 0 || !skipsEmpty) {
               store(cells, rows++);
-            }
-            if (!endsEmpty) {
-              if (head.size() < headRows
-                  && (head.isEmpty() || next - text.position() <= MAX_FOOTER_BYTES)) {
-                head.add(textOf(text.position(), next));
-              }
-              tailStarts[filled % TAIL_ROWS] = text.position();
-              tailEnds[filled++ % TAIL_ROWS] = next;
             }
           }
           text.moveTo(next);
@@ -183,7 +166,7 @@ final class CsvRecords implements Records {
       if (rows == 0 && end != Long.MAX_VALUE && !endChecked) {
         checkEnd();
       }
-      if (rows == 0 && commas != null && !tail.isEmpty()) {
+      if (rows == 0 && commas != null && hasFilledRow) {
         commas.requireNone();
       }
     } catch (MalformedException e) {
@@ -191,10 +174,9 @@ final class CsvRecords implements Records {
     }
     cells.bytes = text.bytes();
     cells.semicolons = header.dialect().delimiter() == ';';
-    if (filled > 0) {
-      keepTail(filled);
-    } else if (rows == 0 && !sampling && file.declared().columns().isEmpty()) {
-      checkEdges();
+    if (rows == 0 && edges != null && file.task() instanceof TaskContext task) {
+      handOn(edges, task);
+      edges = null;
     }
     if (rows == 0 && refusesEmptyEnd && bareRow >= 0) {
       requireAnotherRow();
@@ -205,58 +187,19 @@ final class CsvRecords implements Records {
     return rows;
   }
 
-  private String textOf(int start, int recordEnd) {
-    return new String(text.bytes(), start, recordEnd - start, UTF_8);
+  private void handOn(EdgeRows rows, TaskContext task) {
+    long size = file.file().size();
+    if (end != Long.MAX_VALUE && !endsEmpty && size - text.offset() > MAX_FOOTER_BYTES) {
+      rows.releaseAll();
+    }
+    CsvTotals.add(task, file, start, Math.min(end, size), rows);
   }
 
-  private void keepTail(int filled) {
-    filledRows += filled;
-    for (int row = Math.max(0, filled - TAIL_ROWS); row < filled; row++) {
-      String record = textOf(tailStarts[row % TAIL_ROWS], tailEnds[row % TAIL_ROWS]);
-      if (record.length() > MAX_FOOTER_BYTES) {
-        tail.clear();
-      } else if (tail.size() == TAIL_ROWS) {
-        tail.removeFirst();
-      }
-      tail.addLast(record);
+  /** For a sample that has had every record. */
+  void requireNoTotal() {
+    if (edges != null) {
+      CsvTotals.requireNone(file, edges);
     }
-  }
-
-  /** A sample sees all rows only of a short file. */
-  private void checkEdges() {
-    boolean isLast = end == Long.MAX_VALUE || text.offset() >= file.file().size();
-    if (headRows > 0 && isLast && filledRows == tail.size()) {
-      EdgeRows.judgeAll(file, tail.stream().map(this::fieldsOf).toList());
-      return;
-    }
-    EdgeRows.judgeFirst(file, head.stream().map(this::fieldsOf).toList());
-    if (isLast || endsEmpty || file.file().size() - text.offset() <= MAX_FOOTER_BYTES) {
-      EdgeRows.judgeLast(file, tail.stream().map(this::fieldsOf).toList());
-    }
-  }
-
-  /** Stripped, and without their quotes. */
-  private List<String> fieldsOf(String record) {
-    CsvDialect dialect = header.dialect();
-    List<String> fields = new ArrayList<>();
-    var field = new StringBuilder();
-    boolean quoted = false;
-    for (int i = 0; i < record.length(); i++) {
-      char next = record.charAt(i);
-      if (next == dialect.quote()) {
-        quoted = !quoted && (field.toString().isBlank() || record.charAt(i - 1) == next);
-      } else if (quoted && next == dialect.escape()) {
-        i++;
-      } else if (next == dialect.delimiter() && !quoted) {
-        fields.add(field.toString().strip());
-        field.setLength(0);
-      } else {
-        field.append(next);
-      }
-    }
-    fields.add(field.toString().strip());
-    fields.replaceAll(value -> file.options().nullText().contains(value) ? "" : value);
-    return fields;
   }
 
   private void check(int recordEnd) {

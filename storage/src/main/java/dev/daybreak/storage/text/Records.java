@@ -32,6 +32,11 @@ sealed interface Records permits CsvRecords, JsonRecords {
       return false;
     }
 
+    /** Whether a CSV file's rows are added up, to find a total among them. */
+    default boolean seeksTotal() {
+      return true;
+    }
+
     /** Whether no query asked for these columns, so that a fault of just one is let pass. */
     default boolean sampling() {
       return false;

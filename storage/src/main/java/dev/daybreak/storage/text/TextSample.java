@@ -110,8 +110,8 @@ public record TextSample(
     } while (count > 0 && text.offset() < bytes);
     sampled.requireFewEchoes(rows);
     boolean whole = text.exhausted();
-    if (whole) {
-      sampled.edges.require();
+    if (whole && records instanceof CsvRecords csv) {
+      csv.requireNoTotal();
     }
     if (sampled.showsDecimalCommas()) {
       sampled.columns.forEach(column -> column.values.addDecimalCommas());
@@ -165,7 +165,6 @@ public record TextSample(
     private final String url;
     final boolean csv;
     private final boolean seeksTotal;
-    final EdgeRows edges;
     final Set<String> unlikeFolders = new HashSet<>();
     private final Set<String> folderKeys;
     private final TextOptions options;
@@ -175,10 +174,9 @@ public record TextSample(
     Sampled(TextFile file, int bytes) {
       this.file = file;
       url = file.file().url();
-      edges = new EdgeRows(file);
       folderKeys = Partitions.keysIn(Partitions.folderOf(url));
       csv = file.kind().format() == TableFormat.CSV;
-      seeksTotal = csv && file.declared().columns().isEmpty() && file.file().size() <= bytes;
+      seeksTotal = file.file().size() <= bytes;
       options = file.options();
       spelling = new Spelling(options.nullText());
     }
@@ -222,6 +220,11 @@ public record TextSample(
       return true;
     }
 
+    @Override
+    public boolean seeksTotal() {
+      return seeksTotal;
+    }
+
     boolean showsDecimalCommas() {
       return cells.semicolons || columns.stream().anyMatch(column -> column.commas.areDecimal());
     }
@@ -241,9 +244,6 @@ public record TextSample(
             && new TextFolderCheck(file, column.name).firstOther(cells, i, rows) >= 0) {
           unlikeFolders.add(column.name);
         }
-      }
-      if (seeksTotal) {
-        edges.add(cells, rows);
       }
     }
 

@@ -1,0 +1,23 @@
+# Splits add up their CSV rows
+
+A small CSV file was added up whole, to see whether an edge row is [its total](plain-file-rules.md). A large one was read again, at 2.7 MB/s, only if the row
+was larger than its neighbours. That guess missed a ledger's small balance, with an unknown label or none, and any total whose negative terms lie far from the edge.
+
+| Option | Verdict |
+|---|---|
+| A lower bar for the second read | A balance can be as small as any entry, and the one negative entry can be anywhere. No look at a part of the file settles it |
+| The first split that sees a negative amount adds up the file | Exact, but one core would read all of every clean file that has a signed column. Not built |
+| Add up only the columns that the query reads | `count(*)` would count the row, and a file's fate would depend on the query. Not built |
+| **Every split adds up its own rows** | Built. No file is read twice, and the guesses are gone |
+
+A task judges a file that it read whole. Otherwise the sums and the edge rows travel in its run's summary, and the stager joins them once the stage is complete, before anything
+reads it. That message names a byte and no line, since the stager does no I/O. The leader holds one record for each task and file that was cut, so this part of a summary grows with the stage.
+
+## Clean files with signed columns
+
+The exact rule tries twelve rows in every column, and a sum whose terms cancel is about as large as one of them. By estimate, with the old allowance for rounding, about half of all files of 768 embedding
+columns or of 30 centred ones would have been refused. So would a journal whose last entry has two equal legs. Where terms have both signs, and the row has no label and no gap:
+
+- a quarter of the signed columns in which it has numbers must add up;
+- a column that comes to zero with the row does not count;
+- rounding may explain five standard deviations, and not the worst case. That holds for labelled rows too.
