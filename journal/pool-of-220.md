@@ -113,3 +113,8 @@ On the 48 machines, 72fb1de1 and Comet each took one turn, on the fresh seed 634
 
 This is one round, so the manual keeps its three. **Most of the difference may be the machines':** Comet took 14% longer than it did beside 0.2.0, and Daybreak with losses about as long as it did then.
 Its wipes came at 14, 20 and 23 s, and at 28, 39 and 45 s with private tables. That is 36 to 61% of the way, and Comet's were at 43 to 72%. Later losses cost more, so this favours Daybreak a little.
+
+## The last tasks of each stage
+
+That stages wait for slow owners is so far a guess from their times. A stage now records its last tasks, and what each waited for.
+**On 220 workers, which tasks end a stage, and are they slow because of their machine, their share or the network?** One machine has neither unequal hosts nor lost packets.
