@@ -17,7 +17,8 @@ A job then guessed whether its table had been rebuilt, from the parents of the m
    Any other leader records the log's version in its first testimony, and later testimonies carry it on. It takes no further call to the store.
 2. **Each job from before then looks at its output at once,** and does not pin, commit or end until it has. If it finds its output, it has succeeded.
 3. **A table proves that there was no commit** only if it is the table that the job was submitted to, with every snapshot or every receipt since.
-   If there was no table then, its first snapshot must be of a job that [pinned its input before this one could have published](#a-winner-or-a-rebuilder).
+   If there was no table then, its first snapshot must be of a job that [pinned its input before this one could have published](#a-winner-or-a-rebuilder),
+   or the job must show that [no other table has had its rows](#the-list-of-sent-commits).
    In a catalog, no table that the job [noted as its own](creating-in-a-catalog.md) may be unaccounted for, either.
    A lost reply needs the same proof. Without it the job ends as `OUTCOME_UNKNOWN`.
 
@@ -39,8 +40,25 @@ The table cannot tell the two apart, but the order of the log can. Input is immu
 The log keeps both moments (`LoggedJob.pinnedAt`, `exposedAt`). A job can have published from its first decision to commit, or from the first cold start that it lived through,
 which the leader logs before it pins anything. The witness's last cold start would not do: one more restart would put the rebuilder before it.
 
-A winner that pinned later gives `OUTCOME_UNKNOWN`. That needs a doubt, and no client can do better, since the calls, the files and the log are the same in both histories.
-A job that may only create its table adds no rows in either, and fails as `OUTPUT_EXISTS`.
+A job that may only create its table adds no rows in either history, and fails as `OUTPUT_EXISTS`.
+
+## The list of sent commits
+
+A winner that pinned later still gave `OUTCOME_UNKNOWN`, even if the loser had sent nothing but an append to the winner's table. A table can be a copy of the job's rows only if another table had them first.
+So a job that found no table lists, in one file beside its manifests, each table that it is about to send its commit to (`SentCommits`). It may go on if every line is harmless:
+
+- the table that is there now, whose whole history lacks the job;
+- in a catalog, its new table, which still has the job's own name or was dropped under it.
+
+At a path each try to create has a line of its own, which goes when the store declines that try.
+
+**The proof is a file's presence, never its absence.** Both earlier fixes that doubled rows reasoned from what was missing, and someone had deleted it. The list is begun once, before the decision to commit,
+with a random key that the decision holds. After that it is only changed on condition of its ETag, and never made again. So deleting the versions leaves the line, deleting the folder takes the proof, and a deposed leader's
+late list has another key. A job that lived through a cold start before its decision begins none, since it may have forgotten a commit. The list is deleted after the job's end, so a later restore finds no proof either.
+
+It costs a job that creates its table two small writes, a read and a delete. Logging each try in Raft would cost a round through the log and the witness, and would not survive a restore.
+
+One case stays unknown, rightly: at a path, a creation gets no reply, and a later writer then creates the table. A creation that landed and whose version was deleted leaves the same calls, files and log.
 
 ## What it costs
 

@@ -2,7 +2,7 @@
 
 - **Harm:** misleads
 - **Found by:** the fault check
-- **Test:** `TableCommitTest.aRaceToCreateThatThePoolsOwnJobWonLeavesNoDoubt`, `CatalogCommitTest.aLostRaceToCreateLeavesNoDoubtAfterEveryDiskIsLost`
+- **Test:** `TableCommitTest.aRaceToCreateThatThePoolsOwnJobWonLeavesNoDoubt`, `theLoserOfARaceToCreateTriesAgainAfterALostRequest`, `CatalogCommitTest.aLaterJobsWinLeavesNoDoubtWhicheverRequestIsLost`
 
 ## How it showed
 Two jobs were committing to one new table when every coordinator lost its disk. The loser ended as `OUTCOME_UNKNOWN`, and its files stayed, though nobody had dropped anything.
@@ -11,14 +11,9 @@ Two jobs were committing to one new table when every coordinator lost its disk. 
 The [fix for rebuilt tables](restored-append-doubles-rebuilt-table.md) took any manifest list of the job's whose parent is not in the table for a commit to a dropped one. A lost try at a creation has no parent.
 
 ## Fix
-The pool's log tells the two apart where [the winner is its own job, and pinned its input in time](../restores.md#a-winner-or-a-rebuilder). If an outsider won, the outcome is rightly unknown.
+The pool's log tells the two apart where [the winner is its own job, and pinned its input in time](../restores.md#a-winner-or-a-rebuilder).
 
-## What is still open
-Today's rule gives a false doubt that needs no restore. A job decides to commit while there is no table. Another of the pool's jobs then pins and creates it, and the first one's append gets no reply or a 503.
-It ends as `OUTCOME_UNKNOWN`, though it never published a table. No rows are lost or doubled. `TableCommitTest.theLoserOfARaceToCreateTriesAgainAfterALostRequest` shows it, and so did a pool with a REST catalog.
-
-`CommitEvidence.weigh` finds `MAY_BE_REBUILT` for any doubt of a job that saw no table, even a doubt about an append to the winner's. `CreationRace.isLostTo` then asks that the winner pinned before the loser's decision to commit,
-whether or not a try could have created the table. With a winner that pinned before that decision, the loser appends. A fix could count only tries that may have created the table; that has not been tried.
+That left a winner that pinned after the loser's decision to commit, where any lost request or failover still gave a false doubt. The loser's [list of sent commits](../restores.md#the-list-of-sent-commits) covers that, whoever won.
 
 ## Why it stayed open in 0.3.0
 At a path, a list with no parent was no longer counted (de0883e7), since a drop there takes the list with it. A tester then deleted only a table's versions, rebuilt it

@@ -458,6 +458,27 @@ class CatalogCommitTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"creation", "rename", "append"})
+  void aLaterJobsWinLeavesNoDoubtWhicheverRequestIsLost(String lost) throws Exception {
+    var due = new AtomicBoolean(true);
+    others =
+        request -> {
+          if (!(lost.equals("creation") ? addsSnapshot(request) : commits(request))
+              || !due.getAndSet(false)) {
+            return request.pass();
+          }
+          append(1);
+          if (lost.equals("append")) {
+            NEXT_COMMIT.set(append -> append.reply(503, "No server"));
+            return request.pass();
+          }
+          return request.reply(503, "No server");
+        };
+    append(2);
+    assertThat(rows(name)).containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {200, 204})
   void aGatewaysEmptySuccessIsNoRename(int status) throws Exception {
     NEXT_COMMIT.set(request -> request.reply(status, ""));

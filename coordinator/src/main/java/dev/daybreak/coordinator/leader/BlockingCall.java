@@ -79,12 +79,14 @@ public sealed interface BlockingCall {
 
   /**
    * Keeps the list of the files that workers wrote to a table, which may be long, in the state
-   * store.
+   * store. A job that may create its table also begins its list of sent commits.
    *
+   * @param creationKey given if a restore may have forgotten a commit, which that list would lack
    * @param request its team, key and fingerprint, if a second job of them would count rows twice
    */
   record ListFiles(
       String job,
+      String url,
       int attempt,
       WrittenFiles files,
       @Nullable UUID creationKey,

@@ -169,14 +169,17 @@ public final class BlockingCalls {
   }
 
   private Publisher publisherOf(String url, HeldDisks held) {
-    // Each write or delete rests on earlier calls, none of which may have met a bare mount point.
-    Consumer<String> unmoved = _ -> held.requireUnmoved();
     return switch (Action.of(url)) {
       case Action.WriteObject _, Action.ReturnRows _ -> objects;
       case Action.RunScript _ -> throw new IllegalArgumentException("A script publishes nothing");
-      case Action.WriteTable _ ->
-          new TablePublisher(store, planning.catalog(), plans, unmoved.andThen(outputCheck));
+      case Action.WriteTable _ -> tables(held);
     };
+  }
+
+  private TablePublisher tables(HeldDisks held) {
+    // Each write or delete rests on earlier calls, none of which may have met a bare mount point.
+    Consumer<String> unmoved = _ -> held.requireUnmoved();
+    return new TablePublisher(store, planning.catalog(), plans, unmoved.andThen(outputCheck));
   }
 
   /** A table's list of files goes first: without it, no leader that wakes late can commit them. */
@@ -300,8 +303,13 @@ public final class BlockingCalls {
   private BlockingCall.FilesListed listFiles(BlockingCall.ListFiles list) {
     String request =
         list.request() == null ? null : Stored.digest(state.url() + " " + list.request());
+    String sentKey =
+        list.files().table().base() == null && list.creationKey() == null
+            ? onDisk(list.url(), held -> tables(held).beginList(list.job(), list.url()))
+            : null;
     var files =
-        new WrittenFiles(list.files().table(), list.files().splits(), list.creationKey(), request);
+        new WrittenFiles(
+            list.files().table(), list.files().splits(), list.creationKey(), request, sentKey);
     Blob blob = plans.keepInStore(list.job(), planning.aside(() -> Blob.of(files)));
     return new BlockingCall.FilesListed(list.attempt(), blob.digest());
   }

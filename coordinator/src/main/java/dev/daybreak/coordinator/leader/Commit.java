@@ -178,7 +178,7 @@ final class Commit {
       handled = upload;
       calls.run(
           new BlockingCall.ListFiles(
-              job, upload.attempt(), files, creationKey(), requestOf(logged, files)));
+              job, url, upload.attempt(), files, creationKey(), requestOf(logged, files)));
     }
   }
 

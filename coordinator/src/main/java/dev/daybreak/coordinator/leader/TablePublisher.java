@@ -47,6 +47,11 @@ final class TablePublisher implements Publisher {
     return new BlockingCall.Opened(open.job());
   }
 
+  /** Gives the key of a list of the commits that the job will send. */
+  String beginList(String job, String url) {
+    return new TableCommit(store, catalog, url, job, outputCheck).beginList();
+  }
+
   @Override
   public BlockingCall.Result publish(BlockingCall.Publish publish) {
     var list = new Blob(publish.upload().etags().getFirst(), null, 0);

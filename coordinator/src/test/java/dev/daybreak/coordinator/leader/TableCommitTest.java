@@ -35,6 +35,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -567,37 +568,96 @@ class TableCommitTest {
     assertThat(seen().contains(JOB)).isEqualTo(code == null);
   }
 
-  @Test
-  void theLoserOfARaceToCreateTriesAgainAfterALostRequest() {
+  /**
+   * The job decides to commit while there is no table, and its calls to publish are held up.
+   *
+   * @param firstSend takes the place of its first write of a version
+   */
+  private World decidedWithNoTable(UnaryOperator<Supplier<Object>> firstSend) {
     table = IcebergUrl.of(root.resolve("table").toString());
-    var due = new AtomicBoolean();
+    var due = new AtomicBoolean(true);
     var leaderStore =
         FaultyStore.of(
             store,
-            (method, url, real) -> {
-              if (method.equals("put") && url.endsWith(".json") && due.getAndSet(false)) {
-                throw new StoreException(StoreException.Kind.DOUBTFUL, "No reply.");
-              }
-              return real.get();
-            });
+            (method, url, real) ->
+                method.equals("put")
+                        && url.endsWith(".json")
+                        && filesOfJob().stream().anyMatch(file -> file.contains("-snap-"))
+                        && due.getAndSet(false)
+                    ? firstSend.apply(real).get()
+                    : real.get());
     var world = new World(leaderStore, store, root.resolve("state"));
     world.hangs = call -> call.job().equals(JOB) && call instanceof BlockingCall.Publish;
     submit(world, JOB, Mode.APPEND);
     world.runUntil(() -> world.logged(JOB).exposedAt() != null);
+    return world;
+  }
+
+  private void runRival(World world) {
     submit(world, "rival", Mode.APPEND);
     world.runUntil(() -> world.reported.containsKey("rival"));
-    due.set(true);
     world.hangs = _ -> false;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "failover", "cold start"})
+  void theLoserOfARaceToCreateTriesAgainAfterALostRequest(String otherFault) {
+    var lost = new AtomicBoolean();
+    World world =
+        decidedWithNoTable(
+            _ -> {
+              lost.set(true);
+              throw new StoreException(StoreException.Kind.DOUBTFUL, "No reply.");
+            });
+    runRival(world);
+    if (otherFault.equals("failover")) {
+      world.crash(false);
+    } else if (otherFault.equals("cold start")) {
+      world.restore(world.backUp());
+    }
     world.settle();
-    assertThat(due).isFalse();
-    assertThat(seen()).contains("rival").doesNotHaveDuplicates();
-    KnownIssue.shows(
-        "lost-creation-race-unknown",
-        "OUTCOME_UNKNOWN",
-        () -> {
-          assertThat(world.status(JOB).errorCode()).isNull();
-          assertThat(seen()).containsExactlyInAnyOrder("rival", JOB);
-        });
+    assertThat(lost).isTrue();
+    assertThat(world.status(JOB).errorCode()).isNull();
+    assertThat(seen()).containsExactlyInAnyOrder("rival", JOB);
+    assertThat(filesOfJob()).noneMatch(url -> url.endsWith(".sent"));
+  }
+
+  @Test
+  void evenIfItsOwnCreationWasDeclinedFirst() {
+    var declined = new AtomicBoolean();
+    World world =
+        decidedWithNoTable(
+            _ -> {
+              declined.set(true);
+              throw new StoreException(StoreException.Kind.TRY_AGAIN, "Slow down.");
+            });
+    world.hangs = call -> declined.get() && call.job().equals(JOB);
+    world.runUntil(declined::get);
+    runRival(world);
+    world.crash(false);
+    world.settle();
+    assertThat(world.status(JOB).errorCode()).isNull();
+    assertThat(seen()).containsExactlyInAnyOrder("rival", JOB);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/metadata/v", "/metadata/"})
+  void butNotIfItsAppendLandedAndTheWinnersTableWasRebuilt(String deleted) {
+    World world =
+        decidedWithNoTable(
+            real -> {
+              var _ = real.get();
+              store.list(IcebergUrl.place(table), 100).stream()
+                  .map(ObjectInfo::url)
+                  .filter(url -> url.contains(deleted))
+                  .forEach(store::delete);
+              FakeTable.append(store, table, "rebuilder");
+              throw new StoreException(StoreException.Kind.DOUBTFUL, "No reply.");
+            });
+    runRival(world);
+    world.settle();
+    assertThat(seen()).containsExactly("rebuilder");
+    assertThat(world.status(JOB).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
   }
 
   @Test

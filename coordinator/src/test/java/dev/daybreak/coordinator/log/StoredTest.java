@@ -383,7 +383,7 @@ class StoredTest {
     Map<String, Record> samples =
         Map.of(
             "batch-result", new Batch(7, List.of(submitted)),
-            "files-keyed", new WrittenFiles(output, List.of(), id, "request"),
+            "files-keyed", new WrittenFiles(output, List.of(), id, "request", null),
             "testimony-cold-start",
                 new Testimony(
                     1,

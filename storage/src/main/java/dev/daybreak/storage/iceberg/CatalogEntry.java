@@ -38,6 +38,7 @@ final class CatalogEntry implements TableHome {
   private final Supplier<CatalogClient> client;
   private final TableIdentifier name;
   private @Nullable NewTable created;
+  private @Nullable String preparedUuid;
   private boolean seenGone;
 
   CatalogEntry(Supplier<CatalogClient> client, String name) {
@@ -106,8 +107,19 @@ final class CatalogEntry implements TableHome {
   public void prepare(@Nullable Version base, Next next, JobTrace job, UUID key) {
     if (base == null) {
       var table = new NewTable(client.get(), name, job);
-      created = table.create(next, key) ? table : null;
+      preparedUuid = table.create(next, key).orElse(null);
+      created = preparedUuid == null ? null : table;
     }
+  }
+
+  @Override
+  public Optional<String> prepared() {
+    return Optional.ofNullable(preparedUuid);
+  }
+
+  @Override
+  public boolean hasKeptBack(JobTrace job, String uuid) {
+    return new NewTable(client.get(), name, job).isKeptBack(uuid);
   }
 
   /** For a new table that has left the job's own name, and has not been found under another. */

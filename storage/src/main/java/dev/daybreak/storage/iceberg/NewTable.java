@@ -56,9 +56,9 @@ final class NewTable {
   /**
    * Makes the table under the job's own name, unless that has been noted under this key.
    *
-   * @return false if it was made before, and no longer has that name
+   * @return its UUID; empty if it was made before, and no longer has that name
    */
-  boolean create(TableHome.Next first, UUID key) {
+  Optional<String> create(TableHome.Next first, UUID key) {
     StoreIo io = job.io();
     String note =
         io.urlOf(
@@ -69,11 +69,11 @@ final class NewTable {
     Optional<String> noted = uuidIn(note);
     Optional<String> found = ownUuid();
     if (noted.isPresent()) {
-      return noted.equals(found);
+      return found.filter(noted.get()::equals);
     }
     String uuid = found.isPresent() ? found.get() : client.commit(ownName, creation(first)).uuid();
     io.files().put(note, uuid.getBytes(UTF_8), Condition.IF_ABSENT);
-    return true;
+    return Optional.of(uuid);
   }
 
   /** One request makes the table and its first snapshot. */
@@ -158,6 +158,14 @@ final class NewTable {
         .anyMatch(noted -> !noted.equals(own) && !noted.equals(ownUuid()));
   }
 
+  /** Whether the table of this UUID still has the job's own name, or was dropped under it. */
+  boolean isKeptBack(String uuid) {
+    Optional<String> table = Optional.of(uuid);
+    // In this order, for the same reason.
+    return ownUuid().equals(table)
+        || notes(true).stream().map(this::uuidIn).anyMatch(table::equals);
+  }
+
   private void withdraw() {
     Optional<String> own = ownUuid();
     openNotes().stream()
@@ -168,13 +176,17 @@ final class NewTable {
 
   /** Under any key, since a restore may have forgotten one. */
   private List<String> openNotes() {
+    return notes(false);
+  }
+
+  private List<String> notes(boolean withdrawn) {
     List<String> files =
         job.io().metadataFiles(job.root()).stream()
             .map(ObjectInfo::url)
             .filter(job::isManifest)
             .toList();
     return files.stream()
-        .filter(url -> url.endsWith(CREATED) && !files.contains(url + WITHDRAWN))
+        .filter(url -> url.endsWith(CREATED) && files.contains(url + WITHDRAWN) == withdrawn)
         .toList();
   }
 

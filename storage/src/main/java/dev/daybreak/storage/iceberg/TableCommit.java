@@ -13,6 +13,8 @@ import dev.daybreak.storage.store.StoreException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -104,6 +106,7 @@ public final class TableCommit {
   private final String job;
   private final TableHome home;
   private final JobTrace trace;
+  private final SentCommits sentCommits;
   private Doubt earlier = Doubt.NONE;
   private Doubt own = Doubt.NONE;
   private @Nullable String rival;
@@ -125,12 +128,20 @@ public final class TableCommit {
     this.job = job;
     home = catalog.homeOf(url, io);
     trace = new JobTrace(io, root, job);
+    sentCommits = new SentCommits(trace);
   }
 
   /** Takes a job whose first commit to a table is known to be no rebuilding of an earlier one. */
   public TableCommit vouchingFor(@Nullable String firstWriter) {
     rival = firstWriter;
     return this;
+  }
+
+  /**
+   * Begins a {@link SentCommits} list, for a job that surely has not committed, and gives its key.
+   */
+  public String beginList() {
+    return sentCommits.begin();
   }
 
   /**
@@ -245,7 +256,10 @@ public final class TableCommit {
         switch (evidence.weigh(isInDoubt(), sent != Sent.NOTHING)) {
           case COMMITTED -> new Committed();
           case LOST -> stoppedBy(deleted());
-          case MAY_BE_REBUILT -> isRivals(table) ? null : new Untraceable(firstWriterOf(table));
+          case MAY_BE_REBUILT ->
+              isRivals(table) || reachedNoOther(table, written)
+                  ? null
+                  : new Untraceable(firstWriterOf(table));
           case UNCOMMITTED, NO_TABLE -> null;
         };
     if (known != null) {
@@ -300,6 +314,14 @@ public final class TableCommit {
 
   private boolean isRivals(@Nullable TableMetadata table) {
     return rival != null && rival.equals(firstWriterOf(table));
+  }
+
+  /** Whether no other table has had the job's rows, so that this one cannot be a copy of them. */
+  private boolean reachedNoOther(@Nullable TableMetadata table, WrittenFiles written) {
+    return table != null
+        && written.sentKey() instanceof String key
+        && sentCommits.hasOnly(
+            key, target -> target.equals(table.uuid()) || home.hasKeptBack(trace, target));
   }
 
   private static @Nullable String firstWriterOf(@Nullable TableMetadata table) {
@@ -357,6 +379,12 @@ public final class TableCommit {
         current, next, trace, requireNonNullElse(written.creationKey(), NextVersion.uuidOf(job)));
     // A worker may have found its file in place, after a write that failed to make it durable.
     io.store().syncFolder(io.urlOf(TableOutput.dataFolder(root, job)));
+    Optional<String> table =
+        current == null ? home.prepared() : Optional.ofNullable(current.metadata().uuid());
+    String target = table.orElse(UUID.randomUUID().toString());
+    if (written.table().base() == null) {
+      sentCommits.add(target);
+    }
     // If the folder is emptied after this, the version's manifests go too, which marks it a stray.
     requireFiles(written);
     Doubt before = own;
@@ -372,7 +400,13 @@ public final class TableCommit {
           switch (e.kind()) {
             case DOUBTFUL -> Doubt.LIVE;
             case GIVEN_UP -> Doubt.PAST;
-            case CONDITION_FAILED, CHANGED, UPLOAD_GONE, TRY_AGAIN, FULL, REFUSED -> before;
+            case CONDITION_FAILED, CHANGED, UPLOAD_GONE, TRY_AGAIN, FULL, REFUSED -> {
+              // A table's line may stand for other tries too.
+              if (table.isEmpty()) {
+                sentCommits.remove(target);
+              }
+              yield before;
+            }
           };
       throw e;
     }

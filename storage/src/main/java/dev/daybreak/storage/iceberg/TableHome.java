@@ -55,6 +55,16 @@ sealed interface TableHome permits TableFolder, CatalogEntry {
     return false;
   }
 
+  /** The UUID of the new table that {@link #prepare} has made under another name, if it has. */
+  default Optional<String> prepared() {
+    return Optional.empty();
+  }
+
+  /** Whether the job made a table of this UUID, which surely has never had this name. */
+  default boolean hasKeptBack(JobTrace job, String uuid) {
+    return false;
+  }
+
   /** Whether another writer's version surely has the place of the last one, which was declined. */
   default boolean hasLostToAnother() {
     return false;

@@ -28,6 +28,7 @@ public final class TableSweep {
   private final String dataFolder;
   private final TableHome home;
   private final JobTrace trace;
+  private final SentCommits sentCommits;
 
   /** Takes a check that throws for a place that may not be written. */
   public TableSweep(
@@ -39,6 +40,7 @@ public final class TableSweep {
     io = StoreIo.below(root, store, check);
     home = catalog.homeOf(url, io);
     trace = new JobTrace(io, root, job);
+    sentCommits = new SentCommits(trace);
   }
 
   /**
@@ -53,7 +55,9 @@ public final class TableSweep {
 
   /** For a job that has committed: deletes the manifests of its lost tries. */
   public void tidy() {
-    io.briefly(root, () -> unused(manifests())).forEach(io::deleteFile);
+    List<String> written = metadataFiles();
+    io.briefly(root, () -> unused(withoutList(written))).forEach(io::deleteFile);
+    written.stream().filter(sentCommits.url()::equals).forEach(io::deleteFile);
     dropTemporaryNames();
     if (inCatalog) {
       dropStrays();
@@ -95,13 +99,14 @@ public final class TableSweep {
   public void discard(boolean mayBeRestored) {
     dropStrays();
     List<String> data = dataFiles();
-    List<String> manifests = manifests();
+    List<String> written = metadataFiles();
+    List<String> manifests = withoutList(written);
     if ((!data.isEmpty() || !manifests.isEmpty())
         && mayBeInUse(mayBeRestored || !manifests.isEmpty(), mayBeRestored)) {
       return;
     }
     data.forEach(io::deleteFile);
-    manifests.forEach(io::deleteFile);
+    written.forEach(io::deleteFile);
     if (ObjectStores.isLocal(root)) {
       // An empty folder is deleted as a file is.
       io.files().delete(dataFolder);
@@ -156,7 +161,11 @@ public final class TableSweep {
     return home.current().map(TableHome.Version::metadata).orElse(null);
   }
 
-  private List<String> manifests() {
+  private List<String> withoutList(List<String> files) {
+    return files.stream().filter(url -> !url.equals(sentCommits.url())).toList();
+  }
+
+  private List<String> metadataFiles() {
     return io.metadataFiles(root).stream().map(ObjectInfo::url).filter(trace::isManifest).toList();
   }
 

@@ -17,12 +17,17 @@ import org.jspecify.annotations.Nullable;
  * @param splits each one's files, as {@link SplitFiles#pack} gives them
  * @param creationKey given if a restore may have forgotten a creation under the job's usual key
  * @param request a digest of the job's key and request, if it has a key and must not act twice
+ * @param sentKey that of its {@link SentCommits}, if it has such a list
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record WrittenFiles(
-    TableOutput table, List<String> splits, @Nullable UUID creationKey, @Nullable String request) {
+    TableOutput table,
+    List<String> splits,
+    @Nullable UUID creationKey,
+    @Nullable String request,
+    @Nullable String sentKey) {
   public WrittenFiles(TableOutput table, List<String> splits) {
-    this(table, splits, null, null);
+    this(table, splits, null, null, null);
   }
 
   Stream<FileReport> files() {
