@@ -29,6 +29,10 @@ We expected `splice` alone to make it nearly free. But on a link that is the bot
 virtual machines the second router took 1.0 to 1.4 core-seconds a GB in Daybreak's longer runs; the third has not been measured there. An ordinary proxy was
 not tried: it could not merge listings, or sign a request again after changing its name and ETag.
 
+On 220 machines the leader's router took 18 to 25 core-seconds a night, in a process that can use one core. Each listing of an output table's `metadata`, and each look for a log at the top
+of the bucket, went to all 22 stores and waited for the fullest. S3 answers those in one call, so such folders now lie on one store. That is a change of the bench, and no gain of the product:
+figures with tables as outputs from before it are not comparable.
+
 ## Checking 10 billion rows
 
 The night's parts share no key, so its answer is the union of theirs. Totals must have every key in every part, or a worker

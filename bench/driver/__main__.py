@@ -4,9 +4,10 @@ import argparse
 import secrets
 import signal
 import sys
+from dataclasses import replace
 from pathlib import Path
 
-from . import compare, local, store
+from . import certificates, compare, local, store
 from .daybreak_engine import make_credentials
 from .pool import TOOL, Failure, Layout, Machine, Pool, Role, size_in_bytes
 from .step import Step
@@ -69,6 +70,8 @@ def parser() -> argparse.ArgumentParser:
             "--memory", default="5g", help="of each worker: Spark's heap and off-heap, Daybreak's process"
         )
         each.add_argument("--port", type=int, default=7000, help="the first of 40")
+    for each in (running, here, comparing):
+        each.add_argument("--store-tls", action="store_true", help="reach the store by HTTPS, as a real one is")
     compare.add_arguments(comparing)
     return top
 
@@ -107,6 +110,9 @@ def named_engines(args: argparse.Namespace) -> dict[str, Path]:
 
 def run(args: argparse.Namespace) -> bool:
     machine = this_machine(args)
+    if args.store_tls:
+        machine = replace(machine, pool=replace(machine.pool, store_certificate=str(machine.folder / "store-tls")))
+        certificates.make(machine.pool)
     turns = [parse_turn(turn, machine.pool) for turn in args.turns] * args.rounds
     try:
         return Step(machine, args.name, turns, {"daybreak": TOOL} | named_engines(args)).take()
@@ -127,7 +133,8 @@ def run_locally(args: argparse.Namespace) -> bool:
         engines = [f"{name}={pool.install(at)}" for name, at in named_engines(args).items()]
         if args.load:
             pool.load(args.load)
-        return pool.run([*(f"--engine={engine}" for engine in engines), f"--rounds={args.rounds}", *args.turns])
+        options = [f"--rounds={args.rounds}", *["--store-tls"] * args.store_tls]
+        return pool.run([*(f"--engine={engine}" for engine in engines), *options, *args.turns])
 
 
 def main() -> int:

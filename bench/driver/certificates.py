@@ -1,22 +1,32 @@
-"""The certificate of stores that serve HTTPS, and how each of their clients comes to trust it."""
+"""The certificate of stores that serve HTTPS, and how each of their clients comes to trust it.
 
+A router must read each request, so where there is one it serves the HTTPS, and reaches the stores by plain HTTP.
+"""
+
+import shutil
 import ssl
 from pathlib import Path
 
 from .node import output_of
-from .pool import CHECKOUT, Pool
+from .pool import CHECKOUT, Layout, Pool
 
 # MinIO looks for these names.
 CERTIFICATE, KEY = "public.crt", "private.key"
 TRUST_STORE, TRUST_STORE_PASSWORD = "trusted.p12", "not-secret"
 
 
+def is_served_by_stores(pool: Pool) -> bool:
+    return bool(pool.store_certificate) and pool.layout == Layout.LOOPBACK
+
+
 def make(pool: Pool) -> None:
     if not pool.store_certificate:
         return
     folder = Path(pool.store_certificate)
-    folder.mkdir(exist_ok=True)
-    names = ",".join(f"IP:{host}" for host in (pool.client, *pool.stores))
+    shutil.rmtree(folder, ignore_errors=True)
+    folder.mkdir()
+    hosts = (pool.client, *pool.stores) if is_served_by_stores(pool) else ("127.0.0.1",)
+    names = ",".join(f"IP:{host}" for host in hosts)
     request = ["req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=store", "-days", "30"]
     files = ["-keyout", folder / KEY, "-out", folder / CERTIFICATE]
     output_of(["openssl", *request, "-addext", f"subjectAltName={names}", *files])
@@ -26,7 +36,17 @@ def make(pool: Pool) -> None:
 
 
 def context(pool: Pool) -> ssl.SSLContext | None:
-    return ssl.create_default_context(cafile=Path(folder, CERTIFICATE)) if (folder := pool.store_certificate) else None
+    if not (pool.store_certificate and is_served_by_stores(pool)):
+        return None
+    return ssl.create_default_context(cafile=Path(pool.store_certificate, CERTIFICATE))
+
+
+def router_context(pool: Pool) -> ssl.SSLContext | None:
+    if not (folder := pool.store_certificate):
+        return None
+    serving = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    serving.load_cert_chain(Path(folder, CERTIFICATE), Path(folder, KEY))
+    return serving
 
 
 def jvm_options(pool: Pool) -> list[str]:

@@ -29,7 +29,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--faults", nargs="*", default=["losses"], help="runs after each clean one: losses, pause, failover, or faults")
     add("--alone", action="store_true", help="run the jobs one after another")
     add("--store-latency-ms", type=int, default=0, help="added to every store request")
-    add("--store-tls", action="store_true", help="reach the store by HTTPS, as a real one is")
     add("--format", choices=["parquet", "csv"], default="parquet", help="of Daybreak's outputs")
     add("--keep-outputs", action="store_true", help="the last run's, in WORK/store0/outputs")
     add("--jdk17", default=spark_engine.JDK17, help="for Comet")

@@ -3,6 +3,7 @@
 The bucket of records is on the client. Any other object is whole on one store: the first number in its file's name,
 modulo the number of stores. So its bytes cross the network once, and the stores never talk to each other.
 Every table numbers its data files from 0, so the first number in the table's name is added to theirs.
+A table's `metadata` is whole on one store, as is a top folder other than `in` and `out`, so listing it is one call.
 """
 
 import re
@@ -13,21 +14,24 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from urllib.parse import parse_qsl
 
+from . import certificates
 from .aliases import Alias, alias_in, real_etag
 from .listings import Listings
 from .pool import Pool, Port
 from .s3 import RECORDS, STALE_KEY, signed_headers
-from .tables import DATA_FILE
+from .tables import DATA_FILE, METADATA
 from .wire import Connection, Head, Pipe
 
 LOOPBACK = "127.0.0.1"
 CONTINUE = "100"
+OTHER_FOLDER = re.compile(r"(?!in/|out/)[^/]+/")
 
 
 class Router:
     def __init__(self, pool: Pool) -> None:
         self.pool, self.listings = pool, Listings(pool)
         self.idle: defaultdict[str, deque[Connection]] = defaultdict(deque)
+        self.tls = certificates.router_context(pool)
         self.counting = threading.Lock()
         self.received_bytes = self.sent_bytes = self.requests = 0
         self.listener = socket.create_server((LOOPBACK, pool.port(Port.ROUTER)), backlog=1024)
@@ -35,10 +39,14 @@ class Router:
 
     def accept(self) -> None:
         while True:
-            threading.Thread(target=self.serve, args=(Connection(self.listener.accept()[0]),), daemon=True).start()
+            threading.Thread(target=self.serve, args=(self.listener.accept()[0],), daemon=True).start()
 
-    def serve(self, client: Connection) -> None:
-        with closing(client), closing(Pipe()) as pipe, suppress(OSError):
+    def serve(self, peer: socket.socket) -> None:
+        with (
+            suppress(OSError),
+            closing(Connection(self.tls.wrap_socket(peer, server_side=True) if self.tls else peer)) as client,
+            closing(Pipe()) as pipe,
+        ):
             while True:
                 self.route(client.head(), client, pipe)
 
@@ -50,7 +58,7 @@ class Router:
             client.socket.sendall(b"HTTP/1.1 100 Continue\r\n\r\n")
         if bucket == RECORDS:
             self.relay(request, self.pool.client, client, pipe)
-        elif "list-type" in query:
+        elif "list-type" in query and not self.home_of(query.get("prefix", "")):
             reply = Head(["HTTP/1.1", "200", "OK"], {"content-type": "application/xml"})
             send_whole(reply, self.listings.answer(query), client)
         elif "delete" in query:
@@ -63,10 +71,16 @@ class Router:
         else:
             self.relay(request, self.store_of(key or query.get("prefix", "")), client, pipe)
 
+    def home_of(self, key: str) -> str | None:
+        """The store, if one has all that begins so."""
+        if table := METADATA.match(key):
+            return self.pool.stores[first_number(table["job"]) % len(self.pool.stores)]
+        return self.pool.stores[-1] if OTHER_FOLDER.match(key) else None
+
     def store_of(self, key: str) -> str:
         table = DATA_FILE.fullmatch(key)
         number = first_number(key.rpartition("/")[2]) + (first_number(table["job"]) if table else 0)
-        return self.pool.stores[number % len(self.pool.stores)]
+        return self.home_of(key) or self.pool.stores[number % len(self.pool.stores)]
 
     def signed_again(self, request: Head, path: str) -> Head:
         """The client's signature covers the name and the ETag that it knows."""

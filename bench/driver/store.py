@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
-from . import tables
+from . import certificates, tables
 from .node import Node, output_of
 from .pool import TOOL, Failure, Json, Layout, Machine, Pool, Port
 from .s3 import ACCESS_KEY, BUCKET, RECORDS, REGION, Bucket
@@ -48,7 +48,7 @@ def serving(machine: Machine) -> Iterator[Node]:
         # A small buffer keeps a request counted until its bytes have nearly all left.
         env |= {"MINIO_API_REQUESTS_MAX": "96", "MINIO_SEND_BUF_SIZE": "262144"}
     command = ["minio", "server", "--quiet", "--address", f"{machine.host}:{pool.store_port(machine.host)}", objects]
-    if pool.store_certificate:
+    if certificates.is_served_by_stores(pool):
         command += ["--certs-dir", pool.store_certificate]
     server = Node(command, env, objects, machine.logs / f"minio-{machine.host}.log")
     server.start()

@@ -1,15 +1,17 @@
-"""HTTP/1.1 for a relay: it reads heads, and moves bodies from socket to socket without copying them."""
+"""HTTP/1.1 for a relay: it reads heads, and moves bodies from socket to socket without copying them, but for TLS."""
 
 import fcntl
 import os
 import select
 import socket
+import ssl
 from contextlib import suppress
 from dataclasses import dataclass
 
 HEAD_BYTES = 4096
 PIPE_BYTES = 1 << 20
 BATCH_BYTES = 512 << 10
+COPY_BYTES = 112 << 10
 
 
 @dataclass
@@ -68,7 +70,20 @@ class Connection:
         """Sends the head, and the next `length` bytes of this connection."""
         first, self.unread = self.unread[:length], self.unread[length:]
         target.socket.sendall(head.encoded() + first)
-        length -= len(first)
+        if isinstance(self.socket, ssl.SSLSocket) or isinstance(target.socket, ssl.SSLSocket):
+            self.copy(length - len(first), target)
+        else:
+            self.splice(length - len(first), target, pipe)
+
+    def copy(self, length: int, target: "Connection") -> None:
+        buffer = memoryview(bytearray(min(length, COPY_BYTES)))
+        while length:
+            if not (moved := self.socket.recv_into(buffer[:length])):
+                raise ConnectionResetError
+            target.socket.sendall(buffer[:moved])
+            length -= moved
+
+    def splice(self, length: int, target: "Connection", pipe: Pipe) -> None:
         while length:
             # Waking for each packet would cost more than moving it.
             self.wake_at(min(length, BATCH_BYTES))

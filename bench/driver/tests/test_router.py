@@ -1,15 +1,19 @@
 """The router, before two real MinIO servers."""
 
 import random
+import ssl
 import tempfile
 import unittest
 from base64 import b64encode
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from hashlib import md5
 from http.client import HTTPConnection, HTTPResponse
 from pathlib import Path
+from unittest.mock import patch
 from xml.etree import ElementTree
 
+from .. import certificates
 from ..pool import Layout, Machine, Pool, Port
 from ..router import Router
 from ..s3 import Bucket, signed_headers
@@ -21,13 +25,14 @@ FILES = 25
 class RouterTest(unittest.TestCase):
     pool = Pool(Layout.SEPARATE, "127.0.0.11", ["127.0.0.12", "127.0.0.13"], [], [], 1, "1g", 7900, "test-secret")
     authority = f"127.0.0.1:{pool.port(Port.ROUTER)}"
+    router: Router
 
     @classmethod
     def setUpClass(cls) -> None:
         folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
         for host in cls.pool.stores:
             cls.enterClassContext(serving(Machine(cls.pool, folder, host, folder / host, folder)))
-        Router(cls.pool)
+        cls.router = Router(cls.pool)
         for number in range(FILES):
             Bucket(cls.pool, cls.pool.stores[number % 2]).put(f"in/w/t/f{number:02}.parquet", b"file %d" % number)
 
@@ -94,6 +99,25 @@ class RouterTest(unittest.TestCase):
             key = f"out/run7/j{job}_a/data/31f/{file:05}-00000.parquet"
             self.routed.put(key, b"x")
             self.assertEqual(Bucket(self.pool, self.pool.stores[(job + file) % 2]).get(key), b"x")
+
+    def test_a_folder_that_lies_on_one_store_is_listed_whole(self) -> None:
+        for folder in ("out/run7/j3_a/metadata/", "_delta_log/"):
+            keys = [f"{folder}v{number}.json" for number in range(4)]
+            for key in keys:
+                self.routed.put(key, b"x")
+            for bucket in (self.routed, Bucket(self.pool, self.pool.stores[1])):
+                self.assertEqual([entry.key for entry in bucket.entries(folder)], keys)
+
+    def test_bodies_pass_whole_over_https(self) -> None:
+        folder = self.enterContext(tempfile.TemporaryDirectory())
+        secure = replace(self.pool, store_certificate=folder)
+        certificates.make(secure)
+        self.enterContext(patch.object(self.router, "tls", certificates.router_context(secure)))
+        self.routed.tls = ssl.create_default_context(cafile=Path(folder, certificates.CERTIFICATE))
+        for size in (0, 4097, 3_000_001):
+            content = random.Random(size).randbytes(size)
+            self.routed.put("out/tls/j1", content)
+            self.assertEqual(self.routed.get("out/tls/j1"), content)
 
     def test_deleting_many_keys_reaches_every_store(self) -> None:
         keys = [f"out/gone/part-{number}" for number in range(4)]
