@@ -21,3 +21,16 @@ columns or of 30 centred ones would have been refused. So would a journal whose 
 - a quarter of the signed columns in which it has numbers must add up;
 - a column that comes to zero with the row does not count;
 - rounding may explain five standard deviations, and not the worst case. That holds for labelled rows too.
+
+## The cost
+
+It is **not free**, since every number of the file is now read, also in columns that the query leaves out. A table with declared columns pays nothing.
+These are CPU seconds of `sum` over one column, the worst case, in one process. Each is the least of four runs, made side by side on a loaded machine.
+
+| File | No sums | Sums, a byte at a time | Eight bytes at a time, in the tokenizer too |
+|---|--:|--:|--:|
+| 221 MB, a name and an amount | 1.69 | 2.48 | 2.23 |
+| 254 MB, eight mixed columns | 0.98 | 1.73 | 1.70 |
+| 185 MB, 21 columns of numbers | 1.10 | 2.59 | 1.72 |
+
+The grammar of amounts is three regular expressions. `AmountShape` asks it once for each shape of field, such as `$#,###.##`, so that it is not written a second time for bytes.

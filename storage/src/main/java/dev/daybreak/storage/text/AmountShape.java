@@ -2,8 +2,10 @@ package dev.daybreak.storage.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.daybreak.storage.source.LittleEndian;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,8 @@ record AmountShape(
   private static final int MAX_BYTES = Long.SIZE - 2;
   private static final int DIGITS_IN_LONG = 18;
   private static final int KNOWN_BITS = 12;
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> 10 * power).limit(Long.BYTES + 1).toArray();
 
   /** Threads race to fill it, which is safe since a shape is immutable. */
   private static final @Nullable AmountShape[] KNOWN = new AmountShape[1 << KNOWN_BITS];
@@ -31,19 +35,26 @@ record AmountShape(
    */
   record Meaning(int sign, int scale, int digits, int exponentAt) {}
 
-  /** Adds a field that is not empty to the sums of its column, one for each decimal mark. */
+  /**
+   * Adds a field that is not empty to the sums of its column, one for each decimal mark. Seven
+   * bytes or more must follow it.
+   */
   static void add(byte[] bytes, int start, int length, AmountSum point, AmountSum comma) {
     long digits = 0;
     long others = 0;
     long places = 1L << length;
-    for (int i = 0; i < length; i++) {
-      int digit = bytes[start + i] - '0';
-      if (digit >= 0 && digit <= 9) {
-        digits = 10 * digits + digit;
-      } else {
-        others = (others << Byte.SIZE) | (digit & 0xFF);
-        places |= 1L << i;
-      }
+    for (int i = 0; i < length; i += Long.BYTES) {
+      long word = LittleEndian.getLong(bytes, start + i) ^ ('0' * EightBytes.ONES);
+      long inField = -1L >>> (Byte.SIZE * Math.max(0, i + Long.BYTES - length));
+      long marks = EightBytes.overNine(word) & inField;
+      long ofOthers = (marks >>> 7) * 0xFF;
+      long ofDigits = inField & ~ofOthers;
+      int digitBits = Long.bitCount(ofDigits);
+      places |= EightBytes.bits(marks) << i;
+      others = (others << Long.bitCount(ofOthers)) | Long.compress(word, ofOthers);
+      digits =
+          digits * POWERS_OF_TEN[digitBits / Byte.SIZE]
+              + EightBytes.number(Long.compress(word, ofDigits) << -digitBits);
     }
     if (length > MAX_BYTES || Long.bitCount(places) - 1 > Long.BYTES) {
       String field = new String(bytes, start, length, UTF_8);

@@ -1,7 +1,10 @@
 package dev.daybreak.storage.text;
 
+import static dev.daybreak.storage.text.EightBytes.bits;
+import static dev.daybreak.storage.text.EightBytes.equal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.daybreak.storage.source.LittleEndian;
 import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.source.ReadLimits;
 import java.util.Arrays;
@@ -124,7 +127,16 @@ final class CsvTokenizer {
     int separator = delimiter;
     fields = 0;
     anyQuoted = false;
-    for (int at = from; ; at++) {
+    int plainEnd =
+        insideQuotes || padded || escape != CsvDialect.NONE
+            ? from - 1
+            : readPlain(bytes, from, limit);
+    if (fields > 0 && bytes[plainEnd] != separator) {
+      blank = false;
+      TextWindow.requireWithin(plainEnd - from, MAX_RECORD_BYTES);
+      return afterLineEnd(text, plainEnd);
+    }
+    for (int at = plainEnd + 1; ; at++) {
       int start = at;
       while (at < limit && bytes[at] == space) {
         at++;
@@ -155,6 +167,39 @@ final class CsvTokenizer {
         return afterLineEnd(text, at);
       }
     }
+  }
+
+  /**
+   * Adds the fields before the first that has a quote, looking at eight bytes at a time. A line
+   * with no delimiter may be blank, and is left alone.
+   *
+   * @return where the delimiter or line end after the last of them is, or else {@code from - 1}
+   */
+  private int readPlain(byte[] bytes, int from, int limit) {
+    int before = from - 1;
+    for (int block = from; block <= limit - Long.SIZE; block += Long.SIZE) {
+      long delimiters = 0;
+      long stops = 0;
+      for (int i = 0; i < Long.SIZE && stops == 0; i += Long.BYTES) {
+        long word = LittleEndian.getLong(bytes, block + i);
+        delimiters |= bits(equal(word, delimiter)) << i;
+        stops = bits(equal(word, '\n') | equal(word, '\r') | equal(word, quote)) << i;
+      }
+      for (delimiters &= (stops & -stops) - 1; delimiters != 0; delimiters &= delimiters - 1) {
+        before = addPlain(before + 1, block + Long.numberOfTrailingZeros(delimiters));
+      }
+      if (stops != 0) {
+        int stop = block + Long.numberOfTrailingZeros(stops);
+        boolean endsLine = bytes[stop] == '\n' || bytes[stop] == '\r';
+        return endsLine && fields > 0 ? addPlain(before + 1, stop) : before;
+      }
+    }
+    return before;
+  }
+
+  private int addPlain(int start, int end) {
+    add(start, end == start ? Cells.NULL : end - start, false, false);
+    return end;
   }
 
   private int endOfEscaped(byte[] bytes, int start, int limit) {

@@ -18,6 +18,8 @@ final class RowText {
 
   final int[] starts;
   final int[] lengths;
+
+  /** Has room after the last field, so that fields can be read as longs. */
   byte[] bytes = {};
 
   RowText(int width) {
@@ -66,8 +68,8 @@ final class RowText {
   }
 
   private void makeRoom(int size) {
-    if (size > bytes.length) {
-      bytes = Arrays.copyOf(bytes, size + size / 2);
+    if (size + Long.BYTES > bytes.length) {
+      bytes = Arrays.copyOf(bytes, size + size / 2 + Long.BYTES);
     }
   }
 

@@ -61,8 +61,9 @@ final class TotalLabels {
     boolean mayBe =
         length >= 3
             && (hasStem(bytes, start)
-                || endsInWord(bytes, start, length, "total".length())
-                || endsInWord(bytes, start, length, "result".length()));
+                || (bytes[start + length - 1] >= 'A'
+                    && (endsInWord(bytes, start, length, "total".length())
+                        || endsInWord(bytes, start, length, "result".length()))));
     return mayBe ? recall(bytes, start, start + length) : Label.NONE;
   }
 

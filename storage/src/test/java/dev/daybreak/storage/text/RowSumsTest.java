@@ -40,11 +40,11 @@ class RowSumsTest {
     var random = new Random(1);
     for (int example = 0; example < 200; example++) {
       String field = Pattern.compile("#").matcher(shape).replaceAll(_ -> "" + random.nextInt(10));
-      byte[] bytes = ("x" + field).getBytes(UTF_8);
+      byte[] bytes = ("x" + field + "1,3.5e7").getBytes(UTF_8);
       var point = new AmountSum(".");
       var comma = new AmountSum(",");
       for (int row = 0; row < 30; row++) {
-        AmountShape.add(bytes, 1, bytes.length - 1, point, comma);
+        AmountShape.add(bytes, 1, bytes.length - 8, point, comma);
       }
       assertThirtyTimes(field, point, ".");
       assertThirtyTimes(field, comma, ",");
