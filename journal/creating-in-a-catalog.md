@@ -8,11 +8,11 @@ The catalog then answers every question alike. The first must end in a creation,
 Publish by a call that consumes its source. The job creates the table under a name of its own, notes that table's UUID in the folder, and renames it.
 In the first history the job's own name is still there, and the rename is sent again. In the second it is gone though the note exists, so the job ends as `OUTCOME_UNKNOWN`.
 It cannot claim success, since someone may have dropped the table under its first name.
-So it first sends the rename again, with the same `Idempotency-Key`. A catalog that keeps keys repeats its answer, and the job succeeds as in 0.3.0. Any other finds no source, and changes nothing.
 
 A rename's reply has no body, so it proves nothing. The first version trusted it, and the fault check then lost a table: a gateway answered `200 OK` by itself, the job succeeded,
-and its sweep dropped the table under its first name. Now a reply counts only if a look finds the source gone and not withdrawn, and a drop is looked at too
-(`CatalogCommitTest.aGatewaysEmptySuccessIsNoRename`). A false reply is still believed if an outsider has also dropped the job's unpublished table.
+and its sweep dropped the table under its first name. The second took a reply and a vanished source for proof, and asked again under the same `Idempotency-Key` if the reply was lost.
+That still believed a false reply if an outsider had dropped the unpublished table. Now only a look that finds the table under another name is success
+(`CatalogCommitTest.norIsItIfSomeoneDropsTheUnpublishedTable`). A table that is dropped between the rename and that look gives `OUTCOME_UNKNOWN`: the catalog answers alike in both histories.
 
 The note is a file, written on condition that it is absent, and no record of the log. So `reference` has the same rule, and the coordinator needs no further step.
 A drop that deletes the folder takes the note, but also the data files, whose absence stops the job.

@@ -24,11 +24,39 @@ A creation that comes late lands at or below the mark, and is known by `daybreak
 A commit can require the table's UUID, schema, partitioning and snapshots, but not its version. So a late change of properties would be applied again, and would set the receipts back.
 The schema's id is no fence, since renaming a column twice gives the old id again. Each change therefore adds an empty snapshot. A warehouse compares versions, and needs none.
 
+## Dropping and renaming in a REST catalog
+
+Those calls name a table and take no condition. At first each was sent just after a look at the UUID. A late one could then drop a newer table, or rename it:
+the common swap `RENAME t TO old; RENAME new TO t; DROP old` restores exactly the state in which its first request works again.
+
+A rename does have one condition that a client can spoil for good: its destination's namespace must exist. So each try opens a namespace with a random name (`Transit`), moves the table into it,
+checks the UUID there, drops it or moves it on, and drops the namespace. Before it moves anything it closes every other transit of that name, so of any two tries one has stopped the other.
+A name is freed only by such a try, and so no request of Daybreak's is alive when Daybreak makes a newer table. A drop takes about ten calls in place of three.
+`CatalogFaultsTest.soIsARestCatalogs` stops each statement at each request, makes new tables, and then sends all its requests again.
+
+| Option | Why not |
+|---|---|
+| Rename to a name of the job's own, and leave the table there to block late copies | It must stay for ever, other engines list it, and a rename frees that name again |
+| `Idempotency-Key` | It stops a copy of an answered request, but not a first one that comes late, and catalogs may ignore it |
+| Wait until an old leader's requests must have timed out | Nothing bounds a pause |
+
+The price is that a rename is two steps. A writer that found both names free could take both, and strand the table. So a look for writing that finds no table first finishes any transit of that name, which costs a list of namespaces.
+
+**What no client can prevent.** Take a request that frees a name. Let the network hold it, while another engine drops the table and makes a new one. That engine closes no transit, and the request's bytes
+are those that must work if it does nothing, so the catalog acts on the newer table. A client can only choose a request whose effect can be undone, as the move is.
+The same argument holds for all calls on namespaces, which have no other object whose absence could stop them. They lose no table, since only an empty namespace can be dropped.
+
 ## Views
 
 A warehouse keeps each view, function and schema in a file that is only ever replaced on condition, and never deleted. In a REST catalog they are Iceberg views, so that Spark can share them.
 The first version kept a view's ANSI mode and zone in its version's summary. Iceberg's own server drops that on creation, and a lenient cast then failed. They are now properties,
 with a digest of the text that they belong to.
+
+A late request could bring back a dropped view, or an older text. A view is now created [as a table is](creating-in-a-catalog.md), and dropped through a transit.
+Its changes can require only its UUID, which cannot be reassigned. But making an unknown version current is an error. So a view keeps one version, and each change first makes current the one that it saw. That is a compare-and-set, at the price of the view's history.
+
+In a warehouse a view and a table are different files, and both could be created at once. A look after the write would not do: both creators may die before it. Holding the table's first version for as long as the view lives would make Spark list a table.
+So each creator spoils the other's condition first (`FolderView`). In a REST catalog the specification gives that duty to the server.
 
 ## Expiry and running jobs
 

@@ -3,6 +3,7 @@ package dev.daybreak.bench;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.bench.cluster.EmbeddedCatalog;
+import dev.daybreak.bench.faults.StoreProxy;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.OutputFormat;
@@ -55,6 +56,7 @@ final class ScriptRig implements AutoCloseable {
   final Catalog catalog;
   final Map<String, TableSpec> tables = new TreeMap<>();
   final EmbeddedCatalog server;
+  final StoreProxy proxy;
   private final Path scratch;
 
   ScriptRig(Kind kind, Path scratch) throws Exception {
@@ -66,6 +68,7 @@ final class ScriptRig implements AutoCloseable {
             : ObjectStores.of(new S3Settings(s3.endpoint(), s3.accessKey(), s3.secretKey()));
     folder = (s3 == null ? scratch.toRealPath() : s3.createBucket("lake")) + "/warehouse";
     server = kind == Kind.REST ? new EmbeddedCatalog(folder, "lake", 0) : null;
+    proxy = server == null ? null : new StoreProxy(server.uri());
     catalog = catalogOver(stores);
     run("CREATE SCHEMA IF NOT EXISTS lake");
   }
@@ -73,7 +76,7 @@ final class ScriptRig implements AutoCloseable {
   Catalog catalogOver(ObjectStore store) {
     return server == null
         ? Catalog.warehouse(store, folder)
-        : new Catalog(CatalogSettings.of(server.uri().toString()));
+        : new Catalog(CatalogSettings.of(proxy.endpoint().toString()));
   }
 
   /** The last statement's rows as lines of CSV, without the header. */
@@ -148,6 +151,11 @@ final class ScriptRig implements AutoCloseable {
   @Override
   public void close() {
     if (server != null) {
+      try {
+        proxy.close();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
       server.close();
     }
     stores.close();

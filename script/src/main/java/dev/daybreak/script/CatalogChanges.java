@@ -80,14 +80,8 @@ public final class CatalogChanges {
 
   private void apply(CatalogIntent intent) {
     switch (intent) {
-      case CatalogIntent.CreateTable(var name, var url, var ifTaken, var definition) -> {
-        if (!writer.createTable(url, definition) && ifTaken != IfTaken.KEEP) {
-          throw ifTaken == IfTaken.FAIL
-              ? taken("table", name)
-              : new JobException(
-                  ErrorCode.WRITE_CONFLICT, "Another writer has created %s.".formatted(name));
-        }
-      }
+      case CatalogIntent.CreateTable(var name, var url, var ifTaken, var definition) ->
+          requireCreated(writer.createTable(url, definition), ifTaken, "table", name);
       case CatalogIntent.AlterTable(
               var _,
               var url,
@@ -103,13 +97,16 @@ public final class CatalogChanges {
       case CatalogIntent.ExpireSnapshots(var _, var url, var uuid, var snapshots) ->
           new Expiry(resources.catalog(), resources.store(), resources::checkWrite, url, uuid)
               .run(snapshots, () -> use.apply(IcebergUrl.place(url)), attempt);
-      case CatalogIntent.Store store ->
-          writer.store(
-              store.kind(),
-              store.name(),
-              store.folder(),
-              store.receipt(),
-              old -> stored(store, old));
+      case CatalogIntent.RenameView(var name, var uuid, var to) ->
+          writer.renameView(name, to, uuid);
+      case CatalogIntent.CreateStored(var kind, var name, var folder, var ifTaken, var sql) ->
+          requireCreated(
+              writer.createStored(kind, name, folder, sql),
+              ifTaken,
+              kind == StoredSql.Kind.VIEW ? "table or view" : kind.word(),
+              name);
+      case CatalogIntent.ReplaceStored(var kind, var name, var uuid, var receipt, var sql) ->
+          writer.replaceStored(kind, name, uuid, receipt, sql);
       case CatalogIntent.DropStored(var kind, var name, var uuid, var receipt) ->
           writer.dropStored(kind, name, uuid, receipt);
       case CatalogIntent.CreateSchema(var name, var ifTaken, var properties) ->
@@ -134,15 +131,13 @@ public final class CatalogChanges {
     }
   }
 
-  private Optional<StoredSql> stored(CatalogIntent.Store store, Optional<StoredSql> old) {
-    if (old.isPresent() && store.ifTaken() == IfTaken.FAIL) {
-      throw taken(store.kind().word(), store.name());
+  private static void requireCreated(boolean created, IfTaken ifTaken, String kind, String name) {
+    if (!created && ifTaken != IfTaken.KEEP) {
+      throw ifTaken == IfTaken.FAIL
+          ? taken(kind, name)
+          : new JobException(
+              ErrorCode.WRITE_CONFLICT, "Another writer has created %s.".formatted(name));
     }
-    if (store.kind() == StoredSql.Kind.VIEW
-        && CatalogNames.forWriting(resources).table(store.name()).isPresent()) {
-      throw taken("table", store.name());
-    }
-    return old.isPresent() && store.ifTaken() == IfTaken.KEEP ? old : Optional.of(store.sql());
   }
 
   private boolean requireEmpty(String schema) {

@@ -38,14 +38,15 @@ public sealed interface CatalogIntent {
   record ExpireSnapshots(String name, String url, String uuid, List<Expiry.Expired> snapshots)
       implements CatalogIntent {}
 
-  /** Creates or replaces a view or a function. */
-  record Store(
-      StoredSql.Kind kind,
-      String name,
-      String folder,
-      @Nullable String receipt,
-      IfTaken ifTaken,
-      StoredSql sql)
+  record RenameView(String name, String uuid, String to) implements CatalogIntent {}
+
+  /** Creates a view or a function. */
+  record CreateStored(
+      StoredSql.Kind kind, String name, String folder, IfTaken ifTaken, StoredSql sql)
+      implements CatalogIntent {}
+
+  record ReplaceStored(
+      StoredSql.Kind kind, String name, String uuid, @Nullable String receipt, StoredSql sql)
       implements CatalogIntent {}
 
   record DropStored(StoredSql.Kind kind, String name, String uuid, @Nullable String receipt)

@@ -224,14 +224,13 @@ final class CatalogStatements {
       String spelt = resources.catalog().speltForStored(name);
       String folder = resources.catalog().folderFor(spelt);
       requireWritable(IcebergUrl.inCatalog(spelt, folder));
-      return new CatalogIntent.Store(kind, spelt, folder, null, ifTaken, sql.get());
+      return new CatalogIntent.CreateStored(kind, spelt, folder, ifTaken, sql.get());
     }
     return switch (ifTaken) {
       case FAIL -> throw CatalogChanges.taken(kind.word(), old.name());
       case KEEP -> null;
       case REPLACE ->
-          new CatalogIntent.Store(
-              kind, old.name(), old.folder(), old.receipt(), ifTaken, sql.get());
+          new CatalogIntent.ReplaceStored(kind, old.name(), old.uuid(), old.receipt(), sql.get());
     };
   }
 
@@ -363,8 +362,8 @@ final class CatalogStatements {
     CatalogLookup.Stored view =
         lookup.stored(StoredSql.Kind.VIEW, name).orElseThrow(() -> missing(alter.kind(), name));
     StoredSql next = view.sql().with(CatalogChanges.edited(view.sql().properties(), edits));
-    return new CatalogIntent.Store(
-        StoredSql.Kind.VIEW, view.name(), view.folder(), view.receipt(), IfTaken.REPLACE, next);
+    return new CatalogIntent.ReplaceStored(
+        StoredSql.Kind.VIEW, view.name(), view.uuid(), view.receipt(), next);
   }
 
   private TableEdit editOf(Edit written) {
@@ -387,25 +386,34 @@ final class CatalogStatements {
 
   private CatalogIntent rename(CatalogStatement.Rename rename) {
     String name = inCatalog(rename.name());
-    TableInfo table = lookup.table(name).orElse(null);
-    if (table == null) {
-      throw lookup.stored(StoredSql.Kind.VIEW, name).isPresent()
-          ? binding
-              .text()
-              .unsupported(rename, "Renaming a view (create the new one, and drop the old)")
-          : CatalogNames.missing("table", name);
+    if (rename.kind() == Kind.TABLE && lookup.table(name).orElse(null) instanceof TableInfo table) {
+      return new CatalogIntent.RenameTable(
+          table.name(),
+          table.uuid(),
+          freeName(resources.catalog().spelt(destinationOf(rename, table.name()))));
     }
-    String to =
-        resources
-            .catalog()
-            .spelt(
-                rename.to().isSimple()
-                    ? table.name().substring(0, table.name().lastIndexOf('.') + 1) + rename.to()
-                    : binding.tableName(rename.to()));
-    if (lookup.table(to).isPresent()) {
-      throw CatalogChanges.taken("table", to);
+    if (rename.kind() == Kind.VIEW
+        && lookup.stored(StoredSql.Kind.VIEW, name).orElse(null)
+            instanceof CatalogLookup.Stored view) {
+      return new CatalogIntent.RenameView(
+          view.name(),
+          view.uuid(),
+          freeName(resources.catalog().speltForStored(destinationOf(rename, view.name()))));
     }
-    requireWritable(resources.catalog().locate(IcebergUrl.inCatalog(to)));
-    return new CatalogIntent.RenameTable(table.name(), table.uuid(), to);
+    throw missing(rename.kind(), name);
+  }
+
+  private String destinationOf(CatalogStatement.Rename rename, String from) {
+    return rename.to().isSimple()
+        ? from.substring(0, from.lastIndexOf('.') + 1) + rename.to()
+        : binding.tableName(rename.to());
+  }
+
+  private String freeName(String name) {
+    if (lookup.table(name).isPresent()) {
+      throw CatalogChanges.taken("table", name);
+    }
+    requireWritable(resources.catalog().locate(IcebergUrl.inCatalog(name)));
+    return name;
   }
 }

@@ -50,9 +50,11 @@ public final class Attempt {
 
   /** For a statement that finds its object gone or replaced, and so must be bound again. */
   public JobException overtaken(String name) {
-    return mayHaveActed
-        ? unknown(name)
-        : new JobException(
-            ErrorCode.WRITE_CONFLICT, "Another writer has dropped or replaced %s.".formatted(name));
+    return mayHaveActed ? unknown(name) : conflict(name);
+  }
+
+  static JobException conflict(String name) {
+    return new JobException(
+        ErrorCode.WRITE_CONFLICT, "Another writer has dropped or replaced %s.".formatted(name));
   }
 }

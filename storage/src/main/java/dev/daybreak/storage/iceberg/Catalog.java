@@ -25,7 +25,7 @@ public final class Catalog {
   public static final Catalog NONE = new Catalog(null);
 
   private static final String NONE_IS_SET =
-      "This needs a catalog, and none is set. An operator can add \"warehouse\" or \"catalog\" to pool.json.";
+      "none is set. Give up or reference --warehouse FOLDER, or add \"warehouse\" or \"catalog\" to pool.json.";
 
   /** A table, and its name as the catalog spells it. */
   record Found(String name, TableMetadata table) {}
@@ -63,7 +63,8 @@ public final class Catalog {
   Directory directory(String name) {
     var _ = IcebergUrl.bareName(IcebergUrl.inCatalog(name));
     if (!exists()) {
-      throw new JobException(ErrorCode.INVALID_ARGUMENT, NONE_IS_SET);
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT, "This needs a catalog, and " + NONE_IS_SET);
     }
     return warehouse != null ? warehouse : new RestDirectory(() -> clientFor(name));
   }
@@ -210,7 +211,6 @@ public final class Catalog {
   }
 
   private static String lacking(String name) {
-    return "%s names a table in a catalog, and none is set. An operator can add \"catalog\" or \"warehouse\" to pool.json."
-        .formatted(name);
+    return name + " names a table in a catalog, and " + NONE_IS_SET;
   }
 }

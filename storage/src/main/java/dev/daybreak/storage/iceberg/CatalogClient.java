@@ -23,6 +23,7 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.Endpoint;
 import org.apache.iceberg.rest.ErrorHandler;
@@ -33,12 +34,14 @@ import org.apache.iceberg.rest.ResourcePaths;
 import org.apache.iceberg.rest.auth.OAuth2Properties;
 import org.apache.iceberg.rest.auth.OAuth2Util;
 import org.apache.iceberg.rest.requests.CreateTableRequest;
-import org.apache.iceberg.rest.requests.RenameTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.responses.ConfigResponse;
 import org.apache.iceberg.rest.responses.ErrorResponse;
 import org.apache.iceberg.rest.responses.ErrorResponseParser;
+import org.apache.iceberg.rest.responses.ListNamespacesResponse;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
+import org.apache.iceberg.rest.responses.LoadViewResponse;
+import org.apache.iceberg.view.ViewMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,6 +172,13 @@ final class CatalogClient {
     return get(paths -> paths.table(table), Map.of("snapshots", "all"), LoadedTable.class);
   }
 
+  Optional<ViewMetadata> loadView(TableIdentifier view) {
+    return mayHaveViews()
+        ? get(paths -> paths.view(view), Map.of(), LoadViewResponse.class)
+            .map(LoadViewResponse::metadata)
+        : Optional.empty();
+  }
+
   /** The settings that the catalog gives its clients. */
   Map<String, String> config() {
     return repeatable(Session::config);
@@ -189,21 +199,6 @@ final class CatalogClient {
         .tableMetadata();
   }
 
-  /** Like a commit, it is sent once. A catalog may answer a key that it knows as it did before. */
-  void rename(TableIdentifier from, TableIdentifier to, Map<String, String> idempotencyKey) {
-    var request = RenameTableRequest.builder().withSource(from).withDestination(to).build();
-    var _ =
-        call(
-            Kind.DOUBTFUL,
-            own ->
-                http.post(
-                    own.paths.rename(),
-                    request,
-                    CatalogHttp.NoContent.class,
-                    RESTUtil.merge(own.headers, idempotencyKey),
-                    BY_STATUS));
-  }
-
   /** Like a commit, it is sent once. */
   <T extends RESTResponse> T post(
       Function<ResourcePaths, String> path, RESTRequest request, Class<T> reply) {
@@ -215,14 +210,28 @@ final class CatalogClient {
     var _ = call(Kind.DOUBTFUL, deleting(path, query));
   }
 
+  /** For NewTable. */
+  void rename(TableIdentifier from, TableIdentifier to, Map<String, String> idempotencyKey) {
+    new RestNames(this, RestNames.Kind.TABLE).rename(from, to);
+  }
+
+  void drop(TableIdentifier table) {
+    new RestNames(this, RestNames.Kind.TABLE).drop(table);
+  }
+
   /** A catalog that has views lists their endpoints. */
   boolean mayHaveViews() {
     return repeatable(Session::hasViews);
   }
 
-  /** Drops a table, and leaves its files. */
-  void drop(TableIdentifier table) {
-    var _ = repeatable(deleting(paths -> paths.table(table), Map.of("purgeRequested", "false")));
+  /** Those directly below the parent, which may be the empty one. */
+  Optional<List<Namespace>> namespaces(Namespace parent) {
+    return pages(
+            ResourcePaths::namespaces,
+            parent.isEmpty() ? Map.of() : Map.of("parent", RESTUtil.namespaceToQueryParam(parent)),
+            ListNamespacesResponse.class,
+            ListNamespacesResponse::nextPageToken)
+        .map(pages -> pages.stream().flatMap(page -> page.namespaces().stream()).toList());
   }
 
   private Function<Session, Optional<CatalogHttp.NoContent>> deleting(

@@ -103,6 +103,9 @@ public final class CatalogLookup {
   }
 
   private Optional<Stored> storedSpelt(StoredSql.Kind kind, String name) {
+    if (kind == StoredSql.Kind.VIEW && right.equals("write")) {
+      var _ = catalog.directory(name).finishRenamesOf(name);
+    }
     Slot.Content<ViewMetadata> found =
         catalog.directory(name).stored(kind, name, new StoreIo(store, check)).look();
     return found

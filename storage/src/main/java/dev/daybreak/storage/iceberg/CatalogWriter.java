@@ -6,6 +6,7 @@ import dev.daybreak.storage.store.ObjectStore;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.apache.iceberg.view.ViewMetadata;
@@ -53,35 +54,59 @@ public record CatalogWriter(
   }
 
   public void renameTable(String from, String to, String uuid) {
-    catalog.directory(from).rename(from, to, uuid, attempt);
+    catalog
+        .directory(from)
+        .rename(RestNames.Kind.TABLE, from, to, uuid, new StoreIo(store, check), attempt);
   }
 
-  /** The edit is given what has the name, if anything does, and may give the same back. */
-  public void store(
-      StoredSql.Kind kind,
-      String name,
-      String folder,
-      @Nullable String receipt,
-      UnaryOperator<Optional<StoredSql>> edit) {
+  public void renameView(String from, String to, String uuid) {
+    catalog
+        .directory(from)
+        .rename(RestNames.Kind.VIEW, from, to, uuid, new StoreIo(store, check), attempt);
+  }
+
+  /**
+   * Returns false if something else has the name. Then no try of this job can create it any more.
+   */
+  public boolean createStored(StoredSql.Kind kind, String name, String folder, StoredSql sql) {
+    Slot<ViewMetadata> slot = slot(kind, name);
+    var taken = new AtomicBoolean();
+    slot.change(
+        name,
+        attempt,
+        null,
+        view -> {
+          if (view.isPresent()
+              || (kind == StoredSql.Kind.VIEW
+                  && new CatalogLookup(catalog, store, check, "write").table(name).isPresent())) {
+            slot.giveUpCreation(folder, attempt);
+            taken.set(true);
+            return view;
+          }
+          return Optional.of(sql.after(null, folder, attempt.job()));
+        });
+    return !taken.get();
+  }
+
+  /** Takes the view's UUID and newest receipt when the statement was bound. */
+  public void replaceStored(
+      StoredSql.Kind kind, String name, String uuid, @Nullable String receipt, StoredSql sql) {
     slot(kind, name)
         .change(
             name,
             attempt,
             receipt,
             view -> {
-              Optional<StoredSql> old = view.map(each -> StoredSql.of(each, name));
-              Optional<StoredSql> next = edit.apply(old);
-              if (next.equals(old)) {
-                return view;
-              }
-              view.ifPresent(each -> check.accept(StoreIo.plain(each.location()) + "/metadata"));
-              return next.map(sql -> sql.after(view.orElse(null), folder));
+              ViewMetadata old =
+                  view.filter(each -> each.uuid().equals(uuid))
+                      .orElseThrow(() -> attempt.overtaken(name));
+              check.accept(StoreIo.plain(old.location()) + "/metadata");
+              return Optional.of(sql.after(old, old.location(), attempt.job()));
             });
   }
 
   public void dropStored(StoredSql.Kind kind, String name, String uuid, @Nullable String receipt) {
-    slot(kind, name)
-        .change(name, attempt, receipt, view -> view.filter(each -> !each.uuid().equals(uuid)));
+    catalog.directory(name).drop(kind, name, uuid, receipt, new StoreIo(store, check), attempt);
   }
 
   private Slot<ViewMetadata> slot(StoredSql.Kind kind, String name) {

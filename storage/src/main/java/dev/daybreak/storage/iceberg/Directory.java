@@ -52,8 +52,26 @@ sealed interface Directory permits Warehouse, RestDirectory {
   /** Returns once the table of this UUID no longer has the name. */
   void drop(String url, String uuid, StoreIo io, Attempt attempt);
 
-  /** Returns once the table of this UUID has the new name. */
-  void rename(String from, String to, String uuid, Attempt attempt);
+  /** The same for a view or a function. */
+  void drop(
+      StoredSql.Kind kind,
+      String name,
+      String uuid,
+      @Nullable String receipt,
+      StoreIo io,
+      Attempt attempt);
+
+  /** Returns once the table or view of this UUID has the new name. */
+  void rename(
+      RestNames.Kind kind, String from, String to, String uuid, StoreIo io, Attempt attempt);
+
+  /**
+   * Finishes any rename from or to this name that is half done, so that no writer acts on the
+   * moment in which a table has neither name.
+   *
+   * @return whether there may have been one
+   */
+  boolean finishRenamesOf(String name);
 
   static String schemaOf(String name) {
     return name.substring(0, name.lastIndexOf('.'));

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 
 /**
@@ -15,6 +17,38 @@ import org.apache.iceberg.TableMetadata;
 record FolderDrop(StoreIo io, String root, String uuid) {
   void run(Attempt attempt) {
     Races.until(root, () -> io.briefly(root, () -> isGone(attempt)));
+  }
+
+  /**
+   * Stops every creation of a table that is under way, by creating one that is already dropped.
+   *
+   * @return false if there is a table, or there has just been one
+   */
+  static boolean useUpNumber(StoreIo io, String root, String job) {
+    TableMetadata last =
+        TableMetadata.newTableMetadata(
+            new Schema(),
+            PartitionSpec.unpartitioned(),
+            root,
+            Map.of(DropMarks.TOMBSTONE_KEY, job, NextVersion.CREATOR_KEY, job));
+    return io.briefly(
+        root,
+        () -> {
+          var home = new TableFolder(io, root);
+          if (home.settled().isPresent()) {
+            return false;
+          }
+          if (home.tombstone() instanceof TableHome.Version unfinished) {
+            var _ =
+                new FolderDrop(io, root, unfinished.metadata().uuid())
+                    .isGone(new Attempt(job, false));
+            return false;
+          }
+          var _ = home.commit(null, new TableHome.Next(last, last.changes()));
+          // The number may have been free only since its table has moved on, and cleaned it up.
+          return new FolderDrop(io, root, last.uuid()).isGone(new Attempt(job, false))
+              && home.current().isEmpty();
+        });
   }
 
   private boolean isGone(Attempt attempt) {

@@ -71,20 +71,23 @@ final class IcebergTypes {
 
   static Types.NestedField fieldOf(TableOutput.Column column) {
     List<Types.NestedField> parts = column.children().stream().map(IcebergTypes::fieldOf).toList();
-    org.apache.iceberg.types.Type type =
-        switch (column.type().kind()) {
-          case ARRAY ->
-              Types.ListType.ofOptional(parts.getFirst().fieldId(), parts.getFirst().type());
-          case MAP ->
-              Types.MapType.ofOptional(
-                  parts.getFirst().fieldId(),
-                  parts.getLast().fieldId(),
-                  parts.getFirst().type(),
-                  parts.getLast().type());
-          case STRUCT -> Types.StructType.of(parts);
-          default -> icebergType(column.type());
-        };
-    return Types.NestedField.optional(column.id(), column.name(), type);
+    return Types.NestedField.optional(
+        column.id(), column.name(), icebergType(column.type(), parts));
+  }
+
+  /** Takes a nested type's parts, which have their ids. */
+  static org.apache.iceberg.types.Type icebergType(Type type, List<Types.NestedField> parts) {
+    return switch (type.kind()) {
+      case ARRAY -> Types.ListType.ofOptional(parts.getFirst().fieldId(), parts.getFirst().type());
+      case MAP ->
+          Types.MapType.ofOptional(
+              parts.getFirst().fieldId(),
+              parts.getLast().fieldId(),
+              parts.getFirst().type(),
+              parts.getLast().type());
+      case STRUCT -> Types.StructType.of(parts);
+      default -> icebergType(type);
+    };
   }
 
   static PrimitiveType icebergType(Type type) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Repeats a look and a conditional write while other writers get there first. */
 final class Races {
@@ -43,5 +44,24 @@ final class Races {
     List<T> seen = new ArrayList<>();
     until(name, () -> seen.add(look.get()));
     return seen.getFirst();
+  }
+
+  /** Whether the other side itself has answered that it would not. */
+  static boolean isDeclined(StoreException failure) {
+    return failure.kind() == StoreException.Kind.REFUSED
+        || failure.kind() == StoreException.Kind.CONDITION_FAILED;
+  }
+
+  /** Sends a request. Null unless that is declined. */
+  static @Nullable StoreException refusalOf(Runnable request) {
+    try {
+      request.run();
+      return null;
+    } catch (StoreException e) {
+      if (!isDeclined(e)) {
+        throw e;
+      }
+      return e;
+    }
   }
 }

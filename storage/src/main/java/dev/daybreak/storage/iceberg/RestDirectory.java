@@ -8,25 +8,18 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
-import org.apache.iceberg.rest.RESTUtil;
 import org.apache.iceberg.rest.ResourcePaths;
-import org.apache.iceberg.rest.responses.ListNamespacesResponse;
 import org.apache.iceberg.rest.responses.ListTablesResponse;
 import org.apache.iceberg.view.ViewMetadata;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The names of a REST catalog. A function is a view whose name has a prefix.
- *
- * <p>Its drops and renames take no condition. So each is sent only just after a look has found the
- * table's UUID, and none purges: one that comes late may take a newer table's name, but not its
- * files.
- */
+/** The names of a REST catalog. A function is a view whose name has a prefix. */
 record RestDirectory(Supplier<CatalogClient> client) implements Directory {
   private static final String FUNCTION_PREFIX = "daybreak_function_";
 
@@ -41,7 +34,21 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
 
   @Override
   public Optional<String> urlOf(String table) {
-    return entry(table).current().map(found -> urlAt(table, found.metadata().location()));
+    return entry(table)
+        .current()
+        .or(() -> finishRenamesOf(table) ? entry(table).current() : Optional.empty())
+        .map(found -> urlAt(table, found.metadata().location()));
+  }
+
+  @Override
+  public boolean finishRenamesOf(String name) {
+    List<Transit> transits = Transit.of(client.get(), TableIdentifier.parse(name));
+    for (Transit transit : transits) {
+      if (transit.isOccupied()) {
+        var _ = transit.close();
+      }
+    }
+    return !transits.isEmpty();
   }
 
   @Override
@@ -61,7 +68,7 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
   /** If the catalog hides one, the commit meets it. */
   private boolean isView(String name) {
     try {
-      return view("", name).get().isPresent();
+      return client.get().loadView(TableIdentifier.parse(name)).isPresent();
     } catch (StoreException _) {
       return false;
     }
@@ -94,7 +101,7 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
     Stream<TableIdentifier> views =
         client.get().mayHaveViews() ? identifiers(paths -> paths.views(namespace)) : Stream.empty();
     return Stream.concat(identifiers(paths -> paths.tables(namespace)), views)
-        .filter(table -> !NewTable.isUnpublished(table))
+        .filter(table -> !NewEntry.isUnpublished(table))
         .map(table -> table.name().replaceFirst("^" + FUNCTION_PREFIX, ""))
         .filter(IcebergUrl::isNamePart)
         .distinct()
@@ -112,20 +119,12 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
 
   @Override
   public List<String> schemas(@Nullable String parent) {
-    Map<String, String> query =
-        parent == null
-            ? Map.of()
-            : Map.of("parent", RESTUtil.namespaceToQueryParam(namespaceOf(parent)));
     return client
         .get()
-        .pages(
-            ResourcePaths::namespaces,
-            query,
-            ListNamespacesResponse.class,
-            ListNamespacesResponse::nextPageToken)
+        .namespaces(parent == null ? Namespace.empty() : namespaceOf(parent))
         .orElse(List.of())
         .stream()
-        .flatMap(page -> page.namespaces().stream())
+        .filter(namespace -> !Transit.is(namespace))
         .map(Namespace::toString)
         .toList();
   }
@@ -155,62 +154,80 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
 
   @Override
   public Slot<ViewMetadata> stored(StoredSql.Kind kind, String name, StoreIo io) {
-    return view(kind == StoredSql.Kind.FUNCTION ? FUNCTION_PREFIX : "", name);
+    return new RestView(client.get(), viewOf(kind, name), io);
   }
 
-  private RestView view(String prefix, String name) {
-    return new RestView(
-        client.get(),
-        TableIdentifier.of(namespaceOf(Directory.schemaOf(name)), prefix + Directory.lastOf(name)));
-  }
-
-  private boolean has(String name, String uuid) {
-    return entry(name)
-        .current()
-        .filter(found -> uuid.equals(String.valueOf(found.metadata().uuid())))
-        .isPresent();
+  private static TableIdentifier viewOf(StoredSql.Kind kind, String name) {
+    String prefix = kind == StoredSql.Kind.FUNCTION ? FUNCTION_PREFIX : "";
+    return TableIdentifier.of(
+        namespaceOf(Directory.schemaOf(name)), prefix + Directory.lastOf(name));
   }
 
   @Override
   public void drop(String url, String uuid, StoreIo io, Attempt attempt) {
     String name = requireNonNull(IcebergUrl.catalogName(url));
-    if (has(name, uuid)) {
-      client
-          .get()
-          .delete(
-              paths -> paths.table(TableIdentifier.parse(name)), Map.of("purgeRequested", "false"));
-      attempt.accepted();
-      if (has(name, uuid)) {
-        throw unheeded(name);
+    drop(
+        RestNames.Kind.TABLE,
+        TableIdentifier.parse(name),
+        uuid,
+        attempt,
+        () -> entry(name).hasRenamed(table -> uuid.equals(table.uuid())));
+  }
+
+  @Override
+  public void drop(
+      StoredSql.Kind kind,
+      String name,
+      String uuid,
+      @Nullable String receipt,
+      StoreIo io,
+      Attempt attempt) {
+    drop(
+        RestNames.Kind.VIEW,
+        viewOf(kind, name),
+        uuid,
+        attempt,
+        () -> hasViewBelow(Namespace.empty(), uuid));
+  }
+
+  /** If an earlier try may have dropped it, it is enough that no other name has it. */
+  private void drop(
+      RestNames.Kind kind,
+      TableIdentifier name,
+      String uuid,
+      Attempt attempt,
+      BooleanSupplier isRenamed) {
+    if (!new NameChange(kind, name, null, uuid, attempt.job()).run(client.get(), attempt)
+        && (!attempt.mayHaveActed() || isRenamed.getAsBoolean())) {
+      throw Attempt.conflict(name.toString());
+    }
+  }
+
+  /** As far as the pool may look. */
+  private boolean hasViewBelow(Namespace namespace, String uuid) {
+    var views = new RestNames(client.get(), RestNames.Kind.VIEW);
+    try {
+      return (!namespace.isEmpty()
+              && identifiers(paths -> paths.views(namespace))
+                  .anyMatch(view -> views.has(view, uuid)))
+          || client.get().namespaces(namespace).orElse(List.of()).stream()
+              .anyMatch(child -> child.length() > namespace.length() && hasViewBelow(child, uuid));
+    } catch (StoreException e) {
+      if (e.kind() != StoreException.Kind.REFUSED) {
+        throw e;
       }
+      return false;
     }
   }
 
   @Override
-  public void rename(String from, String to, String uuid, Attempt attempt) {
-    if (!has(from, uuid)) {
-      if (has(to, uuid)) {
-        return;
-      }
+  public void rename(
+      RestNames.Kind kind, String from, String to, String uuid, StoreIo io, Attempt attempt) {
+    TableIdentifier wanted = TableIdentifier.parse(to);
+    new NameChange(kind, TableIdentifier.parse(from), wanted, uuid, attempt.job())
+        .run(client.get(), attempt);
+    if (!attempt.mayHaveActed() || !new RestNames(client.get(), kind).has(wanted, uuid)) {
       throw attempt.overtaken(from);
     }
-    try {
-      client.get().rename(TableIdentifier.parse(from), TableIdentifier.parse(to), Map.of());
-    } catch (StoreException e) {
-      // It may answer a proxy's second copy of a rename that worked.
-      if (has(from, uuid)) {
-        throw e.kind() == StoreException.Kind.CONDITION_FAILED ? e.asJobException() : e;
-      }
-    }
-    attempt.accepted();
-    if (!has(to, uuid)) {
-      throw unheeded(from);
-    }
-  }
-
-  private static StoreException unheeded(String name) {
-    return new StoreException(
-        StoreException.Kind.DOUBTFUL,
-        "The catalog does not show the change that it has accepted to %s.".formatted(name));
   }
 }

@@ -38,7 +38,7 @@ final class RestSchema implements Slot<Map<String, String>> {
   }
 
   @Override
-  public void send(Content<Map<String, String>> next) {
+  public void send(Content<Map<String, String>> next, Attempt attempt) {
     if (next.value().isEmpty()) {
       drop();
       return;

@@ -2,6 +2,7 @@ package dev.daybreak.storage.iceberg;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.storage.store.StoreException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,58 +17,108 @@ import org.apache.iceberg.rest.responses.LoadViewResponse;
 import org.apache.iceberg.view.ViewMetadata;
 
 /**
- * A view of a REST catalog, whose properties hold its receipts. A change requires only its UUID.
+ * A view of a REST catalog, whose properties hold its receipts. It is created as a table is, and
+ * dropped by a {@link NameChange}.
+ *
+ * <p>A change can require only the view's UUID. So the view keeps a single version, and each change
+ * first makes current the one that it saw: once that has been replaced, the catalog refuses.
  */
 final class RestView implements Slot<ViewMetadata> {
   private final CatalogClient client;
   private final TableIdentifier name;
+  private final StoreIo io;
   private Optional<ViewMetadata> seen = Optional.empty();
 
-  RestView(CatalogClient client, TableIdentifier name) {
+  RestView(CatalogClient client, TableIdentifier name, StoreIo io) {
     this.client = client;
     this.name = name;
+    this.io = io;
   }
 
   @Override
   public Content<ViewMetadata> look() {
-    seen =
-        client.mayHaveViews()
-            ? client
-                .get(paths -> paths.view(name), Map.of(), LoadViewResponse.class)
-                .map(LoadViewResponse::metadata)
-            : Optional.empty();
+    seen = client.loadView(name);
     return new Content<>(
         seen, Receipts.parse(seen.map(view -> view.properties().get(Receipts.KEY)).orElse(null)));
   }
 
   @Override
-  public void send(Content<ViewMetadata> next) {
+  public void send(Content<ViewMetadata> next, Attempt attempt) {
     if (!client.mayHaveViews()) {
       throw new JobException(
           ErrorCode.NOT_SUPPORTED, "The catalog keeps no views, and so no functions.");
     }
-    if (next.value().isEmpty()) {
-      client.delete(paths -> paths.view(name), Map.of());
-      return;
-    }
-    ViewMetadata view = next.value().get();
     var receipts = new MetadataUpdate.SetProperties(Map.of(Receipts.KEY, next.receipts().text()));
     if (seen.isEmpty()) {
-      var request =
-          ImmutableCreateViewRequest.builder()
-              .name(name.name())
-              .location(view.location())
-              .schema(view.schema())
-              .viewVersion(view.currentVersion())
-              .properties(RESTUtil.merge(view.properties(), receipts.updated()))
-              .build();
-      var _ = client.post(paths -> paths.views(name.namespace()), request, LoadViewResponse.class);
-      return;
+      create(next.value().orElseThrow(), receipts, attempt);
+    } else {
+      replace(seen.get(), next.value().orElseThrow(), receipts);
     }
-    List<MetadataUpdate> changes = new ArrayList<>(view.changes());
-    changes.add(receipts);
+  }
+
+  private NewEntry newEntry(String folder, Attempt attempt) {
+    return new NewEntry(
+        new RestNames(client, RestNames.Kind.VIEW),
+        name,
+        new JobTrace(io, StoreIo.plain(folder), attempt.job()));
+  }
+
+  private void create(ViewMetadata view, MetadataUpdate.SetProperties receipts, Attempt attempt) {
     var request =
-        new UpdateTableRequest(UpdateRequirements.forReplaceView(seen.get(), changes), changes);
-    var _ = client.post(paths -> paths.view(name), request, LoadViewResponse.class);
+        ImmutableCreateViewRequest.builder()
+            .location(view.location())
+            .schema(view.schema())
+            .viewVersion(view.currentVersion())
+            .properties(RESTUtil.merge(view.properties(), receipts.updated()));
+    NewEntry entry = newEntry(view.location(), attempt);
+    if (entry.create(
+        own ->
+            client
+                .post(
+                    paths -> paths.views(own.namespace()),
+                    request.name(own.name()).build(),
+                    LoadViewResponse.class)
+                .metadata()
+                .uuid(),
+        NextVersion.uuidOf(attempt.job()))) {
+      entry.publish();
+    } else if (!look().receipts().has(attempt.job())) {
+      throw Attempt.unknown(name.toString());
+    }
+  }
+
+  @Override
+  public void giveUpCreation(String folder, Attempt attempt) {
+    if (attempt.mayHaveActed()) {
+      NewEntry entry = newEntry(folder, attempt);
+      if (entry.mayHaveBeenPublished()) {
+        throw Attempt.unknown(name.toString());
+      }
+      entry.withdraw();
+    }
+  }
+
+  private void replace(ViewMetadata base, ViewMetadata view, MetadataUpdate receipts) {
+    List<MetadataUpdate> changes = new ArrayList<>();
+    changes.add(new MetadataUpdate.SetCurrentViewVersion(base.currentVersionId()));
+    changes.addAll(view.changes());
+    changes.add(receipts);
+    var request = new UpdateTableRequest(UpdateRequirements.forReplaceView(base, changes), changes);
+    try {
+      var _ = client.post(paths -> paths.view(name), request, LoadViewResponse.class);
+    } catch (StoreException e) {
+      if (e.kind() != StoreException.Kind.REFUSED
+          || client
+              .loadView(name)
+              .filter(
+                  now ->
+                      now.uuid().equals(base.uuid())
+                          && now.currentVersionId() == base.currentVersionId())
+              .isPresent()) {
+        throw e;
+      }
+      throw new StoreException(
+          StoreException.Kind.CONDITION_FAILED, String.valueOf(e.getMessage()), e);
+    }
   }
 }

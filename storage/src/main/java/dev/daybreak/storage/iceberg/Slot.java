@@ -17,7 +17,13 @@ interface Slot<T> {
    *
    * @throws StoreException as {@code CONDITION_FAILED} if it has seen another's change
    */
-  void send(Content<T> next);
+  void send(Content<T> next, Attempt attempt);
+
+  /**
+   * For a statement that has lost a free name to another. It fails unless no earlier try has had
+   * the name, as far as the receipts cannot tell that.
+   */
+  default void giveUpCreation(String folder, Attempt attempt) {}
 
   default Optional<T> get() {
     return look().value();
@@ -40,7 +46,7 @@ interface Slot<T> {
           if (found.value().isPresent()) {
             attempt.requireTraceable(found.receipts(), base, name);
           }
-          send(new Content<>(next, found.receipts().and(attempt.job())));
+          send(new Content<>(next, found.receipts().and(attempt.job())), attempt);
           attempt.accepted();
           return false;
         });

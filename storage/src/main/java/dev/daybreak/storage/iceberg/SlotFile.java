@@ -11,18 +11,21 @@ import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.Room;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.iceberg.util.JsonUtil;
 
 /**
- * A warehouse's file of one view, function or schema: {@code {"receipts": "ID,ID", "value": ...}}.
+ * A warehouse's file of one view, function or schema: {@code {"receipts": "ID,ID", "nonce": ...,
+ * "value": ...}}.
  *
  * <p>Invariant: it is written only on condition, never twice with the same bytes, and never
  * deleted. A drop removes the value. So no request that comes late has any effect.
  */
 final class SlotFile<T> implements Slot<T> {
   private static final String RECEIPTS = "receipts";
+  private static final String NONCE = "nonce";
   private static final String VALUE = "value";
 
   private final StoreIo io;
@@ -50,6 +53,11 @@ final class SlotFile<T> implements Slot<T> {
     return Races.steady(url, this::read);
   }
 
+  /** As of the last look. */
+  boolean exists() {
+    return asRead instanceof Condition.IfMatch;
+  }
+
   private Content<T> read() {
     // A name that has no such file needs no grant, so that a table's own refusal is the one seen.
     ObjectInfo about = io.store().head(StoreIo.plain(url)).orElse(null);
@@ -71,12 +79,26 @@ final class SlotFile<T> implements Slot<T> {
   }
 
   @Override
-  public void send(Content<T> next) {
+  public void send(Content<T> next, Attempt attempt) {
+    write(next);
+  }
+
+  /**
+   * Writes the content of the last look again, so that every write which is based on that fails.
+   *
+   * @throws StoreException as {@code CONDITION_FAILED} if it has changed
+   */
+  void fence(Content<T> seen) {
+    write(seen);
+  }
+
+  private void write(Content<T> next) {
     String json =
         JsonUtil.generate(
             out -> {
               out.writeStartObject();
               out.writeStringField(RECEIPTS, next.receipts().text());
+              out.writeStringField(NONCE, UUID.randomUUID().toString());
               if (next.value().isPresent()) {
                 out.writeFieldName(VALUE);
                 out.writeRawValue(writer.apply(next.value().get()));

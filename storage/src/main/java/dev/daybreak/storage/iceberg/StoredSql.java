@@ -74,6 +74,7 @@ public record StoredSql(
     Map<String, String> properties = new TreeMap<>(view.properties());
     String sources = properties.remove(SOURCES_KEY);
     properties.keySet().removeIf(TableInfo::isOwn);
+    properties.remove(ViewProperties.VERSION_HISTORY_SIZE);
     return new StoredSql(
         text.sql(),
         NameCase.fold(text.dialect()),
@@ -97,11 +98,12 @@ public record StoredSql(
   }
 
   /** The view's next metadata, with this as its current version and with these properties only. */
-  ViewMetadata after(@Nullable ViewMetadata base, String folder) {
+  ViewMetadata after(@Nullable ViewMetadata base, String folder, String job) {
     var version =
         ImmutableViewVersion.builder()
             .versionId(1)
             .schemaId(0)
+            .putSummary(NextVersion.JOB_KEY, job)
             .timestampMillis(System.currentTimeMillis())
             .defaultNamespace(Namespace.of(namespace.split("\\.", -1)))
             .addRepresentations(
@@ -109,6 +111,7 @@ public record StoredSql(
     Map<String, String> all = new TreeMap<>(properties);
     settings.forEach((key, value) -> all.put(SETTING + key, value));
     all.put(SETTINGS_OF, digestOf(sql));
+    all.put(ViewProperties.VERSION_HISTORY_SIZE, "1");
     all.put(SOURCES_KEY, String.join(",", sources));
     ViewMetadata.Builder next =
         base == null

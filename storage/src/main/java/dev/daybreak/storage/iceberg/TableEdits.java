@@ -216,14 +216,6 @@ final class TableEdits {
                         ids.incrementAndGet(), part.name(), typeOf(part.type(), ids)))
             .toList();
     return switch (type.kind()) {
-      case ARRAY -> Types.ListType.ofOptional(parts.getFirst().fieldId(), parts.getFirst().type());
-      case MAP ->
-          Types.MapType.ofOptional(
-              parts.getFirst().fieldId(),
-              parts.getLast().fieldId(),
-              parts.getFirst().type(),
-              parts.getLast().type());
-      case STRUCT -> Types.StructType.of(parts);
       case TINYINT, SMALLINT -> Types.IntegerType.get();
       case HUGEINT -> Types.DecimalType.of(Type.MAX_PRECISION, 0);
       default -> {
@@ -231,7 +223,7 @@ final class TableEdits {
           throw new JobException(
               ErrorCode.NOT_SUPPORTED, "No table or view can hold the type %s.".formatted(type));
         }
-        yield IcebergTypes.icebergType(type);
+        yield IcebergTypes.icebergType(type, parts);
       }
     };
   }

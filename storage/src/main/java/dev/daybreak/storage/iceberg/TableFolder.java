@@ -290,16 +290,25 @@ final class TableFolder implements TableHome {
   public void prepare(@Nullable Version base, Next next, JobTrace job, UUID key) {
     if (base != null) {
       hint.requireWritable(base.number());
-    } else if (tombstone != null) {
+      return;
+    }
+    if (tombstone != null) {
       mark(tombstone);
     }
+    if (floor() > 0) {
+      new FolderView(io, root).makeWayForTable();
+    }
+  }
+
+  /** A new table starts above this number. */
+  private int floor() {
+    return Math.max(marks.floor(), tombstone == null ? 0 : tombstone.number());
   }
 
   /** That the name was free proves nothing: a clean-up may have freed it, or a drop. */
   @Override
   public boolean commit(@Nullable Version base, Next next) {
-    int floor = Math.max(marks.floor(), tombstone == null ? 0 : tombstone.number());
-    put((base == null ? floor : base.number()) + 1, next.metadata());
+    put((base == null ? floor() : base.number()) + 1, next.metadata());
     return false;
   }
 

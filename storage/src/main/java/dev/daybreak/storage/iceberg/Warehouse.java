@@ -13,7 +13,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.util.JsonUtil;
 import org.apache.iceberg.view.ViewMetadata;
-import org.apache.iceberg.view.ViewMetadataParser;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -151,21 +150,48 @@ record Warehouse(ObjectStore store, String url) implements Directory {
 
   @Override
   public Slot<ViewMetadata> stored(StoredSql.Kind kind, String name, StoreIo io) {
-    return new SlotFile<>(
-        io,
-        "%s/metadata/%s.json".formatted(folderOf(name), kind.word()),
-        ViewMetadataParser::fromJson,
-        ViewMetadataParser::toJson,
-        Optional::empty);
+    return kind == StoredSql.Kind.VIEW
+        ? new FolderView(io, folderOf(name))
+        : FolderView.fileOf(kind, io, folderOf(name));
   }
 
   @Override
   public void drop(String url, String uuid, StoreIo io, Attempt attempt) {
     new FolderDrop(io, IcebergUrl.place(url), uuid).run(attempt);
+    if (!attempt.mayHaveActed()) {
+      throw attempt.overtaken(IcebergUrl.place(url));
+    }
   }
 
   @Override
-  public void rename(String from, String to, String uuid, Attempt attempt) {
+  public void drop(
+      StoredSql.Kind kind,
+      String name,
+      String uuid,
+      @Nullable String receipt,
+      StoreIo io,
+      Attempt attempt) {
+    stored(kind, name, io)
+        .change(
+            name,
+            attempt,
+            receipt,
+            view -> {
+              if (view.filter(each -> each.uuid().equals(uuid)).isEmpty()) {
+                throw attempt.overtaken(name);
+              }
+              return Optional.empty();
+            });
+  }
+
+  @Override
+  public boolean finishRenamesOf(String name) {
+    return false;
+  }
+
+  @Override
+  public void rename(
+      RestNames.Kind kind, String from, String to, String uuid, StoreIo io, Attempt attempt) {
     throw new JobException(
         ErrorCode.NOT_SUPPORTED,
         "A warehouse's table cannot be renamed, since its name is its folder. Write CREATE TABLE %s AS SELECT * FROM %s, and drop that."

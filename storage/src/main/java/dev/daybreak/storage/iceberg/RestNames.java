@@ -1,0 +1,85 @@
+package dev.daybreak.storage.iceberg;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.RESTResponse;
+import org.apache.iceberg.rest.ResourcePaths;
+import org.apache.iceberg.rest.requests.RenameTableRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.rest.responses.LoadTableResponse;
+import org.apache.iceberg.rest.responses.LoadViewResponse;
+
+/** The calls that a REST catalog has alike for its tables and for its views. */
+record RestNames(CatalogClient client, Kind kind) {
+  enum Kind {
+    TABLE,
+    VIEW
+  }
+
+  /** A table or a view. */
+  record Entry(String uuid, Receipts receipts) {}
+
+  /** A name that Daybreak makes up has these for a text of any length and spelling. */
+  static String digitsOf(String text) {
+    return NextVersion.uuidOf(text).toString().replace("-", "");
+  }
+
+  private Function<ResourcePaths, String> pathOf(TableIdentifier name) {
+    return paths -> kind == Kind.TABLE ? paths.table(name) : paths.view(name);
+  }
+
+  Optional<Entry> load(TableIdentifier name) {
+    return switch (kind) {
+      case TABLE ->
+          client
+              .load(name)
+              .map(LoadedTable::metadata)
+              .map(table -> new Entry(String.valueOf(table.uuid()), Receipts.of(table)));
+      case VIEW ->
+          client
+              .loadView(name)
+              .map(
+                  view ->
+                      new Entry(view.uuid(), Receipts.parse(view.properties().get(Receipts.KEY))));
+    };
+  }
+
+  Optional<String> uuidAt(TableIdentifier name) {
+    return load(name).map(Entry::uuid);
+  }
+
+  boolean has(TableIdentifier name, String uuid) {
+    return uuidAt(name).equals(Optional.of(uuid));
+  }
+
+  /**
+   * It is sent once. Its reply has no body, so a gateway may have sent that in the catalog's place.
+   */
+  void rename(TableIdentifier from, TableIdentifier to) {
+    var _ =
+        client.post(
+            kind == Kind.TABLE ? ResourcePaths::rename : ResourcePaths::renameView,
+            RenameTableRequest.builder().withSource(from).withDestination(to).build(),
+            CatalogHttp.NoContent.class);
+  }
+
+  /** The same holds for a drop, which leaves all files. */
+  void drop(TableIdentifier name) {
+    client.delete(pathOf(name), kind == Kind.TABLE ? Map.of("purgeRequested", "false") : Map.of());
+  }
+
+  /** It takes no condition, so it suits only a name that nothing else will ever have. */
+  void setReceipts(TableIdentifier name, Receipts receipts) {
+    var request =
+        new UpdateTableRequest(
+            List.of(),
+            List.of(new MetadataUpdate.SetProperties(Map.of(Receipts.KEY, receipts.text()))));
+    Class<? extends RESTResponse> reply =
+        kind == Kind.TABLE ? LoadTableResponse.class : LoadViewResponse.class;
+    var _ = client.post(pathOf(name), request, reply);
+  }
+}
