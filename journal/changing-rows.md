@@ -55,6 +55,11 @@ The statements were written from the reference and from memory of Spark's analyz
 - A temporary view with a star gained the columns that its table had gained.
 - Spark loses rows in `DELETE … WHERE n <> 7`: a file with a 10 and a null goes whole. And a `MERGE` with only `WHEN NOT MATCHED BY SOURCE` writes a row once for each match. Neither was copied.
 
+## Schema evolution
+
+An `ALTER` and then a `MERGE` would be two effects of one statement, and a failed `MERGE` would leave its columns. So the statement is planned against the table as it will be, and its commit adds the columns.
+Its files then hold ids that the table has yet to give out. If another writer's new column of the same type took one, the values would appear under that name, so the commit compares names too.
+
 ## A folder as a target
 
 `INSERT OVERWRITE DIRECTORY` must replace all of a folder's files at once, and no store can. One object inside it could be published atomically, but the files of an earlier engine would stay beside it and be counted twice. So it is refused.

@@ -7,6 +7,7 @@ import dev.daybreak.sql.syntax.Language;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -165,6 +166,55 @@ class CatalogStatementsTest {
             rig.run(
                 "DROP TABLE lake.scans; CREATE TABLE lake.scans (z INT); SHOW COLUMNS IN lake.scans"))
         .containsExactly("z");
+  }
+
+  @Test
+  void columnsHaveDefaults() {
+    rig.run(
+        """
+        SET spark.sql.session.timeZone = Europe/Oslo;
+        CREATE TABLE lake.d (id INT, tier STRING NOT NULL DEFAULT 'ba' || 'sic', fee DECIMAL(5, 2) DEFAULT -1.5, n SMALLINT DEFAULT 3,
+          rate FLOAT DEFAULT 0.5, ok BOOLEAN DEFAULT true, day DATE DEFAULT '2026-01-31', at TIMESTAMP DEFAULT '2026-01-31 07:00:00');
+        INSERT INTO lake.d (id) VALUES (1);
+        CREATE TABLE lake.alike LIKE lake.d; INSERT INTO lake.alike (id) VALUES (1)""");
+    List<String> row = rig.run("SELECT * FROM lake.d");
+    assertThat(row)
+        .singleElement()
+        .asString()
+        .startsWith("1,basic,-1.50,3,0.5,true,2026-01-31,2026-01-31 06:00:00");
+    assertThat(rig.run("SELECT * FROM lake.alike")).isEqualTo(row);
+    String shown = String.join("\n", rig.run("SHOW CREATE TABLE lake.d")).replace("\"", "");
+    assertThat(
+            rig.run(
+                "SET spark.sql.session.timeZone = Asia/Tokyo; DROP TABLE lake.d; %s; INSERT INTO lake.d (id) VALUES (1); RESET; SELECT * FROM lake.d"
+                    .formatted(shown)))
+        .isEqualTo(row);
+
+    rig.refuses("ALTER TABLE lake.d ADD COLUMN zone STRING DEFAULT 'a'", "format-version");
+    rig.refuses(
+        "ALTER TABLE lake.d ALTER COLUMN at SET DEFAULT current_timestamp()", "no constant");
+    rig.refuses(
+        "SET spark.sql.ansi.enabled = false; CREATE TABLE lake.bad (n INT DEFAULT 'x')", "x");
+    assertThat(
+            rig.run(
+                """
+        ALTER TABLE lake.d ALTER COLUMN tier SET DEFAULT 'gold'; ALTER TABLE lake.d ALTER COLUMN fee DROP DEFAULT;
+        ALTER TABLE lake.d SET TBLPROPERTIES ('format-version' = '3'); ALTER TABLE lake.d ADD COLUMN zone STRING DEFAULT 'a';
+        INSERT INTO lake.d (id) VALUES (2); SELECT id, tier, fee, zone FROM lake.d"""))
+        .containsExactly("1,basic,-1.50,a", "2,gold,,a");
+  }
+
+  @Test
+  void aMergeCanAddNestedColumnsWhichLaterStatementsKeep() {
+    assertThat(
+            rig.run(
+                """
+        CREATE TABLE lake.e AS SELECT id, named_struct('city', 'Oslo', 'zip', id) AS home FROM range(4);
+        WITH f AS (SELECT id, named_struct('city', 'Lima', 'zip', 0L) AS home, map('k', array(id)) AS tags, 1Y AS tiny FROM range(3, 5))
+        MERGE WITH SCHEMA EVOLUTION INTO lake.e e USING f ON e.id = f.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *;
+        UPDATE lake.e SET home.city = 'Rome' WHERE tags['k'][0] = 4; DELETE FROM lake.e WHERE home.zip = 1;
+        SELECT id, home.city, tags['k'][0], tiny FROM lake.e"""))
+        .containsExactly("0,Oslo,,", "2,Oslo,,", "3,Lima,3,1", "4,Rome,4,1");
   }
 
   @Test

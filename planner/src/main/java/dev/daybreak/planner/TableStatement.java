@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Node;
@@ -33,8 +34,10 @@ import org.jspecify.annotations.Nullable;
  * Plans an INSERT, MERGE, UPDATE or DELETE of a table that exists.
  *
  * @param own the names under which it may read that table, besides {@link RowEdit#ROWS}
+ * @param added those of its columns that the statement adds
  */
-public record TableStatement(TargetTable table, TableWrite.Mode mode, Set<String> own) {
+public record TableStatement(
+    TargetTable table, TableWrite.Mode mode, Set<String> own, List<Field> added) {
   /**
    * The query, optimised.
    *
@@ -69,7 +72,8 @@ public record TableStatement(TargetTable table, TableWrite.Mode mode, Set<String
             edited == null ? null : edited.schema(),
             null,
             false,
-            reads.isEmpty());
+            reads.isEmpty(),
+            added);
     return StrayFiles.setApart(
         new Query(optimized, tables, OutputFormat.PARQUET, fit.output().with(edit)));
   }

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,8 +29,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -43,6 +46,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes a table, and DuckDB's copy of it, and looks at which files that has read and written. */
 class RowChangesTest {
@@ -176,9 +180,11 @@ class RowChangesTest {
     assertThat(read).isEmpty();
   }
 
-  @Test
-  void filesOfAnEarlierPartitioningAndWithDeletesAreRewrittenRightly() {
-    create(300_000);
+  /** What is left of the smaller file is written anew, and the larger is copied. */
+  @ParameterizedTest
+  @ValueSource(ints = {30_000, 300_000})
+  void filesOfAnEarlierPartitioningAndWithDeletesAreRewrittenRightly(int rows) {
+    create(rows);
     Table table = tables.table();
     Path keys = tables.parquet("SELECT range * 3 AS id FROM range(3000)", "id: 1");
     Path positions =
@@ -196,7 +202,7 @@ class RowChangesTest {
     change(UPSERT.formatted(4000));
     run("INSERT OVERWRITE t PARTITION (day = 1) VALUES (3, 'only')");
     expectAfter("DELETE FROM t WHERE day = 1", "INSERT INTO t VALUES (3, 1, 'only')");
-    assertThat(tables.liveFiles()).extracting(DataFile::specId).contains(0, 1);
+    assertThat(tables.liveFiles()).extracting(DataFile::specId).contains(rows < 100_000 ? 1 : 0, 1);
   }
 
   private static FileMetadata.Builder deletes(Table table, Path file) {
@@ -463,6 +469,68 @@ class RowChangesTest {
     run(
         "INSERT INTO t (id) VALUES (1); INSERT INTO t VALUES (2, DEFAULT), (3, 'x'), (4, 'y'); UPDATE t SET s = DEFAULT WHERE id = 3");
     assertThat(tables.query("FROM t")).containsExactly("1,none", "2,none", "3,none", "4,y");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 300_000})
+  void aMergeAddsItsColumnsInItsOneCommitEvenIfAnotherTakesTheirIds(int rows) {
+    create(rows);
+    String merge =
+        """
+        MERGE WITH SCHEMA EVOLUTION INTO t USING (SELECT 5 AS id, 'n' AS note, 1 AS unused) f
+        ON t.id = f.id WHEN MATCHED THEN UPDATE SET note = f.note""";
+    assertThatThrownBy(() -> run(merge.replace("AS unused", "FROM range(2)")))
+        .hasMessageContaining("matches several");
+    assertThat(tables.table().schema().columns()).hasSize(3);
+
+    assertThat(
+            race(
+                merge,
+                () ->
+                    tables
+                        .table()
+                        .updateSchema()
+                        .addColumn("other", Types.StringType.get())
+                        .commit()))
+        .isEqualTo(2);
+    assertThat(tables.query("FROM t WHERE id IN (4, 5)")).containsExactly("4,0,v4,,", "5,1,v5,,n");
+    expectSameRows("merged");
+  }
+
+  /** More files than a stage has buckets, so each bucket stands for two. */
+  @Test
+  void ofVeryManyCandidatesOnlyTheTouchedFilesAreRewritten() throws IOException {
+    create(100);
+    Table table = tables.table();
+    AppendFiles append = table.newAppend();
+    List<Path> kinds =
+        Stream.of("'plain'", "'rare'")
+            .map(
+                text ->
+                    tables.parquet(
+                        "SELECT 500 + range AS id, 0::BIGINT AS day, %s AS s FROM range(2)"
+                            .formatted(text),
+                        "id: 1, day: 2, s: 3"))
+            .toList();
+    for (int n = 0; n < 16_400; n++) {
+      Path file =
+          Files.createLink(
+              folder.resolve("link-" + n + ".parquet"), kinds.get(n % 5000 == 1 ? 1 : 0));
+      append.appendFile(
+          DataFiles.builder(table.spec())
+              .withPath(file.toString())
+              .withFileSizeInBytes(Files.size(file))
+              .withRecordCount(2)
+              .build());
+    }
+    append.commit();
+    tables.duck.execute(
+        "INSERT INTO t SELECT 500 + b.range, 0, if(a.range % 5000 = 1, 'rare', 'plain') FROM range(16400) a, range(2) b");
+    Set<String> gone = new HashSet<>(files());
+
+    change("UPDATE t SET s = 'changed' WHERE id = 7 OR (s = 'rare' AND id = 501)");
+    files().forEach(gone::remove);
+    assertThat(gone).hasSize(5);
   }
 
   @Test

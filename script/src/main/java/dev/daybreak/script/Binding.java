@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Select;
 import dev.daybreak.plan.table.AsOf;
@@ -14,6 +15,7 @@ import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.planner.QueryTarget;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.SqlCompiler;
+import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Origin;
 import dev.daybreak.sql.syntax.Query;
@@ -23,9 +25,11 @@ import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.sql.syntax.Substitution;
 import dev.daybreak.sql.syntax.TableNames;
+import dev.daybreak.sql.syntax.TypeName;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.Targets;
 import dev.daybreak.storage.store.ObjectStores;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -187,6 +191,24 @@ public final class Binding {
               .formatted(AsOf.without(name)));
     }
     return TableSpec.of(table.url() + AsOf.suffixOf(name));
+  }
+
+  /** The value cast to the type; empty if it takes more than the optimizer to work that out. */
+  Optional<Literal> constant(Expression value, TypeName type) {
+    var cast = new Expression.Cast(value.at(), value, type, false, false);
+    var item = new Expression.Aliased(value.at(), cast, new Name(value.at(), "value"));
+    return KnownRows.of(plan(scriptOf(StoredDefinitions.select(List.of(item), null)), rowsTarget()))
+        .map(known -> known.rows().getFirst().getFirst());
+  }
+
+  /** The same statement at another time. */
+  Binding at(Instant now) {
+    return new Binding(
+        source,
+        session,
+        new Environment(now, environment.zone(), environment.parameters(), environment.language()),
+        resources,
+        format);
   }
 
   /** Checks a query, and gives its names and types. It is not optimised. */

@@ -3,25 +3,20 @@ package dev.daybreak.script;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
-import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableEdit;
 import dev.daybreak.plan.table.TableWrite;
-import dev.daybreak.sql.bind.BuiltIns;
 import dev.daybreak.sql.syntax.CatalogStatement;
-import dev.daybreak.sql.syntax.CatalogStatement.Edit;
 import dev.daybreak.sql.syntax.CatalogStatement.IfTaken;
 import dev.daybreak.sql.syntax.CatalogStatement.Kind;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.TableNames;
-import dev.daybreak.sql.syntax.TypeName;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.CatalogLookup;
 import dev.daybreak.storage.iceberg.StoredSql;
 import dev.daybreak.storage.iceberg.TableInfo;
 import dev.daybreak.storage.iceberg.Targets;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -70,7 +65,8 @@ final class CatalogStatements {
     TableInfo old = lookup.table(name).orElse(null);
     if (old == null) {
       String url = newTable(name, create.location());
-      return new CatalogIntent.CreateTable(name, url, create.ifTaken(), definitionOf(create));
+      return new CatalogIntent.CreateTable(
+          name, url, create.ifTaken(), new TableDefinitions(binding).definitionOf(create));
     }
     return switch (create.ifTaken()) {
       case FAIL -> throw CatalogChanges.taken("table", old.name());
@@ -85,7 +81,7 @@ final class CatalogStatements {
             old.uuid(),
             old.receipt(),
             true,
-            definitionOf(create));
+            new TableDefinitions(binding).definitionOf(create));
       }
     };
   }
@@ -106,81 +102,6 @@ final class CatalogStatements {
     var _ = Catalog.checkFolder(url, "write", () -> resources.writable(url));
   }
 
-  private List<TableEdit> definitionOf(CatalogStatement.CreateTable create) {
-    List<TableInfo.Column> columns = new ArrayList<>();
-    List<TableInfo.PartitionField> partitioning = new ArrayList<>();
-    if (create.like() instanceof Name like
-        && !CatalogNames.isTemporary(like, binding)
-        && CatalogNames.forReading(resources).table(binding.tableName(like)).orElse(null)
-            instanceof TableInfo model) {
-      columns.addAll(model.columns());
-      partitioning.addAll(create.partitioning().isEmpty() ? model.partitioning() : List.of());
-    } else if (create.like() instanceof Name like) {
-      CatalogNames.columnsOf(like, binding)
-          .forEach(
-              field -> columns.add(new TableInfo.Column(field.name(), field.type(), false, null)));
-    }
-    for (CatalogStatement.ColumnDefinition column : create.columns()) {
-      if (!column.name().isSimple()) {
-        throw binding.text().unsupported(column.name(), "A dot in a column's name");
-      }
-      columns.add(
-          new TableInfo.Column(
-              column.name().last(),
-              typeOf(column.name(), column.type()),
-              column.required(),
-              column.comment()));
-    }
-    create
-        .partitioning()
-        .forEach(
-            field ->
-                partitioning.add(
-                    new TableInfo.PartitionField(field.column().last(), field.transform())));
-    List<TableEdit> edits = new ArrayList<>();
-    for (TableInfo.Column column : columns) {
-      List<String> path = List.of(column.name());
-      edits.add(
-          new TableEdit.AddColumn(path, known(column.type(), create), column.required(), false));
-      if (column.comment() != null) {
-        edits.add(new TableEdit.CommentColumn(path, column.comment()));
-      }
-    }
-    partitioning.forEach(
-        field ->
-            edits.add(
-                new TableEdit.AddPartitionField(
-                    field.column(), known(field.transform(), create), null)));
-    edits.add(new TableEdit.SetProperties(allowed(create.properties())));
-    return edits;
-  }
-
-  private <T> T known(@Nullable T part, CatalogStatement statement) {
-    if (part == null) {
-      throw binding.text().unsupported(statement, "A type or a partition transform of that table");
-    }
-    return part;
-  }
-
-  private Type typeOf(Name column, TypeName type) {
-    return binding.text().at(column, () -> BuiltIns.dialectOf(binding.origin()).type(type));
-  }
-
-  /** Refuses a property that would undo Daybreak's own records, or that it could not honour. */
-  static Map<String, String> allowed(Map<String, String> properties) {
-    requireAllowed(properties.keySet());
-    return properties;
-  }
-
-  private static void requireAllowed(Collection<String> keys) {
-    for (String key : keys) {
-      if (TableInfo.isOwn(key) || key.startsWith("encryption.")) {
-        throw new JobException(
-            ErrorCode.NOT_SUPPORTED, "The property %s cannot be set or unset.".formatted(key));
-      }
-    }
-  }
-
   private @Nullable CatalogIntent create(CatalogStatement.CreateView create) {
     String name = binding.tableName(create.name());
     CatalogLookup.Stored old = lookup.stored(StoredSql.Kind.VIEW, name).orElse(null);
@@ -194,7 +115,9 @@ final class CatalogStatements {
       throw CatalogNames.missing("view", name);
     }
     Map<String, String> properties =
-        create.alters() && old != null ? old.sql().properties() : allowed(create.properties());
+        create.alters() && old != null
+            ? old.sql().properties()
+            : TableDefinitions.allowed(create.properties());
     return store(
         StoredSql.Kind.VIEW,
         name,
@@ -244,7 +167,8 @@ final class CatalogStatements {
     }
     requireSchemaWritable(
         name, resources.catalog().newSchemaFolder(name, create.properties().get("location")));
-    return new CatalogIntent.CreateSchema(name, create.ifTaken(), allowed(create.properties()));
+    return new CatalogIntent.CreateSchema(
+        name, create.ifTaken(), TableDefinitions.allowed(create.properties()));
   }
 
   private void requireSchemaWritable(String name, @Nullable String folder) {
@@ -339,7 +263,10 @@ final class CatalogStatements {
   }
 
   private CatalogIntent alter(CatalogStatement.Alter alter) {
-    List<TableEdit> edits = alter.edits().stream().map(this::editOf).toList();
+    List<TableEdit> edits =
+        alter.edits().stream()
+            .map(edit -> new TableDefinitions(binding).editOf(edit, alter.name()))
+            .toList();
     if (alter.kind() == Kind.SCHEMA) {
       CatalogLookup.Schema schema = CatalogNames.schema(alter.name(), binding);
       requireSchemaWritable(schema.name(), schema.folder());
@@ -364,24 +291,6 @@ final class CatalogStatements {
     StoredSql next = view.sql().with(CatalogChanges.edited(view.sql().properties(), edits));
     return new CatalogIntent.ReplaceStored(
         StoredSql.Kind.VIEW, view.name(), view.uuid(), view.receipt(), next);
-  }
-
-  private TableEdit editOf(Edit written) {
-    TableEdit edit =
-        switch (written) {
-          case Edit.Plain(var plain) -> plain;
-          case Edit.AddColumn(var column, var type, var required, var ifAbsent) ->
-              new TableEdit.AddColumn(column.parts(), typeOf(column, type), required, ifAbsent);
-          case Edit.ChangeType(var column, var type) ->
-              new TableEdit.ChangeType(column.parts(), typeOf(column, type));
-        };
-    requireAllowed(
-        switch (edit) {
-          case TableEdit.SetProperties(var values) -> values.keySet();
-          case TableEdit.UnsetProperties(var keys) -> keys;
-          default -> List.of();
-        });
-    return edit;
   }
 
   private CatalogIntent rename(CatalogStatement.Rename rename) {

@@ -58,7 +58,7 @@ public final class KnownRows {
         .toList();
   }
 
-  private static @Nullable String textOf(Literal value) {
+  static @Nullable String textOf(Literal value) {
     return value instanceof Literal.Null
         ? null
         : TextWriter.show(value.type(), Constants.column(value.type(), List.of(value)), 0);

@@ -108,20 +108,13 @@ final class ProcedureArguments {
   }
 
   private Literal constant(Expression value, String type) {
-    var cast = new Expression.Cast(value.at(), value, new TypeName.Simple(type), false, false);
-    var item = new Expression.Aliased(value.at(), cast, new Expression.Name(value.at(), "value"));
-    return KnownRows.of(
-            binding.plan(
-                binding.scriptOf(StoredDefinitions.select(List.of(item), null)),
-                binding.rowsTarget()))
+    return binding
+        .constant(value, new TypeName.Simple(type))
         .orElseThrow(
             () ->
                 binding
                     .text()
                     .unsupported(
-                        value, "An argument that is no constant (DECLARE a variable for it)"))
-        .rows()
-        .getFirst()
-        .getFirst();
+                        value, "An argument that is no constant (DECLARE a variable for it)"));
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.table.IcebergUrl;
@@ -24,10 +25,12 @@ import dev.daybreak.sql.syntax.RowChange;
 import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.WriteSettings;
 import dev.daybreak.storage.iceberg.ReplacedTable;
+import dev.daybreak.storage.iceberg.WidenedTable;
 import dev.daybreak.storage.table.EditedFiles;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Binds the statements that write rows. Each target is looked at before any input is pinned, so its
@@ -89,7 +92,18 @@ record RowChanges(Binding binding) {
   }
 
   private Bound.Write write(RowChange statement, Change change, Target target) {
-    var changed = new Query.Changed(change, target.table, settingsFor(change));
+    List<Field> added =
+        change instanceof Change.Merge merge && merge.evolves()
+            ? columnsAddedBy(statement, merge, target.table)
+            : List.of();
+    Resources resources = binding.resources();
+    WidenedTable wider =
+        added.isEmpty()
+            ? null
+            : WidenedTable.look(
+                resources.store(), resources.catalog(), target.url, added, resources::checkWrite);
+    TargetTable table = wider == null ? target.table : wider.target();
+    var changed = new Query.Changed(change, table, settingsFor(change));
     Script script = binding.scriptOf(statement.queryOf(changed));
     Map<String, PinnedTable> tables = binding.pin(script);
     String folder = IcebergUrl.place(target.url) + "/";
@@ -102,14 +116,51 @@ record RowChanges(Binding binding) {
                             || liesIn(folder, each.getValue()))
                 .keySet());
     if (changed.readsRows()) {
-      tables.put(
-          RowEdit.ROWS,
-          EditedFiles.numbered(requireNonNull(binding.pin(Set.of(target.name)).get(target.name))));
+      PinnedTable rows = requireNonNull(binding.pin(Set.of(target.name)).get(target.name));
+      tables.put(RowEdit.ROWS, EditedFiles.numbered(wider == null ? rows : wider.over(rows)));
     }
     return new Bound.Write(
         target.url,
         binding.plan(
-            script, tables, new TableStatement(target.table, changed.mode(), own)::queryOf));
+            script, tables, new TableStatement(table, changed.mode(), own, added)::queryOf));
+  }
+
+  /**
+   * As in Spark, the source's columns that a star assigns, or that are assigned to their own names.
+   */
+  private List<Field> columnsAddedBy(RowChange statement, Change.Merge merge, TargetTable table) {
+    List<Change.Rule> writing = merge.rules().stream().filter(rule -> !rule.deletes()).toList();
+    boolean all = writing.stream().anyMatch(rule -> rule.assignments().isEmpty());
+    List<String> copied =
+        writing.stream()
+            .flatMap(rule -> rule.assignments().stream())
+            .flatMap(
+                each ->
+                    each.column() instanceof Name column
+                            && each.value() instanceof Name value
+                            && NameCase.same(column.last(), value.last())
+                            && (column.isSimple()
+                                || lacks(table, column.parts().get(column.parts().size() - 2)))
+                        ? Stream.of(column.last())
+                        : Stream.empty())
+            .toList();
+    return binding
+        .check(
+            binding.scriptOf(
+                statement.queryOf(StoredDefinitions.select(List.of(), merge.source()))))
+        .fields()
+        .stream()
+        .filter(
+            field ->
+                lacks(table, field.name())
+                    && (all || copied.stream().anyMatch(NameCase.sameAs(field.name()))))
+        .toList();
+  }
+
+  private static boolean lacks(TargetTable table, String column) {
+    return table.columns().stream()
+        .map(TargetTable.Column::name)
+        .noneMatch(NameCase.sameAs(column));
   }
 
   /** In DuckDB's dialect, which has no such setting, a partition's column with no value decides. */
@@ -163,7 +214,7 @@ record RowChanges(Binding binding) {
     var creation =
         new TableCreation(
             create.partitioning().stream().map(RowChanges::spelled).toList(),
-            CatalogStatements.allowed(create.properties()),
+            TableDefinitions.allowed(create.properties()),
             existing);
     Script script = binding.scriptOf(query);
     return Bound.Writes.of(url, binding.plan(script, binding.pin(script), creation::queryOf));

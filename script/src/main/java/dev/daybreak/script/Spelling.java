@@ -1,12 +1,15 @@
 package dev.daybreak.script;
 
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.Transform;
 import dev.daybreak.sql.scalar.spark.SparkTypes;
 import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.sql.syntax.TypeName;
 import dev.daybreak.storage.iceberg.CatalogLookup;
 import dev.daybreak.storage.iceberg.TableInfo;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -24,6 +27,18 @@ record Spelling(boolean spark) {
       return "unsupported";
     }
     return spark ? SparkTypes.name(type) : type.toString();
+  }
+
+  /** For a type that is not nested. */
+  TypeName nameOf(Type type) {
+    return new TypeName.Simple(type(type).toUpperCase(Locale.ROOT));
+  }
+
+  /** A timestamp's text has its offset, so it means the same in any session. */
+  private String otherwise(TableInfo.Column column) {
+    return column.otherwise() instanceof Literal value
+        ? " DEFAULT " + text(String.valueOf(KnownRows.textOf(value)))
+        : "";
   }
 
   String name(String name) {
@@ -65,6 +80,7 @@ record Spelling(boolean spark) {
                             + " "
                             + type(column.type())
                             + (column.required() ? " NOT NULL" : "")
+                            + otherwise(column)
                             + comment(column))));
     sql.append("\nUSING iceberg");
     if (!table.partitioning().isEmpty()) {

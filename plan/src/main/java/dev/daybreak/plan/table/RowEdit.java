@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param keepsRows whether it writes exactly the rows of the dropped files
  * @param blind whether it is known to read none of the table's rows, so that a change which has
  *     been undone is no conflict
+ * @param added the columns that the table gains in the same commit
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record RowEdit(
@@ -33,8 +34,9 @@ public record RowEdit(
     @Nullable Map<String, String> properties,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
         boolean keepsRows,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        boolean blind) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) boolean blind,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Field> added) {
   /** The name under which a statement reads the rows that it may remove. */
   public static final String ROWS = "rows to change";
 
@@ -46,12 +48,12 @@ public record RowEdit(
       List<String> dropped,
       @Nullable TableSchema rewritten,
       @Nullable Map<String, String> properties) {
-    this(dependsOn, dropped, rewritten, properties, false, false);
+    this(dependsOn, dropped, rewritten, properties, false, false, List.of());
   }
 
   /** Of a compaction of these files. */
   public static RowEdit rewriting(List<String> urls) {
-    return new RowEdit(Exprs.FALSE, urls, null, null, true, false);
+    return new RowEdit(Exprs.FALSE, urls, null, null, true, false, List.of());
   }
 
   /** The part that workers need. */

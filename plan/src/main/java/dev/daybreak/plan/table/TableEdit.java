@@ -1,6 +1,7 @@
 package dev.daybreak.plan.table;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 /** One change to a table's definition. A path names a column, or a field of a struct in one. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface TableEdit {
-  record AddColumn(List<String> path, Type type, boolean required, boolean ifAbsent)
+  /** With a default, the rows that the table has get that value too. */
+  record AddColumn(
+      List<String> path, Type type, boolean required, boolean ifAbsent, @Nullable Literal otherwise)
       implements TableEdit {}
 
   record DropColumn(List<String> path, boolean ifExists) implements TableEdit {}
@@ -17,6 +20,9 @@ public sealed interface TableEdit {
   record RenameColumn(List<String> path, String name) implements TableEdit {}
 
   record ChangeType(List<String> path, Type type) implements TableEdit {}
+
+  /** The value has the column's type, and is a null to drop the default. */
+  record SetDefault(String column, Literal value) implements TableEdit {}
 
   record AllowNulls(List<String> path) implements TableEdit {}
 

@@ -76,9 +76,9 @@ final class AlterationReader {
 
   private void addColumn(ColumnDefinitionContext rule, boolean ifAbsent) {
     ColumnDefinition column = options.column(rule);
-    edits.add(new Edit.AddColumn(column.name(), column.type(), column.required(), ifAbsent));
+    edits.add(new Edit.AddColumn(column, ifAbsent));
     rule.columnOption().stream()
-        .filter(option -> option.NOT() == null)
+        .filter(option -> option.NOT() == null && option.DEFAULT() == null)
         .forEach(option -> option(column.name(), option));
   }
 
@@ -97,7 +97,7 @@ final class AlterationReader {
       rule.columnDefinition().columnOption().forEach(option -> option(column, option));
       add(new TableEdit.RenameColumn(column.parts(), changed.name().last()));
     } else {
-      throw refusal(rule, "A column's DEFAULT");
+      edits.add(new Edit.SetDefault(column, new Expression.Null(column.at())));
     }
   }
 
@@ -108,9 +108,10 @@ final class AlterationReader {
       add(
           new TableEdit.MoveColumn(
               column.parts(), rule.name() == null ? null : terminals.word(rule.name())));
+    } else if (rule.DEFAULT() != null) {
+      edits.add(new Edit.SetDefault(column, queries.exprs.value(rule.value())));
     } else {
-      throw refusal(
-          rule, rule.NOT() == null ? "A column's DEFAULT" : "NOT NULL for a column that has rows");
+      throw refusal(rule, "NOT NULL for a column that has rows");
     }
   }
 

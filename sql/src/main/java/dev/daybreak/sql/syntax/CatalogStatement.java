@@ -54,7 +54,12 @@ public sealed interface CatalogStatement extends Statement {
       implements CatalogStatement {}
 
   /** The name has several parts if it is that of a struct's field. */
-  record ColumnDefinition(Name name, TypeName type, boolean required, @Nullable String comment) {}
+  record ColumnDefinition(
+      Name name,
+      TypeName type,
+      boolean required,
+      @Nullable String comment,
+      @Nullable Expression otherwise) {}
 
   /** A column, or a function of one. */
   record PartitionField(Name column, Transform transform) {}
@@ -102,8 +107,9 @@ public sealed interface CatalogStatement extends Statement {
   sealed interface Edit {
     record Plain(TableEdit edit) implements Edit {}
 
-    record AddColumn(Name column, TypeName type, boolean required, boolean ifAbsent)
-        implements Edit {}
+    record AddColumn(ColumnDefinition column, boolean ifAbsent) implements Edit {}
+
+    record SetDefault(Name column, Expression value) implements Edit {}
 
     record ChangeType(Name column, TypeName type) implements Edit {}
   }

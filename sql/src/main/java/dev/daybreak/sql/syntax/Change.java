@@ -69,8 +69,18 @@ public sealed interface Change {
     }
   }
 
-  /** MERGE, or DuckDB's UPDATE with FROM or DELETE with USING. */
-  record Merge(Name table, @Nullable Name alias, Source source, Expression on, List<Rule> rules)
+  /**
+   * MERGE, or DuckDB's UPDATE with FROM or DELETE with USING.
+   *
+   * @param evolves whether the table gains the source's columns that it assigns, and lacks
+   */
+  record Merge(
+      Name table,
+      @Nullable Name alias,
+      Source source,
+      Expression on,
+      List<Rule> rules,
+      boolean evolves)
       implements Change {
     @Override
     public List<Syntax> parts() {

@@ -17,8 +17,8 @@ public record RowChange(
     return Nodes.concat(with, changes.stream().flatMap(change -> change.parts().stream()).toList());
   }
 
-  /** The query of one of its changes. */
-  public Query queryOf(Query.Changed change) {
+  /** The query of one of its changes, or of a part of one. */
+  public Query queryOf(Query change) {
     return with.isEmpty() ? change : new Query.With(at, recursive, with, change);
   }
 }

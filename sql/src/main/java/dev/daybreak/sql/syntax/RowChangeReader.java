@@ -81,17 +81,13 @@ record RowChangeReader(Terminals terminals, QueryReader queries) {
     Name table = queries.target(rule.target());
     Name alias = alias(rule.tableAlias());
     if (rule.MERGE() != null) {
-      if (rule.EVOLUTION() != null) {
-        throw terminals
-            .text()
-            .unsupported(at, "WITH SCHEMA EVOLUTION (add the columns with ALTER TABLE first)");
-      }
       return new Change.Merge(
           table,
           alias,
           queries.sources.relation(rule.relation()),
           queries.exprs.expr(rule.expr()),
-          rules(rule.mergeRule()));
+          rules(rule.mergeRule()),
+          rule.EVOLUTION() != null);
     }
     Expression where = condition(rule.where());
     List<Change.Assignment> assignments = assignments(rule.assignments());
@@ -106,8 +102,8 @@ record RowChangeReader(Terminals terminals, QueryReader queries) {
         alias,
         queries.sources.joined(queries.sources.relation(rule.relation()), rule.joinStep()),
         where == null ? new Expression.Truth(at, true) : where,
-        List.of(
-            new Change.Rule(at, Change.Rows.MATCHED, null, rule.DELETE() != null, assignments)));
+        List.of(new Change.Rule(at, Change.Rows.MATCHED, null, rule.DELETE() != null, assignments)),
+        false);
   }
 
   private Query rows(QueryContext rule) {

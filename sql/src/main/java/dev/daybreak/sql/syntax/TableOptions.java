@@ -93,7 +93,11 @@ final class TableOptions {
     if (rule.type() != null) {
       columns.add(
           new ColumnDefinition(
-              column, new TypeReader(terminals).type(rule.type()), false, comment(rule.comment())));
+              column,
+              new TypeReader(terminals).type(rule.type()),
+              false,
+              comment(rule.comment()),
+              null));
     }
   }
 
@@ -149,9 +153,10 @@ final class TableOptions {
   ColumnDefinition column(ColumnDefinitionContext rule) {
     boolean required = false;
     String comment = null;
+    Expression otherwise = null;
     for (ColumnOptionContext option : rule.columnOption()) {
       if (option.DEFAULT() != null) {
-        throw terminals.text().unsupported(Position.of(option), "A column's DEFAULT");
+        otherwise = queries.exprs.value(option.value());
       }
       required |= option.NOT() != null;
       comment = option.comment() == null ? comment : comment(option.comment());
@@ -160,7 +165,8 @@ final class TableOptions {
         terminals.path(rule.path()),
         new TypeReader(terminals).type(rule.type()),
         required,
-        comment);
+        comment,
+        otherwise);
   }
 
   @Nullable String comment(@Nullable CommentContext rule) {

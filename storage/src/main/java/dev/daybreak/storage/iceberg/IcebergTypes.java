@@ -122,6 +122,13 @@ final class IcebergTypes {
         : null;
   }
 
+  /** Null if it has none, or cannot be written. */
+  static @Nullable Literal defaultOf(Types.NestedField column) {
+    return column.writeDefaultLiteral() != null && written(column) instanceof TableOutput.Column own
+        ? literal(own.type(), column.writeDefaultLiteral().value())
+        : null;
+  }
+
   /** Those of a nested column's parts that can be written. */
   private static List<TableOutput.Column> writtenParts(Types.NestedField column) {
     List<TableOutput.Column> parts = new ArrayList<>();

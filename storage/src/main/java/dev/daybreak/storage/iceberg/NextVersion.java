@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.table.IcebergUrl;
@@ -115,7 +116,10 @@ final class NextVersion {
     if (current != null) {
       requireNoRepeat(current.metadata(), nowMillis);
       if (properties == null) {
-        requireFit(Targets.describe(current, root, output.mode(), io));
+        var wider =
+            new TableHome.Version(
+                widened(current.metadata()), current.number(), current.writable());
+        requireFit(Targets.describe(wider, root, output.mode(), io));
       } else if (output.base() == null) {
         throw changed("whether it exists");
       }
@@ -130,7 +134,7 @@ final class NextVersion {
     Draft draft =
         new Draft(
             io,
-            properties == null || current == null ? base : replacement(base, properties),
+            properties == null || current == null ? widened(base) : replacement(base, properties),
             manifestPrefix(location, job) + (IcebergUrl.isInCatalog(url) ? IN_CATALOG : ""),
             snapshotId());
     Set<String> urls = written.removed();
@@ -193,6 +197,18 @@ final class NextVersion {
         throw changed("rows that it has read or replaces");
       }
     }
+  }
+
+  /** With any columns that the job adds. Its files have the ids that those would have got then. */
+  private TableMetadata widened(TableMetadata base) {
+    List<Field> added = output.edit() == null ? List.of() : output.edit().added();
+    TableMetadata next = WidenedTable.widen(base, added, io);
+    if (!added.isEmpty()
+        && !output.columns().stream()
+            .allMatch(column -> column.name().equals(next.schema().findColumnName(column.id())))) {
+      throw changed("its columns");
+    }
+    return next;
   }
 
   /** The table with the job's columns and partitions, and no rows. Its history stays. */

@@ -1,7 +1,10 @@
 package dev.daybreak.storage.iceberg;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableEdit;
@@ -27,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes a table's next definition. The library judges what Iceberg allows. */
 final class TableEdits {
+  private static final int FORMAT_WITH_DEFAULTS = 3;
+
   private final Draft draft;
   private final boolean isNew;
 
@@ -107,6 +112,13 @@ final class TableEdits {
           throw invalid("Change the fields of %s one at a time.".formatted(column));
         }
       }
+      case TableEdit.SetDefault(var name, var value) -> {
+        String column = nameOf(List.of(name), schema);
+        if (!value.type().equals(IcebergTypes.sqlType(schema.findField(column)))) {
+          throw invalid("Change the type of %s and its default one at a time.".formatted(column));
+        }
+        table.updateSchema().updateColumnDefault(column, defaultOf(value)).commit();
+      }
       case TableEdit.AllowNulls(var path) ->
           table.updateSchema().makeColumnOptional(nameOf(path, schema)).commit();
       case TableEdit.CommentColumn(var path, var comment) ->
@@ -163,16 +175,37 @@ final class TableEdits {
       }
       throw invalid("There already is a column \"%s\".".formatted(String.join(".", path)));
     }
-    if (add.required() && !isNew) {
+    var otherwise = defaultOf(add.otherwise());
+    if (otherwise != null && !isNew && draft.current().formatVersion() < FORMAT_WITH_DEFAULTS) {
+      throw invalid(
+          "Only a table with 'format-version' = '3' can give a default to the rows that it has. Set that property, or add the column and then SET DEFAULT for new rows.");
+    }
+    if (add.required() && !isNew && otherwise == null) {
       throw invalid("A new column is null in the rows that the table has. Leave NOT NULL out.");
     }
     String parent = path.size() == 1 ? null : nameOf(parentOf(path), table.schema());
     var type = typeOf(add.type(), new AtomicInteger());
     UpdateSchema update = table.updateSchema();
+    var ofOldRows = isNew ? null : otherwise;
     (add.required()
-            ? update.allowIncompatibleChanges().addRequiredColumn(parent, path.getLast(), type)
-            : update.addColumn(parent, path.getLast(), type))
+            ? update
+                .allowIncompatibleChanges()
+                .addRequiredColumn(parent, path.getLast(), type, null, ofOldRows)
+            : update.addColumn(parent, path.getLast(), type, null, ofOldRows))
         .commit();
+    if (isNew && otherwise != null) {
+      table.updateSchema().updateColumnDefault(path.getLast(), otherwise).commit();
+    }
+  }
+
+  private static org.apache.iceberg.expressions.@Nullable Literal<?> defaultOf(
+      @Nullable Literal value) {
+    return switch (value) {
+      case null -> null;
+      case Literal.Null _ -> null;
+      case Literal.Real real -> Expressions.lit(real.value());
+      default -> Expressions.lit(requireNonNull(IcebergTypes.value(value)));
+    };
   }
 
   private static List<String> parentOf(List<String> path) {

@@ -2,6 +2,7 @@ package dev.daybreak.storage.iceberg;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.Transform;
@@ -36,9 +37,22 @@ public record TableInfo(
     int formatVersion,
     @Nullable Long currentSnapshot,
     List<SnapshotInfo> snapshots) {
-  /** Its type is null if SQL has none for it. */
+  /**
+   * One of its columns.
+   *
+   * @param type null if SQL has none for it
+   * @param otherwise its DEFAULT, if it has one
+   */
   public record Column(
-      String name, @Nullable Type type, boolean required, @Nullable String comment) {}
+      String name,
+      @Nullable Type type,
+      boolean required,
+      @Nullable String comment,
+      @Nullable Literal otherwise) {
+    public Column(String name, @Nullable Type type, boolean required, @Nullable String comment) {
+      this(name, type, required, comment, null);
+    }
+  }
 
   /** Its transform is null if it is unknown. */
   public record PartitionField(String column, @Nullable Transform transform) {}
@@ -105,7 +119,11 @@ public record TableInfo(
         .map(
             column ->
                 new Column(
-                    column.name(), IcebergTypes.sqlType(column), column.isRequired(), column.doc()))
+                    column.name(),
+                    IcebergTypes.sqlType(column),
+                    column.isRequired(),
+                    column.doc(),
+                    IcebergTypes.defaultOf(column)))
         .toList();
   }
 

@@ -235,9 +235,7 @@ public final class Targets {
             && column.writeDefaultLiteral() == null
             && column.initialDefaultLiteral() == null,
         written == null ? List.of() : written.children(),
-        written == null || column.writeDefaultLiteral() == null
-            ? null
-            : IcebergTypes.literal(written.type(), column.writeDefaultLiteral().value()));
+        IcebergTypes.defaultOf(column));
   }
 
   private static TargetTable.PartitionField fieldOf(
