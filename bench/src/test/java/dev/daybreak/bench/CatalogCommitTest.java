@@ -377,7 +377,7 @@ class CatalogCommitTest {
   void aNewTableThatIsDroppedAfterALostReplyIsNotMadeAgain() {
     var table = TableIdentifier.parse(name);
     loseReply(504, () -> catalog.tables().dropTable(table, false));
-    assertSucceeded(write(1, Mode.CREATE));
+    assertThat(write(1, Mode.CREATE).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
     assertThat(catalog.tables().tableExists(table)).isFalse();
   }
 
@@ -485,6 +485,19 @@ class CatalogCommitTest {
     assertSucceeded(write(1, Mode.CREATE));
     assertThat(rows(name)).containsExactly("1");
     assertThat(namesOfItsFolder()).containsExactly(name);
+  }
+
+  @Test
+  void norIsItIfSomeoneDropsTheUnpublishedTable() {
+    NEXT_COMMIT.set(
+        request -> {
+          catalog.tables().listTables(Namespace.of("lake")).stream()
+              .filter(table -> table.name().startsWith(UNPUBLISHED))
+              .forEach(table -> catalog.tables().dropTable(table, false));
+          return request.reply(204, "");
+        });
+
+    assertThat(write(1, Mode.CREATE).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
   }
 
   @Test

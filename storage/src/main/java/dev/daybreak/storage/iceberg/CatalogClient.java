@@ -199,24 +199,23 @@ final class CatalogClient {
         .tableMetadata();
   }
 
-  /** Like a commit, it is sent once. */
+  /** Like a commit, it is sent once. Its key lets a catalog ignore a proxy's later copies. */
   <T extends RESTResponse> T post(
       Function<ResourcePaths, String> path, RESTRequest request, Class<T> reply) {
-    return call(Kind.DOUBTFUL, posting(path, request, reply));
+    return call(
+        Kind.DOUBTFUL,
+        own ->
+            http.post(
+                path.apply(own.paths),
+                request,
+                reply,
+                RESTUtil.merge(own.headers, RESTUtil.idempotencyHeaders()),
+                BY_STATUS));
   }
 
   /** Like a commit, it is sent once. Only a look can tell whether it has worked. */
   void delete(Function<ResourcePaths, String> path, Map<String, String> query) {
     var _ = call(Kind.DOUBTFUL, deleting(path, query));
-  }
-
-  /** For NewTable. */
-  void rename(TableIdentifier from, TableIdentifier to, Map<String, String> idempotencyKey) {
-    new RestNames(this, RestNames.Kind.TABLE).rename(from, to);
-  }
-
-  void drop(TableIdentifier table) {
-    new RestNames(this, RestNames.Kind.TABLE).drop(table);
   }
 
   /** A catalog that has views lists their endpoints. */

@@ -23,13 +23,11 @@ import org.apache.iceberg.UpdateRequirement;
 import org.apache.iceberg.UpdateRequirements;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
-import org.apache.iceberg.rest.RESTUtil;
-import org.apache.iceberg.rest.ResourcePaths;
 import org.apache.iceberg.rest.requests.CreateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.responses.GetNamespaceResponse;
-import org.apache.iceberg.rest.responses.ListNamespacesResponse;
 import org.apache.iceberg.rest.responses.ListTablesResponse;
+import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class CatalogEntry implements TableHome {
   private final Supplier<CatalogClient> client;
   private final TableIdentifier name;
-  private @Nullable NewTable created;
+  private @Nullable NewEntry created;
   private @Nullable String preparedUuid;
   private boolean seenGone;
 
@@ -106,8 +104,8 @@ final class CatalogEntry implements TableHome {
   @Override
   public void prepare(@Nullable Version base, Next next, JobTrace job, UUID key) {
     if (base == null) {
-      var table = new NewTable(client.get(), name, job);
-      preparedUuid = table.create(next, key).orElse(null);
+      NewEntry table = newEntry(job);
+      preparedUuid = table.create(ownName -> create(ownName, next), key).orElse(null);
       created = preparedUuid == null ? null : table;
     }
   }
@@ -119,7 +117,36 @@ final class CatalogEntry implements TableHome {
 
   @Override
   public boolean hasKeptBack(JobTrace job, String uuid) {
-    return new NewTable(client.get(), name, job).isKeptBack(uuid);
+    return newEntry(job).isKeptBack(uuid);
+  }
+
+  private NewEntry newEntry(JobTrace job) {
+    return new NewEntry(new RestNames(client.get(), RestNames.Kind.TABLE), name, job);
+  }
+
+  /** One request makes the table and its first snapshot. */
+  private RestNames.Entry create(TableIdentifier ownName, TableHome.Next next) {
+    TableMetadata first = next.metadata();
+    TableMetadata staged =
+        client
+            .get()
+            .stage(
+                ownName,
+                CreateTableRequest.builder()
+                    .withSchema(first.schema())
+                    .withPartitionSpec(first.spec())
+                    .withLocation(first.location()));
+    List<MetadataUpdate> updates = new ArrayList<>();
+    updates.add(new MetadataUpdate.AssignUUID(staged.uuid()));
+    updates.add(new MetadataUpdate.UpgradeFormatVersion(first.formatVersion()));
+    updates.add(new MetadataUpdate.SetProperties(staged.properties()));
+    updates.addAll(next.changes());
+    var request = new UpdateTableRequest(UpdateRequirements.forCreateTable(updates), updates);
+    return RestNames.Entry.of(
+        client
+            .get()
+            .post(paths -> paths.table(ownName), request, LoadTableResponse.class)
+            .tableMetadata());
   }
 
   /** For a new table that has left the job's own name, and has not been found under another. */
@@ -140,7 +167,7 @@ final class CatalogEntry implements TableHome {
         throw gone();
       }
       created.publish();
-      return true;
+      return false;
     }
     TableMetadata reply = client.get().commit(name, update(base.metadata(), next));
     if (next.metadata().currentSnapshot() instanceof Snapshot sent
@@ -175,12 +202,12 @@ final class CatalogEntry implements TableHome {
 
   @Override
   public boolean showsCreationBy(JobTrace job) {
-    return new NewTable(client.get(), name, job).mayHaveBeenPublished();
+    return newEntry(job).mayHaveBeenPublished();
   }
 
   @Override
   public void deleteStraysOf(JobTrace job) {
-    new NewTable(client.get(), name, job).drop();
+    newEntry(job).drop();
   }
 
   @Override
@@ -209,23 +236,9 @@ final class CatalogEntry implements TableHome {
                             .isPresent())) {
           return true;
         }
-        Map<String, String> parent =
-            namespace.isEmpty()
-                ? Map.of()
-                : Map.of("parent", RESTUtil.namespaceToQueryParam(namespace));
-        ifReadable(
-                "a list of its namespaces",
-                () ->
-                    client
-                        .get()
-                        .pages(
-                            ResourcePaths::namespaces,
-                            parent,
-                            ListNamespacesResponse.class,
-                            ListNamespacesResponse::nextPageToken))
+        ifReadable("a list of its namespaces", () -> client.get().namespaces(namespace))
             .orElse(List.of())
             .stream()
-            .flatMap(page -> page.namespaces().stream())
             .filter(known::add)
             .forEach(unread::add);
       }
@@ -257,7 +270,7 @@ final class CatalogEntry implements TableHome {
       }
       return tables.orElse(List.of()).stream()
           .flatMap(page -> page.identifiers().stream())
-          .filter(table -> !NewTable.isUnpublished(table))
+          .filter(table -> !NewEntry.isUnpublished(table))
           .toList();
     }
 

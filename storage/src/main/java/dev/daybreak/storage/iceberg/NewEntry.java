@@ -49,10 +49,9 @@ final class NewEntry {
   /**
    * Makes it under the job's own name, unless that has been noted under this key.
    *
-   * @param creation makes it under a name, and gives its UUID
-   * @return false if it was made before, and no longer has that name
+   * @return its UUID; empty if it was made before, and no longer has that name
    */
-  boolean create(Function<TableIdentifier, String> creation, UUID key) {
+  Optional<String> create(Function<TableIdentifier, RestNames.Entry> creation, UUID key) {
     StoreIo io = job.io();
     String note =
         io.urlOf(
@@ -60,14 +59,19 @@ final class NewEntry {
                 + NextVersion.IN_CATALOG
                 + key
                 + CREATED);
-    Optional<String> noted = uuidIn(note);
-    Optional<String> found = ownUuid();
+    Optional<String> noted = textOf(note);
+    Optional<RestNames.Entry> found = names.load(ownName);
     if (noted.isPresent()) {
-      return noted.equals(found);
+      return found.filter(entry -> noteOf(entry).equals(noted.get())).map(RestNames.Entry::uuid);
     }
-    String uuid = found.isPresent() ? found.get() : creation.apply(ownName);
-    io.files().put(note, uuid.getBytes(UTF_8), Condition.IF_ABSENT);
-    return true;
+    RestNames.Entry entry = found.isPresent() ? found.get() : creation.apply(ownName);
+    io.files().put(note, noteOf(entry).getBytes(UTF_8), Condition.IF_ABSENT);
+    return Optional.of(entry.uuid());
+  }
+
+  /** A late copy of the creation makes a table of the same UUID, but with another file. */
+  private static String noteOf(RestNames.Entry entry) {
+    return entry.uuid() + " " + entry.file();
   }
 
   /**
@@ -85,8 +89,7 @@ final class NewEntry {
         // This may have answered a proxy's second copy of a rename that worked.
         throw new StoreException(StoreException.Kind.GIVEN_UP, String.valueOf(e.getMessage()), e);
       }
-      if (Stream.of(RestNames.Kind.values())
-          .anyMatch(kind -> new RestNames(names.client(), kind).uuidAt(name).isPresent())) {
+      if (names.load(name).isPresent()) {
         withdraw();
       }
       throw e;
@@ -111,35 +114,48 @@ final class NewEntry {
   /** Whether a noted table has left the job's own name, other than by the job's own drop. */
   boolean mayHaveBeenPublished() {
     // Read first: another leader that withdraws the table notes that before it drops it.
-    Optional<String> own = ownUuid();
-    return openNotes().stream()
-        .map(this::uuidIn)
-        .anyMatch(noted -> !noted.equals(own) && !noted.equals(ownUuid()));
+    Optional<String> own = ownNote();
+    return notes(false)
+        .map(this::textOf)
+        .anyMatch(noted -> !noted.equals(own) && !noted.equals(ownNote()));
+  }
+
+  /** Whether the table of this UUID still has the job's own name, or was dropped under it. */
+  boolean isKeptBack(String uuid) {
+    // In this order, for the same reason.
+    Optional<String> own = ownNote();
+    return Stream.concat(
+            notes(false).map(this::textOf).filter(own::equals), notes(true).map(this::textOf))
+        .flatMap(Optional::stream)
+        .anyMatch(noted -> noted.startsWith(uuid));
   }
 
   /** For a job that has lost the name to another. */
   void withdraw() {
-    Optional<String> own = ownUuid();
-    openNotes().stream()
-        .filter(note -> uuidIn(note).equals(own))
+    Optional<String> own = ownNote();
+    notes(false)
+        .filter(note -> textOf(note).equals(own))
         .forEach(note -> job.io().files().put(note + WITHDRAWN, new byte[0], Condition.ALWAYS));
     drop();
   }
 
   /** Under any key, since a restore may have forgotten one. */
-  private List<String> openNotes() {
+  private Stream<String> notes(boolean withdrawn) {
     List<String> files =
         job.io().metadataFiles(job.root()).stream()
             .map(ObjectInfo::url)
             .filter(job::isManifest)
             .toList();
     return files.stream()
-        .filter(url -> url.endsWith(CREATED) && !files.contains(url + WITHDRAWN))
-        .toList();
+        .filter(url -> url.endsWith(CREATED) && files.contains(url + WITHDRAWN) == withdrawn);
   }
 
-  private Optional<String> uuidIn(String note) {
+  private Optional<String> textOf(String note) {
     return job.io().files().get(note).map(file -> new String(file.bytes(), UTF_8));
+  }
+
+  private Optional<String> ownNote() {
+    return names.load(ownName).map(NewEntry::noteOf);
   }
 
   private Optional<String> ownUuid() {

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.RESTResponse;
 import org.apache.iceberg.rest.ResourcePaths;
@@ -12,6 +13,8 @@ import org.apache.iceberg.rest.requests.RenameTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.apache.iceberg.rest.responses.LoadViewResponse;
+import org.apache.iceberg.view.ViewMetadata;
+import org.jspecify.annotations.Nullable;
 
 /** The calls that a REST catalog has alike for its tables and for its views. */
 record RestNames(CatalogClient client, Kind kind) {
@@ -20,8 +23,20 @@ record RestNames(CatalogClient client, Kind kind) {
     VIEW
   }
 
-  /** A table or a view. */
-  record Entry(String uuid, Receipts receipts) {}
+  /** A table or a view, and the file of its current metadata. */
+  record Entry(String uuid, @Nullable String file, Receipts receipts) {
+    static Entry of(TableMetadata table) {
+      return new Entry(
+          String.valueOf(table.uuid()), table.metadataFileLocation(), Receipts.of(table));
+    }
+
+    static Entry of(ViewMetadata view) {
+      return new Entry(
+          view.uuid(),
+          view.metadataFileLocation(),
+          Receipts.parse(view.properties().get(Receipts.KEY)));
+    }
+  }
 
   /** A name that Daybreak makes up has these for a text of any length and spelling. */
   static String digitsOf(String text) {
@@ -34,17 +49,8 @@ record RestNames(CatalogClient client, Kind kind) {
 
   Optional<Entry> load(TableIdentifier name) {
     return switch (kind) {
-      case TABLE ->
-          client
-              .load(name)
-              .map(LoadedTable::metadata)
-              .map(table -> new Entry(String.valueOf(table.uuid()), Receipts.of(table)));
-      case VIEW ->
-          client
-              .loadView(name)
-              .map(
-                  view ->
-                      new Entry(view.uuid(), Receipts.parse(view.properties().get(Receipts.KEY))));
+      case TABLE -> client.load(name).map(LoadedTable::metadata).map(Entry::of);
+      case VIEW -> client.loadView(name).map(Entry::of);
     };
   }
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.UpdateRequirements;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -71,16 +72,16 @@ final class RestView implements Slot<ViewMetadata> {
             .viewVersion(view.currentVersion())
             .properties(RESTUtil.merge(view.properties(), receipts.updated()));
     NewEntry entry = newEntry(view.location(), attempt);
-    if (entry.create(
+    Function<TableIdentifier, RestNames.Entry> creation =
         own ->
-            client
-                .post(
-                    paths -> paths.views(own.namespace()),
-                    request.name(own.name()).build(),
-                    LoadViewResponse.class)
-                .metadata()
-                .uuid(),
-        NextVersion.uuidOf(attempt.job()))) {
+            RestNames.Entry.of(
+                client
+                    .post(
+                        paths -> paths.views(own.namespace()),
+                        request.name(own.name()).build(),
+                        LoadViewResponse.class)
+                    .metadata());
+    if (entry.create(creation, NextVersion.uuidOf(attempt.job())).isPresent()) {
       entry.publish();
     } else if (!look().receipts().has(attempt.job())) {
       throw Attempt.unknown(name.toString());
@@ -89,13 +90,11 @@ final class RestView implements Slot<ViewMetadata> {
 
   @Override
   public void giveUpCreation(String folder, Attempt attempt) {
-    if (attempt.mayHaveActed()) {
-      NewEntry entry = newEntry(folder, attempt);
-      if (entry.mayHaveBeenPublished()) {
-        throw Attempt.unknown(name.toString());
-      }
-      entry.withdraw();
+    NewEntry entry = newEntry(folder, attempt);
+    if (entry.mayHaveBeenPublished()) {
+      throw Attempt.unknown(name.toString());
     }
+    entry.withdraw();
   }
 
   private void replace(ViewMetadata base, ViewMetadata view, MetadataUpdate receipts) {
