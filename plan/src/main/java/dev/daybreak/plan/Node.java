@@ -194,7 +194,21 @@ public sealed interface Node {
     }
   }
 
-  /** Some columns of the definition of the enclosing {@link Let} with this id. */
+  /**
+   * The rows of a query that reads itself, level by level, until a level is empty. All inputs match
+   * the outputs, which are new symbols, by position and type.
+   *
+   * @param next makes a level from the one before, which it reads as a {@link Shared} or a {@link
+   *     Use} with this id
+   * @param earlier the levels before the current one, which the stager has stored
+   */
+  record Recursion(
+      int id, Node current, Node next, List<Node> earlier, int mostLevels, List<Symbol> outputs)
+      implements Node {}
+
+  /**
+   * Some columns of the definition of the enclosing {@link Let} or {@link Recursion} with this id.
+   */
   record Use(int id, List<Symbol> outputs) implements Node {}
 
   /**

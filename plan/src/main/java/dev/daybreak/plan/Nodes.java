@@ -18,6 +18,7 @@ public final class Nodes {
       case Node.Join join -> List.of(join.left(), join.right());
       case Node.Union union -> union.inputs();
       case Node.KeyFilter filter -> List.of(filter.input(), filter.filter());
+      case Node.Recursion n -> concat(List.of(n.current(), n.next()), n.earlier());
       case Node.Let let -> List.of(let.definition(), let.body());
       case Node.Scan _, Node.Read _, Node.Values _, Node.Use _ -> List.of();
     };
@@ -43,6 +44,14 @@ public final class Nodes {
       case Node.Join n ->
           new Node.Join(n.kind(), in.getFirst(), in.getLast(), n.keys(), n.residual(), n.outputs());
       case Node.KeyFilter n -> new Node.KeyFilter(in.getFirst(), n.keys(), in.getLast());
+      case Node.Recursion n ->
+          new Node.Recursion(
+              n.id(),
+              in.get(0),
+              in.get(1),
+              List.copyOf(in.subList(2, in.size())),
+              n.mostLevels(),
+              n.outputs());
       case Node.Let n -> new Node.Let(n.id(), in.getFirst(), in.getLast());
       case Node.Union n -> new Node.Union(in, n.outputs());
       case Node.Scan _, Node.Read _, Node.Values _, Node.Use _ -> node;

@@ -117,6 +117,7 @@ public final class Explain {
               + (n.offset() == 0 ? "" : " offset " + n.offset());
       case Node.Union _ -> "Union all";
       case Node.Shared n -> "Subquery " + n.id();
+      case Node.Recursion n -> "Recursive subquery " + n.id();
       case Node.Let n -> "With subquery " + n.id();
       case Node.Use n -> "Subquery " + n.id();
       case Node.BuildKeyFilter n -> "Key filter of " + list(n.keys());

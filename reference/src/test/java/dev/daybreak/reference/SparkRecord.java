@@ -59,7 +59,7 @@ final class SparkRecord {
     return cases;
   }
 
-  private static Stream<String> templates(String line) {
+  static Stream<String> templates(String line) {
     Matcher each = EACH.matcher(line);
     return !each.find()
         ? Stream.of(line)

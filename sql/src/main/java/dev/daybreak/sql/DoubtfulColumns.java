@@ -101,6 +101,8 @@ final class DoubtfulColumns {
         }
       }
       case Node.Union union -> union.inputs().forEach(in -> flow(in.outputs(), union.outputs()));
+      case Node.Recursion loop ->
+          Nodes.inputs(loop).forEach(in -> flow(in.outputs(), loop.outputs()));
       case Node.Shared shared -> flow(shared.input().outputs(), shared.outputs());
       case Node.Sort sort -> sortedBy(sort.order());
       case Node.Join join -> {

@@ -67,6 +67,8 @@ final class MixedUnits {
       case Node.Project project -> flow(project.exprs(), project.outputs());
       case Node.Expand expand -> expand.projections().forEach(row -> flow(row, expand.outputs()));
       case Node.Union union -> union.inputs().forEach(in -> flow(in.outputs(), union.outputs()));
+      case Node.Recursion loop ->
+          Nodes.inputs(loop).forEach(in -> flow(in.outputs(), loop.outputs()));
       case Node.Shared shared -> flow(shared.input().outputs(), shared.outputs());
       case Node.Join join -> {
         join.keys().forEach(key -> meet(originOf(key.left()), originOf(key.right())));

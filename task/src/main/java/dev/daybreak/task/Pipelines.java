@@ -141,7 +141,7 @@ final class Pipelines {
         yield new StreamSequence(
             branches.size(), index -> open(branches.get(index), lane), () -> {});
       }
-      case Node.Let _, Node.Use _ -> throw unstaged(node);
+      case Node.Let _, Node.Use _, Node.Recursion _ -> throw unstaged(node);
     };
   }
 

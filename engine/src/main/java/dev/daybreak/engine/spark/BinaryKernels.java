@@ -38,6 +38,8 @@ final class BinaryKernels {
         });
     kernels.define(
         "strict unbase64", args -> Base64.getDecoder().decode(args.text(0).replaceAll("\\s", "")));
+    kernels.define("lpad", args -> padded(args, true));
+    kernels.define("rpad", args -> padded(args, false));
     kernels.define("sha2", BinaryKernels::sha2);
     kernels.define("encode", BinaryKernels::encode);
     kernels.define("decode", BinaryKernels::decode);
@@ -51,6 +53,21 @@ final class BinaryKernels {
           return Arrays.copyOfRange(
               bytes, start, Math.clamp(from + args.whole(2), start, bytes.length));
         });
+  }
+
+  private static byte[] padded(Args args, boolean before) {
+    byte[] value = args.bytes(0);
+    byte[] padding = args.bytes(2);
+    int length =
+        Math.clamp(args.whole(1), 0, padding.length == 0 ? value.length : Integer.MAX_VALUE);
+    args.requireRoom(length);
+    byte[] padded = new byte[length];
+    int kept = Math.min(length, value.length);
+    System.arraycopy(value, 0, padded, before ? length - kept : 0, kept);
+    for (int i = 0; i < length - kept; i++) {
+      padded[before ? i : kept + i] = padding[i % padding.length];
+    }
+    return padded;
   }
 
   private static @Nullable String sha2(Args args) {

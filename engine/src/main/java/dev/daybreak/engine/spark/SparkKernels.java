@@ -28,6 +28,8 @@ public final class SparkKernels {
     NumberKernels.define(this);
     TextKernels.define(this);
     BinaryKernels.define(this);
+    BitmapKernels.define(this);
+    CipherKernels.define(this);
     PatternKernels.define(this);
     TimeKernels.define(this);
     NumberFormats.define(this);

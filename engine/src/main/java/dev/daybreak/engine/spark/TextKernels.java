@@ -2,6 +2,7 @@ package dev.daybreak.engine.spark;
 
 import dev.daybreak.engine.nested.NestedReader;
 import dev.daybreak.plan.Type;
+import java.text.BreakIterator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -22,6 +23,7 @@ final class TextKernels {
     kernels.define("reverse", args -> new StringBuilder(args.text(0)).reverse().toString());
     kernels.define("initcap", TextKernels::capitalised);
     kernels.define("substring_index", TextKernels::beforeDelimiter);
+    kernels.define("sentences", TextKernels::sentences);
     kernels.define("locate", TextKernels::locate);
     kernels.define("soundex", args -> soundex(args.text(0)));
     kernels.define(
@@ -50,6 +52,28 @@ final class TextKernels {
                   + word.substring(word.offsetByCodePoints(0, 1)));
     }
     return words.toString();
+  }
+
+  /** Of a text, a language and a country. Each sentence is a list of its words. */
+  private static List<List<String>> sentences(Args args) {
+    Locale locale = Locale.of(args.text(1), args.text(2));
+    BreakIterator words = BreakIterator.getWordInstance(locale);
+    return pieces(args.text(0), BreakIterator.getSentenceInstance(locale)).stream()
+        .map(
+            sentence ->
+                pieces(sentence, words).stream()
+                    .filter(word -> Character.isLetterOrDigit(word.charAt(0)))
+                    .toList())
+        .toList();
+  }
+
+  private static List<String> pieces(String text, BreakIterator breaks) {
+    List<String> pieces = new ArrayList<>();
+    breaks.setText(text);
+    for (int start = 0; breaks.next() != BreakIterator.DONE; start = breaks.current()) {
+      pieces.add(text.substring(start, breaks.current()));
+    }
+    return pieces;
   }
 
   /** Occurrences of the delimiter may overlap. */

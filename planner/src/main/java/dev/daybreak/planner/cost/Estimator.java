@@ -50,6 +50,8 @@ public final class Estimator {
   /** Says what the tree's shared queries are. */
   public void learn(Node tree) {
     Nodes.find(tree, Node.Let.class).forEach(let -> definitions.put(let.id(), let.definition()));
+    Nodes.find(tree, Node.Recursion.class)
+        .forEach(loop -> definitions.put(loop.id(), loop.current()));
   }
 
   /** Says what a stage wrote, or is expected to. */
@@ -167,6 +169,7 @@ public final class Estimator {
       case Node.Read n -> read(n);
       case Node.Use n -> of(Objects.requireNonNull(definitions.get(n.id())));
       case Node.Let n -> of(n.body());
+      case Node.Recursion n -> compute(new Node.Union(Nodes.inputs(n), n.outputs()));
       case Node.Values n -> new Estimate(Math.max(1, n.rows().size()), Map.of());
       case Node.Filter n -> Selectivity.filter(of(n.input()), n.conjuncts());
       case Node.Project n -> project(of(n.input()), n.outputs(), n.exprs());

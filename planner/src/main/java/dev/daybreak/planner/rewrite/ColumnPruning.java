@@ -103,6 +103,7 @@ public final class ColumnPruning {
         usedOfDefinition.computeIfAbsent(n.id(), _ -> new HashSet<>()).addAll(kept);
         yield new Node.Use(n.id(), kept);
       }
+      case Node.Recursion n -> Nodes.mapInputs(n, input -> prune(input, input.outputs()));
       case Node.Let n -> {
         Node body = prune(n.body(), kept);
         Set<Symbol> used = usedOfDefinition.get(n.id());

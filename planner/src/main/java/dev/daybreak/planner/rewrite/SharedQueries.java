@@ -56,6 +56,14 @@ public final class SharedQueries {
   }
 
   private Node replace(Node node) {
+    if (node instanceof Node.Recursion recursion) {
+      // Its current level is a definition only within it.
+      Node current = replace(recursion.current());
+      definitions.put(recursion.id(), current);
+      Node next = replace(recursion.next());
+      definitions.remove(recursion.id());
+      return Nodes.withInputs(recursion, List.of(current, next));
+    }
     if (!(node instanceof Node.Shared(int id, Node input, List<Symbol> outputs))) {
       return Nodes.mapInputs(node, this::replace);
     }

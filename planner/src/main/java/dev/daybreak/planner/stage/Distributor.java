@@ -48,6 +48,7 @@ public final class Distributor {
       case Node.Join n -> new JoinStaging(cutter, this).visit(n, wanted);
       case Node.Union n -> union(n);
       case Node.Let n -> let(n);
+      case Node.Recursion n -> new RecursionLevels(cutter, this).visit(n);
       case Node.KeyFilter n -> keyFilter(n);
       case Node.Unary n -> {
         Flow input = visit(n.input(), wanted);

@@ -31,6 +31,7 @@ public boolean spark;
 }
 
 script : statement? (';' statement?)* EOF ;
+execute : WORD WORD expr (INTO name (',' name)*)? (USING ('(' items ')' | items))? EOF ;
 wholePath : path EOF ;
 wholeType : type EOF ;
 wholeFields : fields EOF ;
@@ -141,7 +142,8 @@ functionOption : comment | LANGUAGE word | NOT? DETERMINISTIC | CONTAINS SQL | R
 query : with? queryTerm queryRest ;
 bareQuery : (with queryTerm | simpleQuery) queryRest ;
 with : WITH RECURSIVE? namedQuery (',' namedQuery)* ;
-namedQuery : name names? (AS (NOT? MATERIALIZED)?)? '(' query ')' ;
+namedQuery : name names? levelLimit? (AS (NOT? MATERIALIZED)?)? '(' query ')' ;
+levelLimit : WORD WORD WORD NUMBER ;
 queryTerm : simpleQuery | '(' query ')' ;
 queryRest : (setOperator queryTerm)* orderBy? placement* rowLimit* ;
 setOperator : kind=(UNION | INTERSECT | EXCEPT | MINUS) (ALL | DISTINCT)? (BY NAME)? ;

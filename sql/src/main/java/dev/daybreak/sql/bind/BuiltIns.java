@@ -24,7 +24,7 @@ public final class BuiltIns {
 
   public static Dialect dialectOf(Origin origin) {
     return origin.spark() instanceof SparkSettings spark
-        ? new SparkDialect(spark.ansi(), spark.zone())
+        ? new SparkDialect(spark.ansi(), spark.zone(), spark.lastKeyWins())
         : Dialect.DUCKDB;
   }
 

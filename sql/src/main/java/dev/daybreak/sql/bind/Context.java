@@ -21,6 +21,7 @@ import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Nested;
 import dev.daybreak.sql.scalar.TimeFunctions;
 import dev.daybreak.sql.scalar.Unrounded;
+import dev.daybreak.sql.scalar.spark.SparkDialect;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Limits;
@@ -28,6 +29,7 @@ import dev.daybreak.sql.syntax.Origin;
 import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.SparkSettings;
 import dev.daybreak.sql.syntax.SqlText;
+import dev.daybreak.sql.syntax.TableNames;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
@@ -79,6 +81,10 @@ final class Context {
   int expressionDepth;
 
   int expressionsBound;
+
+  /** Spark reads this setting as a query runs, so the statement's holds within views too. */
+  private final boolean lastKeyWins;
+
   private ZonedDateTime now;
   private long size;
 
@@ -91,6 +97,7 @@ final class Context {
     this.tables = tables;
     this.variables = script.variables();
     this.now = now;
+    this.lastKeyWins = script.origin().spark() instanceof SparkSettings own && own.lastKeyWins();
     enter(script.origin());
   }
 
@@ -110,7 +117,10 @@ final class Context {
     origin = other;
     text = other.text();
     spark = settings != null;
-    dialect = BuiltIns.dialectOf(other);
+    dialect =
+        settings == null
+            ? Dialect.DUCKDB
+            : new SparkDialect(settings.ansi(), settings.zone(), lastKeyWins);
     now = settings == null ? now : now.withZoneSameInstant(settings.zone());
   }
 
@@ -126,6 +136,7 @@ final class Context {
           TimeFunctions.clock(name, LocalDateTime.ofInstant(now.toInstant(), ZoneOffset.UTC));
       case "current_database", "current_schema" ->
           Optional.of(Literal.of(requireNonNullElse(origin.namespace(), "default")));
+      case "current_catalog" -> Optional.of(Literal.of(TableNames.CATALOG));
       case "unix_timestamp" -> Optional.of(Build.bigint(now.toEpochSecond()));
       default -> Optional.empty();
     };

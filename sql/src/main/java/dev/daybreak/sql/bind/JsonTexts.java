@@ -82,6 +82,9 @@ public final class JsonTexts {
     if (original instanceof Node.Shared shared) {
       return carryShared(shared);
     }
+    if (original instanceof Node.Recursion) {
+      return Nodes.mapInputs(original, input -> Nodes.select(carry(input), input.outputs()));
+    }
     Node node =
         Trees.mapExprs(Nodes.mapInputs(original, this::carry), expr -> supplied(expr, expr));
     return switch (node) {

@@ -287,9 +287,10 @@ final class Pivots {
         yield context.spark ? "{" + String.join(", ", parts) + "}" : String.join("_", parts);
       }
       case Text text -> text.value();
+      case Cast typed when context.spark && typed.literal() -> nameOf(typed.value());
       case Truth truth -> Boolean.toString(truth.value());
       case Null _ when context.spark -> "null";
-      default -> context.spark ? SparkColumnNames.of(entry, _ -> true) : ColumnNames.of(entry);
+      default -> context.spark ? SparkColumnNames.of(entry, Name::parts) : ColumnNames.of(entry);
     };
   }
 }

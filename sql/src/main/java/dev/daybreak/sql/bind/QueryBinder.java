@@ -93,6 +93,11 @@ public final class QueryBinder {
         () ->
             switch (query) {
               case Query.With with -> bind(with.body(), tail, declare(with, scope));
+              case Query.Block select when context.spark && SessionWindows.isIn(select) -> {
+                var sessions = new SessionWindows(context, select);
+                yield new SelectBinder(context, sessions.addTo(from(select, scope), scope), scope)
+                    .bind(sessions.overColumn(), tail);
+              }
               case Query.Block select ->
                   new SelectBinder(context, from(select, scope), scope).bind(select, tail);
               case Query _ when tail != null -> {
@@ -121,7 +126,13 @@ public final class QueryBinder {
     Scope declared = scope;
     for (Query.Definition item : TableNames.items(with, text)) {
       boolean repeated = TableNames.timesRead(with, item.name()) > 1;
-      declared = declared.with(item.name(), new WithQuery(context, item, declared, repeated));
+      boolean recurs = with.recursive() && TableNames.timesRead(item.query(), item.name()) > 0;
+      declared =
+          declared.with(
+              item.name(),
+              recurs
+                  ? new RecursiveQuery(context, item).bind(declared)
+                  : new WithQuery(context, item, declared, repeated));
     }
     return declared;
   }

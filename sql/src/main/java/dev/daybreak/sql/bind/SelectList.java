@@ -4,6 +4,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.sql.bind.Keys.Key;
+import dev.daybreak.sql.scalar.Nested;
 import dev.daybreak.sql.scalar.Ordering;
 import dev.daybreak.sql.syntax.ColumnNames;
 import dev.daybreak.sql.syntax.Expression;
@@ -77,7 +78,7 @@ final class SelectList {
     switch (item) {
       case Star star -> {
         List<Column> kept = new ArrayList<>(expand(star));
-        star.excluded().forEach(name -> kept.remove(indexIn(kept, name)));
+        star.excluded().forEach(name -> exclude(kept, name));
         replace(kept, star.replaced());
       }
       case Aliased(var _, var written, var alias) -> {
@@ -113,13 +114,7 @@ final class SelectList {
       }
       case Expression _ when exprs.context.spark -> {
         Expr value = exprs.bind(item);
-        put(
-            Column.of(
-                SparkColumnNames.of(
-                    item,
-                    name -> name.isSimple() || !Scope.EMPTY.nested(from).matching(name).isEmpty()),
-                value),
-            item);
+        put(Column.of(SparkColumnNames.of(item, this::withoutTable), value), item);
       }
       default -> {
         Expr value = exprs.bind(item);
@@ -141,6 +136,26 @@ final class SelectList {
           ErrorCode.LIMIT_EXCEEDED,
           item,
           "A SELECT may have %d columns at most.".formatted(Limits.COLUMNS));
+    }
+  }
+
+  /** Leaves out a column, or in Spark a field, as in {@code EXCEPT (address.geo)}. */
+  private void exclude(List<Column> kept, Name name) {
+    List<String> parts = name.parts();
+    int length = parts.size();
+    while (exprs.context.spark
+        && length > 1
+        && Scope.EMPTY
+            .nested(from)
+            .matching(new Name(name.at(), parts.subList(0, length)))
+            .isEmpty()) {
+      length--;
+    }
+    int place = indexIn(kept, new Name(name.at(), parts.subList(0, length)));
+    List<String> field = parts.subList(length, parts.size());
+    Column column = kept.remove(place);
+    if (!field.isEmpty()) {
+      kept.add(place, column.with(text.at(name, () -> Nested.without(column.value(), field))));
     }
   }
 
@@ -184,6 +199,20 @@ final class SelectList {
     return overRows == null || exprs.usesAggregate(value) || exprs.usesWindow(value)
         ? value
         : overRows.columns.get(columns.size() - 1).value();
+  }
+
+  /** The parts of a name from its column on: {@code t.address.city} is {@code address.city}. */
+  private List<String> withoutTable(Name name) {
+    List<String> parts = name.parts();
+    int column = parts.size() - 1;
+    while (column > 0
+        && Scope.EMPTY
+            .nested(from)
+            .matching(new Name(name.at(), parts.subList(0, column + 1)))
+            .isEmpty()) {
+      column--;
+    }
+    return parts.subList(column, parts.size());
   }
 
   /** Binds a key of GROUP BY. One that repeats an output column is that column. */

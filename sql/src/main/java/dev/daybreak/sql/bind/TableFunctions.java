@@ -67,7 +67,12 @@ final class TableFunctions {
                   "The table function %s is not supported. To read files, give --table NAME=URL, and write the name here."
                       .formatted(call.name())));
     }
-    return series(call, exprs);
+    // Spark's fourth argument is a number of partitions.
+    return series(
+        context.spark && call.args().size() == 4
+            ? call.with(call.name(), call.args().subList(0, 3))
+            : call,
+        exprs);
   }
 
   private Table series(Invocation call, ExprBinder exprs) {

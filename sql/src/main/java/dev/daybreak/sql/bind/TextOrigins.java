@@ -68,6 +68,7 @@ final class TextOrigins {
       case Node.Project n -> flow(n.exprs(), n.outputs());
       case Node.Expand n -> n.projections().forEach(row -> flow(row, n.outputs()));
       case Node.Union n -> n.inputs().forEach(input -> flow(input.outputs(), n.outputs()));
+      case Node.Recursion n -> Nodes.inputs(n).forEach(input -> flow(input.outputs(), n.outputs()));
       case Node.Shared n -> flow(n.input().outputs(), n.outputs());
       case Node.Aggregate n ->
           n.calls().forEach(call -> pick(call.function(), call.args(), call.output()));

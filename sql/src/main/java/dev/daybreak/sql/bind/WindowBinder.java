@@ -105,6 +105,10 @@ final class WindowBinder {
     if (exprs.context.spark && args.size() == 3 && !Literals.isUntypedNull(args.getFirst())) {
       args = List.of(args.get(0), args.get(1), exprs.context.cast(args.get(2), args.get(0).type()));
     }
+    if (exprs.context.spark && call.name().endsWith("rank")) {
+      // Hive's rank(x) ranks by the window's order all the same.
+      args = List.of();
+    }
     Expr result = bind(function, new Arguments(call.name(), args), spec, call.ignoreNulls());
     if (exprs.context.spark && call.name().matches("row_number|rank|dense_rank|ntile")) {
       return Coercion.to(Type.INTEGER, result);

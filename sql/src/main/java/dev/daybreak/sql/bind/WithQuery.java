@@ -38,6 +38,13 @@ final class WithQuery {
         new Table(copied ? Trees.withTiesSettled(rows) : rows, query.columns(), query.order());
   }
 
+  /** Of rows that use no outer query's columns, and have no order. */
+  WithQuery(Context context, int id, Table table) {
+    this.context = context;
+    this.id = id;
+    this.table = table;
+  }
+
   Table use() {
     Node node = table.node();
     Trees.charge(node, context);
@@ -75,6 +82,9 @@ final class WithQuery {
   }
 
   private static void countUses(Node node, Multiset<Integer> uses) {
+    if (node instanceof Node.Recursion recursion) {
+      uses.add(recursion.id());
+    }
     if (!(node instanceof Node.Shared shared) || uses.add(shared.id(), 1) == 0) {
       Nodes.inputs(node).forEach(input -> countUses(input, uses));
     }

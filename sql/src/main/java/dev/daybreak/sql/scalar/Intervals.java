@@ -191,7 +191,7 @@ public final class Intervals {
     return Call.of(Function.REINTERPRET, type, value);
   }
 
-  static Expr withMonths(Expr interval, Expr months) {
+  public static Expr withMonths(Expr interval, Expr months) {
     return Call.of(Function.ADD_MONTHS, interval.type(), interval, months);
   }
 

@@ -13,6 +13,7 @@ import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.syntax.Names;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -57,6 +58,21 @@ public final class Nested {
           ErrorCode.UNKNOWN_NAME, "There is no field \"%s\" in %s.".formatted(name, struct.type()));
     }
     return NestedExprs.field(struct, position);
+  }
+
+  /** A struct less the field at the end of a path of names. As in Spark, it is never null. */
+  public static Expr without(Expr struct, List<String> path) {
+    int position = NestedExprs.fieldPosition((Call) field(struct, path.getFirst()));
+    List<String> names = new ArrayList<>();
+    List<Expr> values = new ArrayList<>();
+    for (int i = 0; i < struct.type().children().size(); i++) {
+      Expr value = NestedExprs.field(struct, i);
+      if (i != position || path.size() > 1) {
+        names.add(struct.type().children().get(i).name());
+        values.add(i == position ? without(value, path.subList(1, path.size())) : value);
+      }
+    }
+    return struct(names, values);
   }
 
   /** Where a struct has the field of this name, or -1. */

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 
 /** Quantiles rank a group's rows and then pick by rank, so they spill as a window does. */
-final class Quantiles {
+public final class Quantiles {
   /**
    * The digits of a fraction that count between two decimals. The widest leave room for the least.
    */
@@ -24,7 +24,7 @@ final class Quantiles {
   private Quantiles() {}
 
   /** The second argument of a quantile. */
-  static BigDecimal fraction(Arguments args) {
+  public static BigDecimal fraction(Arguments args) {
     if (Literals.constant(args.real(1), args.describe(1)) instanceof Literal.Real real
         && real.value() >= 0
         && real.value() <= 1) {

@@ -45,6 +45,8 @@ final class CallReader {
           "timestampdiff",
           "datediff",
           "timestampdiff",
+          "timediff",
+          "timestampdiff",
           "timestampdiff",
           "timestampdiff");
 

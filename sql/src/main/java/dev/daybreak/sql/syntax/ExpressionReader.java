@@ -268,7 +268,7 @@ final class ExpressionReader {
       case ExtractContext rule ->
           Invocation.function(
               at,
-              "date_part",
+              terminals.spark() ? "extract" : "date_part",
               List.of(
                   rule.name() == null
                       ? terminals.string(rule.string())

@@ -7,13 +7,16 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.antlr.v4.runtime.Token;
 
-/** Puts the values of variables into Spark's {@code IDENTIFIER(...)}, which is read as a name. */
+/**
+ * Puts the values of variables where Spark reads them as SQL: in IDENTIFIER and EXECUTE IMMEDIATE.
+ */
 public final class Identifiers {
   private Identifiers() {}
 
   /** Takes the text of each variable that has one, by its folded name. */
   public static StatementText fill(
-      StatementText statement, Function<String, Optional<String>> variables) {
+      StatementText written, Function<String, Optional<String>> variables) {
+    StatementText statement = ExecuteImmediate.unwrap(written, variables);
     String sql = statement.sql();
     if (!Ascii.toLowerCase(sql).contains("identifier")) {
       return statement;

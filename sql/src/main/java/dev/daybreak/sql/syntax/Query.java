@@ -95,6 +95,18 @@ public sealed interface Query extends Statement {
     }
   }
 
-  /** A query that WITH names. */
-  record Definition(Position at, String name, List<Name> columns, Query query) implements Syntax {}
+  /**
+   * A query that WITH names.
+   *
+   * @param mostLevels if it reads itself
+   */
+  record Definition(Position at, String name, List<Name> columns, Query query, int mostLevels)
+      implements Syntax {
+    /** As in Spark. */
+    static final int USUAL_LEVELS = 100;
+
+    public Definition(Position at, String name, List<Name> columns, Query query) {
+      this(at, name, columns, query, USUAL_LEVELS);
+    }
+  }
 }

@@ -9,6 +9,7 @@ import dev.daybreak.sql.grammar.SqlParser.GroupingItemContext;
 import dev.daybreak.sql.grammar.SqlParser.ItemContext;
 import dev.daybreak.sql.grammar.SqlParser.ItemsContext;
 import dev.daybreak.sql.grammar.SqlParser.LateralViewContext;
+import dev.daybreak.sql.grammar.SqlParser.LevelLimitContext;
 import dev.daybreak.sql.grammar.SqlParser.NamedQueryContext;
 import dev.daybreak.sql.grammar.SqlParser.NamesContext;
 import dev.daybreak.sql.grammar.SqlParser.OrderItemContext;
@@ -99,9 +100,21 @@ final class QueryReader {
               Position.of(named),
               terminals.word(named.name()),
               terminals.names(named.names()),
-              query(named.query())));
+              query(named.query()),
+              mostLevels(named.levelLimit())));
     }
     return definitions;
+  }
+
+  private int mostLevels(@Nullable LevelLimitContext rule) {
+    if (rule == null) {
+      return Query.Definition.USUAL_LEVELS;
+    }
+    if (!rule.getText().matches("(?i)MAXRECURSIONLEVEL\\d{1,9}")) {
+      throw text.malformed(
+          Position.of(rule), "Write AS here, or MAX RECURSION LEVEL and a number.");
+    }
+    return Integer.parseInt(rule.NUMBER().getText());
   }
 
   /**

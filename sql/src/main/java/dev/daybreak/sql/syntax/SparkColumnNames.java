@@ -1,6 +1,7 @@
 package dev.daybreak.sql.syntax;
 
 import com.google.common.collect.Streams;
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.sql.syntax.Expression.Aliased;
 import dev.daybreak.sql.syntax.Expression.AliasedColumns;
 import dev.daybreak.sql.syntax.Expression.Case;
@@ -24,7 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Names an output column that has no alias, as Spark does for the everyday expressions. */
@@ -46,6 +47,19 @@ public final class SparkColumnNames {
           Map.entry("lag/2", ", NULL"),
           Map.entry("lead/2", ", NULL"),
           Map.entry("percentile/2", ", 1"),
+          Map.entry("from_unixtime/1", ", yyyy-MM-dd HH:mm:ss"),
+          Map.entry("unix_timestamp/1", ", yyyy-MM-dd HH:mm:ss"),
+          Map.entry("months_between/2", ", true"),
+          Map.entry("lpad/2", ",  "),
+          Map.entry("rpad/2", ",  "),
+          Map.entry("replace/2", ", "),
+          Map.entry("locate/2", ", 1"),
+          Map.entry("overlay/3", ", -1"),
+          Map.entry("regexp_instr/2", ", 0"),
+          Map.entry("regexp_extract_all/2", ", 1"),
+          Map.entry("str_to_map/1", ", ,, :"),
+          Map.entry("listagg/1", ", NULL"),
+          Map.entry("string_agg/1", ", NULL"),
           Map.entry("percentile_approx/2", ", 10000"));
 
   private static final Set<String> CASTS =
@@ -63,14 +77,39 @@ public final class SparkColumnNames {
           "date",
           "timestamp");
 
-  private final Predicate<Name> isColumn;
+  private static final Pattern IN_CAPITALS =
+      Pattern.compile(
+          "a?(sin|cos|tan)h?|atan2|cot|sec|csc|ceil|floor|power|log(2|10|1p)?|exp(m1)?|sqrt|cbrt|hypot|degrees|radians|signum|e|pi"
+              + "|(dense_|percent_)?rank|rlike|regexp(_like)?");
 
-  private SparkColumnNames(Predicate<Name> isColumn) {
-    this.isColumn = isColumn;
+  /** Spark prints only their first argument. */
+  private static final Pattern HIDE_OPTIONS =
+      Pattern.compile("(first|last)(_value)?|any_value|(from|to)_(json|csv)");
+
+  private static final Map<String, String> SYNONYMS =
+      Map.of(
+          "array_agg",
+          "collect_list",
+          "dateadd",
+          "date_add",
+          "curdate",
+          "current_date",
+          "current_database",
+          "current_schema");
+  private static final String PARAMETER = "namedlambdavariable()";
+
+  private final java.util.function.Function<Name, List<String>> path;
+
+  private SparkColumnNames(java.util.function.Function<Name, List<String>> path) {
+    this.path = path;
   }
 
-  /** A cast keeps the name of a column, but not that of a field. */
-  public static String of(Expression node, Predicate<Name> isColumn) {
+  /**
+   * A cast keeps the name of a column, but not that of a field.
+   *
+   * @param path gives a name's column, and then its fields
+   */
+  public static String of(Expression node, java.util.function.Function<Name, List<String>> path) {
     Expression inner = node;
     while (inner instanceof Cast
         || (inner instanceof Invocation call
@@ -78,18 +117,18 @@ public final class SparkColumnNames {
             && CASTS.contains(call.name()))) {
       inner = (Expression) SyntaxTrees.children(inner).getFirst();
     }
-    return inner instanceof Name name && (inner.equals(node) || isColumn.test(name))
-        ? name.last()
+    return inner instanceof Name name && (inner.equals(node) || path.apply(name).size() == 1)
+        ? name.last().replaceFirst("^current_(date|timestamp)$", "$0()")
         : node instanceof Member field
                 && field.owner() instanceof Invocation call
                 && call.name().equals("window")
             ? field.name()
-            : new SparkColumnNames(isColumn).print(node);
+            : new SparkColumnNames(path).print(node);
   }
 
   private String print(Expression node) {
     return switch (node) {
-      case Name name -> isColumn.test(name) ? name.last() : name.toString();
+      case Name name -> String.join(".", path.apply(name));
       case Cast cast when cast.literal() -> "%s '%s'".formatted(cast.type(), print(cast.value()));
       case Text text -> text.value();
       case Numeral number -> number.written().replaceFirst("[A-Za-z]+$", "");
@@ -113,7 +152,12 @@ public final class SparkColumnNames {
               .formatted(
                   cast.lenient() ? "TRY_CAST" : "CAST",
                   print(cast.value()),
-                  cast.type().toString().replace(", ", ","));
+                  cast.type()
+                      .toString()
+                      .replace(", ", ",")
+                      .replace("LONG", "BIGINT")
+                      .replace("INTEGER", "INT")
+                      .replaceFirst("^DECIMAL$", "$0(10,0)"));
       case Member member -> print(member.owner()) + "." + member.name();
       case Aliased item -> print(item.value()) + " AS " + item.name();
       case AliasedColumns item -> print(item.generator());
@@ -129,7 +173,18 @@ public final class SparkColumnNames {
       case Subquery _ -> "scalarsubquery()";
       case Exists _ -> "exists()";
       case LikeAny test -> (test.all() ? "likeall(" : "likeany(") + print(test.value()) + ")";
-      case Expression.Lambda lambda -> "lambdafunction(" + print(lambda.body()) + ")";
+      case Expression.Lambda lambda ->
+          "lambdafunction(%s%s)"
+              .formatted(
+                  new SparkColumnNames(
+                          name ->
+                              lambda.parameters().contains(name.parts().getFirst())
+                                  ? Nodes.concat(
+                                      List.of(PARAMETER),
+                                      name.parts().subList(1, name.parts().size()))
+                                  : path.apply(name))
+                      .print(lambda.body()),
+                  (", " + PARAMETER).repeat(lambda.parameters().size()));
       case Star _, EveryColumn _, Quantified _ -> "*";
     };
   }
@@ -151,6 +206,10 @@ public final class SparkColumnNames {
       case "<>" -> negated(true, "(" + String.join(" = ", args) + ")");
       case "like" -> negated(not, String.join(" LIKE ", args));
       case "rlike" -> negated(not, "RLIKE(" + String.join(", ", args) + ")");
+      case "ilike" -> negated(not, "ilike(" + String.join(", ", args) + ")");
+      case "is distinct from", "is not distinct from" ->
+          negated(!word.contains("NOT"), "(" + String.join(" <=> ", args) + ")");
+      case "~" -> word + args.getFirst();
       case "between" -> negated(not, "between(" + String.join(", ", args) + ")");
       case "div" -> "(" + String.join(" div ", args) + ")";
       case "||" -> args.stream().collect(Collectors.joining(", ", "concat(", ")"));
@@ -172,13 +231,63 @@ public final class SparkColumnNames {
     if (call.name().equals("if")) {
       return "(IF(" + print(call.args()) + "))";
     }
-    return call.name()
+    if (call.name().matches("extract|datepart") && call.args().size() == 2) {
+      return "%s(%s FROM %s)"
+          .formatted(call.name(), print(call.args().getFirst()), print(call.args().getLast()));
+    }
+    if (CASTS.contains(call.name())) {
+      return print(call.args());
+    }
+    return (IN_CAPITALS.matcher(call.name()).matches()
+            ? call.name().toUpperCase(Locale.ROOT)
+            : SYNONYMS.getOrDefault(call.name(), call.name()))
         + "("
         + (call.distinct() ? "DISTINCT " : "")
-        + print(call.args())
+        + print(
+            HIDE_OPTIONS.matcher(call.name()).matches()
+                ? call.args().stream().limit(1).toList()
+                : call.args())
         + DEFAULTS.getOrDefault(call.name() + "/" + call.args().size(), "")
         + ")"
         + (call.filter() == null ? "" : " FILTER (WHERE " + print(call.filter()) + ")")
-        + (call.window() == null ? "" : " OVER ()");
+        + (call.window() == null ? "" : " OVER (" + printWindow(call) + ")");
+  }
+
+  private String printWindow(Invocation call) {
+    if (!(call.window() instanceof Window.Specification window)) {
+      return "";
+    }
+    String order =
+        window.order().stream()
+            .map(
+                key ->
+                    print(key.value())
+                        + (key.descending() ? " DESC" : " ASC")
+                        + (key.nullsFirst() ? " NULLS FIRST" : " NULLS LAST"))
+            .collect(Collectors.joining(", "));
+    return (window.partition().isEmpty() ? "" : "PARTITION BY " + print(window.partition()) + " ")
+        + (order.isEmpty() ? "" : "ORDER BY " + order + " ")
+        + (window.frame() instanceof Window.Frame(var rows, var start, var end)
+            ? "%s BETWEEN %s AND %s"
+                .formatted(rows ? "ROWS" : "RANGE", printBound(start), printBound(end))
+            : impliedFrame(call, !order.isEmpty()));
+  }
+
+  private String printBound(Window.Bound bound) {
+    return (bound.offset() == null ? "" : print(bound.offset()) + " ")
+        + bound.side().name().replace('_', ' ');
+  }
+
+  private String impliedFrame(Invocation call, boolean ordered) {
+    if (call.name().matches("lag|lead")) {
+      return "ROWS BETWEEN %1$s FOLLOWING AND %1$s FOLLOWING"
+          .formatted(
+              (call.name().equals("lag") ? "-" : "")
+                  + (call.args().size() < 2 ? "1" : print(call.args().get(1))));
+    }
+    return !ordered
+        ? "ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING"
+        : (call.name().matches(".*rank|row_number|ntile") ? "ROWS" : "RANGE")
+            + " BETWEEN UNBOUNDED PRECEDING AND CURRENT ROW";
   }
 }

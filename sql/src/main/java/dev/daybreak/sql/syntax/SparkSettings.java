@@ -9,9 +9,10 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** The settings of a script that change its answers. */
-public record SparkSettings(boolean ansi, ZoneId zone) {
+public record SparkSettings(boolean ansi, ZoneId zone, boolean lastKeyWins) {
   static final String ZONE = "spark.sql.session.timeZone";
   private static final String ANSI = "spark.sql.ansi.enabled";
+  private static final String REPEATED_KEYS = "spark.sql.mapKeyDedupPolicy";
 
   /** Other names are those of variables, or configure Spark's machines. */
   private static final Pattern MAY_CHANGE_ANSWERS =
@@ -22,7 +23,8 @@ public record SparkSettings(boolean ansi, ZoneId zone) {
           "spark\\.sql\\.((adaptive|cbo|codegen|exchange|inMemoryColumnarStorage|join|objectHashAggregate|optimizer|shuffle|statistics|ui|windowExec)\\..*"
               + "|autoBroadcastJoinThreshold|broadcastTimeout|constraintPropagation\\.enabled|debug\\.maxToStringFields"
               + "|(execution|planChangeLog|sources\\.(bucketing|v2\\.bucketing))\\..*|hive\\.(convertMetastore.*|metastorePartitionPruning|manageFilesourcePartitions)"
-              + "|iceberg\\.(vectorization\\.enabled|planning\\.preserve-data-grouping)|parquet\\.writeLegacyFormat|maxPlanStringLength"
+              + "|(csv|sources)\\.compression.*|pivotMaxValues|parquet\\.outputTimestampType|subexpressionElimination\\..*"
+              + "|iceberg\\.(vectorization\\.enabled|planning\\.preserve-data-grouping|distribution-mode|compression-.*|advisory-partition-size)|parquet\\.writeLegacyFormat|maxPlanStringLength"
               + "|files\\.(maxPartitionBytes|maxRecordsPerFile|openCostInBytes|m..PartitionNum)"
               + "|(parquet|orc)\\.(compression\\.codec|enableVectorizedReader|filterPushdown))");
 
@@ -41,8 +43,8 @@ public record SparkSettings(boolean ansi, ZoneId zone) {
           "true",
           "spark.sql.legacy.timeParserPolicy",
           "CORRECTED",
-          "spark.sql.mapKeyDedupPolicy",
-          "EXCEPTION",
+          "spark.sql.legacy.sizeOfNull",
+          "true",
           "spark.sql.parquet.mergeSchema",
           "true",
           "spark.sql.parser.escapedStringLiterals",
@@ -50,17 +52,25 @@ public record SparkSettings(boolean ansi, ZoneId zone) {
           "spark.sql.variable.substitute",
           "true");
 
+  public SparkSettings(boolean ansi, ZoneId zone) {
+    this(ansi, zone, false);
+  }
+
   /** Refuses a setting that could change an answer, and is not followed. */
   public SparkSettings with(String name, String value) {
     if (name.equals(ANSI)) {
       if (!value.matches("(?i)true|false")) {
         throw new JobException(ErrorCode.INVALID_ARGUMENT, ANSI + " is true or false.");
       }
-      return new SparkSettings(Boolean.parseBoolean(value), zone);
+      return new SparkSettings(Boolean.parseBoolean(value), zone, lastKeyWins);
+    }
+    if (name.equals(REPEATED_KEYS) && value.matches("(?i)EXCEPTION|LAST_WIN")) {
+      return new SparkSettings(ansi, zone, value.matches("(?i)LAST_WIN"));
     }
     if (name.equals(ZONE)) {
       try {
-        return new SparkSettings(ansi, ZoneId.of(value, ZoneId.SHORT_IDS).normalized());
+        return new SparkSettings(
+            ansi, ZoneId.of(value, ZoneId.SHORT_IDS).normalized(), lastKeyWins);
       } catch (DateTimeException _) {
         throw new JobException(
             ErrorCode.INVALID_ARGUMENT, "There is no time zone \"%s\".".formatted(value));

@@ -67,13 +67,12 @@ final class StatementReader {
       case ExplainContext explain -> new Statement.Explain(at, queries.query(explain.query()));
       case CreateViewContext view
           when (view.TEMP() != null || view.TEMPORARY() != null)
-              && view.GLOBAL() == null
               && view.ifNotExists() == null
               && view.viewColumn().stream().allMatch(column -> column.type() == null)
               && view.query() != null ->
           new Statement.View(
               at,
-              name(view.target()),
+              (view.GLOBAL() == null ? "" : "global_temp.") + name(view.target()),
               view.REPLACE() != null,
               view.viewColumn().stream().map(column -> terminals.name(column.name())).toList(),
               queries.query(view.query()));
@@ -121,8 +120,7 @@ final class StatementReader {
           catalog.createView(view);
       case CreateViewContext _ ->
           new Statement.Command(
-              at,
-              "A view that is GLOBAL, TEMPORARY with IF NOT EXISTS, or of anything but a query");
+              at, "A view that is TEMPORARY with IF NOT EXISTS, or of anything but a query");
       case CreateSchemaContext schema -> catalog.createSchema(schema);
       case DropContext drop
           when drop.TEMP() == null && drop.TEMPORARY() == null && drop.VARIABLE() == null ->
@@ -181,6 +179,9 @@ final class StatementReader {
     Matcher zone = TIME_ZONE.matcher(written);
     if (zone.matches()) {
       return new Statement.Setting(at, SparkSettings.ZONE, zone.replaceFirst("$1$2"));
+    }
+    if (written.matches("(?i)TIME\\s+ZONE\\s+LOCAL")) {
+      return new Statement.Reset(at, SparkSettings.ZONE);
     }
     int sign = written.indexOf('=');
     if (written.matches("[\\w.:`]+")) {

@@ -155,7 +155,7 @@ public final class Substitution {
         .substring(tokens.getFirst().getStartIndex(), tokens.getLast().getStopIndex() + 1);
   }
 
-  private static void requireSize(StringBuilder text) {
+  static void requireSize(StringBuilder text) {
     if (text.length() > Limits.CHARACTERS) {
       throw new JobException(
           ErrorCode.LIMIT_EXCEEDED,

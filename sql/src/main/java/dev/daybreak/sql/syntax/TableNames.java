@@ -122,6 +122,9 @@ public final class TableNames {
         case Query.With with -> {
           Set<String> visible = new HashSet<>(withNames);
           for (Query.Definition item : items(with, text)) {
+            if (with.recursive()) {
+              visible.add(Names.fold(item.name()));
+            }
             visit(item.query(), visible, text, table);
             visible.add(Names.fold(item.name()));
           }
@@ -150,10 +153,7 @@ public final class TableNames {
   public static List<Query.Definition> items(Query.With with, SqlText text) {
     Set<String> names = new HashSet<>();
     for (Query.Definition item : with.definitions()) {
-      if (with.recursive() && timesRead(item.query(), item.name()) > 0) {
-        throw text.unsupported(
-            item, "A query that reads itself (for numbers or dates, use generate_series)");
-      }
+
       if (!names.add(Names.fold(item.name()))) {
         throw text.error(
             ErrorCode.SYNTAX_ERROR, item, "This WITH already has a query of that name.");

@@ -3,6 +3,8 @@ package dev.daybreak.sql.scalar.spark;
 import static dev.daybreak.sql.scalar.spark.SparkCall.ONE;
 import static dev.daybreak.sql.scalar.spark.SparkCall.kernel;
 
+import com.google.common.base.Splitter;
+import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.engine.spark.DatePatterns;
 import dev.daybreak.engine.text.Civil;
 import dev.daybreak.plan.Call;
@@ -13,18 +15,24 @@ import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Lambdas;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Literals;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.function.BiFunction;
 
 /** Spark's functions that make, print, cut and take apart dates and timestamps. */
 final class DateFunctions {
   private static final Literal USUAL_PATTERN = Literal.of("yyyy-MM-dd HH:mm:ss");
   private static final Type INSTANT = Type.TIMESTAMPTZ;
+  private static final List<String> UNITS =
+      Splitter.on(' ')
+          .splitToList(
+              "year yyyy yy quarter month mon mm week day dd hour minute second millisecond microsecond");
 
   private DateFunctions() {}
 
@@ -51,19 +59,26 @@ final class DateFunctions {
         c -> part(DatePart.named(c.name()), c.session().local(c.get(0))));
     functions.define("dayname", "date", c -> c.call("date_format", c.get(0), Literal.of("EEE")));
     functions.define("monthname", "date", c -> c.call("date_format", c.get(0), Literal.of("MMM")));
-    functions.define("date_part,datepart", "string any", DateFunctions::extract);
+    functions.define("date_part,datepart,extract", "string any", DateFunctions::extract);
     functions.define("last_day", "date", c -> c.plain(Function.LAST_DAY, Type.DATE));
     functions.define("next_day", "date string", c -> c.own(c.ansi(), Type.DATE));
     functions.define(
         "trunc",
         "date string",
-        c -> {
-          DatePart unit = unit(c, 1);
-          return unit == null || unit.compareTo(DatePart.WEEK) > 0
-              ? new Literal.Null(Type.DATE)
-              : truncated(unit, c.get(0));
-        });
-    functions.define("date_trunc", "string instant", DateFunctions::truncate);
+        c ->
+            byUnit(
+                c,
+                1,
+                (unit, day) ->
+                    unit.compareTo(DatePart.WEEK) > 0
+                        ? new Literal.Null(Type.DATE)
+                        : truncated(unit, day)));
+    functions.define(
+        "date_trunc", "string instant", c -> byUnit(c, 0, (unit, time) -> truncate(c, unit, time)));
+    functions.define(
+        "window_time",
+        "any",
+        c -> c.call("-", c.session().field(c.get(0), "end"), Literal.of(Type.INTERVAL, 1)));
     functions.define(
         "current_timezone",
         "",
@@ -200,29 +215,33 @@ final class DateFunctions {
     };
   }
 
-  /** Null for a word that is no unit, as Spark's result then is. */
-  private static @Nullable DatePart unit(SparkCall c, int index) {
-    String word =
-        Literals.constant(c.get(index), c.args().describe(index)) instanceof Literal.Text text
-            ? text.value()
-            : "";
-    return word.matches(
-            "(?i)year|yyyy|yy|quarter|month|mon|mm|week|day|dd|hour|minute|(milli|micro)?second")
-        ? DatePart.named(word)
-        : null;
+  /** Cuts a call's other argument to the unit in this one. A word that is no unit gives null. */
+  private static Expr byUnit(SparkCall c, int index, BiFunction<DatePart, Expr, Expr> cut) {
+    Expr written = Constants.fold(c.call("lower", c.get(index)));
+    if (written instanceof Literal) {
+      return written instanceof Literal.Text word && UNITS.contains(word.value())
+          ? cut.apply(DatePart.named(word.value()), c.get(1 - index))
+          : new Literal.Null(c.type(1 - index));
+    }
+    return Lambdas.let(
+        written,
+        c.get(1 - index),
+        (word, time) ->
+            c.session()
+                .choose(
+                    UNITS.stream().map(unit -> c.call("=", word, Literal.of(unit))).toList(),
+                    Nodes.concat(
+                        UNITS.stream().map(unit -> cut.apply(DatePart.named(unit), time)).toList(),
+                        List.of(Literals.NULL))));
   }
 
-  private static Expr truncate(SparkCall c) {
-    DatePart unit = unit(c, 0);
-    if (unit == null) {
-      return new Literal.Null(INSTANT);
-    }
+  private static Expr truncate(SparkCall c, DatePart unit, Expr instant) {
     if (unit.ofCalendar()) {
-      return c.session().fromLocal(INSTANT, truncated(unit, c.session().local(c.get(1))));
+      return c.session().fromLocal(INSTANT, truncated(unit, c.session().local(instant)));
     }
     // An hour that the clocks repeat keeps its offset.
     return Lambdas.let(
-        c.get(1),
+        instant,
         time ->
             Lambdas.let(
                 c.session().local(time),

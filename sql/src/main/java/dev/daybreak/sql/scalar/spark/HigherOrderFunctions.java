@@ -53,7 +53,7 @@ final class HigherOrderFunctions {
             NestedExprs.map(
                 NestedExprs.transform(
                     c.get(0), entry -> NestedExprs.entry(ofPair(c, entry), field(entry, 1))),
-                false));
+                c.session().lastKeyWins()));
     functions.define(
         "transform_values",
         "map any",

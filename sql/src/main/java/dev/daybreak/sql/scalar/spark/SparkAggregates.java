@@ -18,6 +18,7 @@ import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Ordering;
+import dev.daybreak.sql.scalar.Quantiles;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class SparkAggregates {
   private static final int MORE_DIGITS_OF_SUM = 10;
   private static final int MORE_DIGITS_OF_MEAN = 4;
+  private static final int DIGITS_OF_DOUBLE = 15;
   private static final Map<String, Entry> ENTRIES = new HashMap<>();
 
   /** The rows that one call takes. */
@@ -48,7 +50,7 @@ final class SparkAggregates {
     }
   }
 
-  private interface Definition {
+  interface Definition {
     Expr apply(SparkCall call, Rows rows);
   }
 
@@ -62,7 +64,7 @@ final class SparkAggregates {
     define("bit_and,bit_or,bit_xor", "integer", shared);
     define("var_samp,variance,var_pop,stddev,stddev_samp,std,stddev_pop", "double", shared);
     define(
-        "covar_samp,covar_pop,regr_count,regr_sxx,regr_sxy,regr_syy,regr_r2,regr_intercept",
+        "covar_samp,covar_pop,regr_count,regr_sxx,regr_sxy,regr_syy,regr_r2",
         "double double",
         shared);
     define(
@@ -72,6 +74,7 @@ final class SparkAggregates {
             Build.onlyIf(
                 c.call("<>", rows.shared("regr_sxx", c.get(0), c.get(1)), SparkCall.ZERO),
                 shared.apply(c, rows)));
+    define("regr_intercept", "double double", SparkAggregates::intercept);
     define(
         "regr_avgx,regr_avgy",
         "number number",
@@ -116,26 +119,25 @@ final class SparkAggregates {
     define("max", "any", (c, rows) -> extreme(AggregateFunction.MAX, c, rows));
     define("min_by,max_by", "any any", SparkAggregates::atExtreme);
     define("first,first_value,last,last_value,any_value", "any boolean?", SparkAggregates::end);
+    BitmapFunctions.defineAggregates();
     define("median", "double", (c, rows) -> rows.shared("median", c.get(0)));
-    define("percentile", "double any", (c, rows) -> quantiles("quantile_cont", c, rows));
+    define(
+        "percentile",
+        "double any",
+        (c, rows) ->
+            quantiles(c, rows, fraction -> rows.shared("quantile_cont", c.get(0), fraction)));
     define(
         "percentile_approx,approx_percentile",
         "any any integer?",
-        (c, rows) ->
-            quantiles(
-                "quantile_disc",
-                c.type(0).moment() ? c : Signature.of("number any*").bind(c.session(), c.args()),
-                rows));
-    define(
-        "percentile_cont,percentile_disc",
-        "any",
         (c, rows) -> {
-          List<Ordering> order =
-              rows.order.stream()
-                  .map(key -> new Ordering(c.to(Type.DOUBLE, key.value()), key.descending(), false))
-                  .toList();
-          return new Rows(order, rows.filter, rows.group).shared(c.name(), c.get(0));
+          Expr value =
+              c.type(0).moment() || c.type(0).interval()
+                  ? c.get(0)
+                  : Signature.of("number any*").bind(c.session(), c.args()).get(0);
+          return quantiles(
+              c, rows, fraction -> discrete(c, new Ordering(value, false, false), fraction, rows));
         });
+    define("percentile_cont,percentile_disc", "any", SparkAggregates::withinGroup);
   }
 
   private SparkAggregates() {}
@@ -180,7 +182,7 @@ final class SparkAggregates {
     return entry.definition.apply(entry.signature.bind(session, new Arguments(name, args)), rows);
   }
 
-  private static void define(String names, String signature, Definition definition) {
+  static void define(String names, String signature, Definition definition) {
     for (String name : names.split(",", -1)) {
       ENTRIES.put(name, new Entry(Signature.of(signature), definition));
     }
@@ -206,6 +208,12 @@ final class SparkAggregates {
     Type result =
         SparkTypes.bounded(
             type.precision() + MORE_DIGITS_OF_MEAN, type.scale() + MORE_DIGITS_OF_MEAN);
+    if (result.precision() <= DIGITS_OF_DOUBLE) {
+      // Spark divides such digits as doubles, twice. So a mean that ends in exactly 5 may round
+      // down.
+      Expr digits = rows.shared("avg", Call.of(Function.REINTERPRET, Type.BIGINT, c.get(0)));
+      return c.to(result, Arithmetic.divide(digits, Build.real(StrictMath.pow(10, type.scale()))));
+    }
     Expr mean =
         Call.of(
             Function.QUOTIENT,
@@ -218,6 +226,14 @@ final class SparkAggregates {
   private static Expr narrowed(SparkCall c, Expr value, Type type) {
     return c.session()
         .cast(c.name().startsWith("try_") ? Function.TRY_CAST : Function.CAST, value, type);
+  }
+
+  private static Expr intercept(SparkCall c, Rows rows) {
+    return Arithmetic.subtract(
+        rows.shared("regr_avgy", c.get(0), c.get(1)),
+        Arithmetic.multiply(
+            call(c.session(), "regr_slope", c.all(), rows),
+            rows.shared("regr_avgx", c.get(0), c.get(1))));
   }
 
   private static Expr correlation(SparkCall c, Rows rows) {
@@ -271,10 +287,45 @@ final class SparkAggregates {
     return skipsNulls ? chosen : NestedExprs.field(chosen, 0);
   }
 
+  private static Expr withinGroup(SparkCall c, Rows rows) {
+    if (rows.order.size() != 1) {
+      throw c.unsupported("without WITHIN GROUP (ORDER BY one value)");
+    }
+    Expr value = rows.order.getFirst().value();
+    boolean lengths = value.type().interval();
+    var key =
+        new Ordering(
+            c.to(Type.DOUBLE, lengths ? TimeArithmetic.micros(value) : value),
+            rows.order.getFirst().descending(),
+            false);
+    Expr found =
+        c.name().endsWith("disc")
+            ? discrete(c, key, c.get(0), rows)
+            : new Rows(List.of(key), rows.filter, rows.group).shared(c.name(), c.get(0));
+    return lengths
+        ? Call.of(Function.REINTERPRET, Type.DAY_AND_TIME_INTERVAL, c.to(Type.BIGINT, found))
+        : found;
+  }
+
+  /** Spark rounds a product of doubles up, so 0.07 of 100 rows is the eighth. */
+  private static Expr discrete(SparkCall c, Ordering key, Expr fraction, Rows rows) {
+    Expr value = rows.counted(key.value());
+    double share =
+        Quantiles.fraction(new Arguments(c.name(), List.of(value, fraction))).doubleValue();
+    Expr place =
+        Call.of(
+            Function.CEIL,
+            Type.DOUBLE,
+            Arithmetic.multiply(rows.group.countAmong(List.of(), value), Build.real(share)));
+    Expr isThere =
+        c.call(
+            "=", rows.group.rank(List.of(key.by(value))), c.call("greatest", place, Build.real(1)));
+    return rows.group.aggregate(AggregateFunction.MIN, List.of(Build.onlyIf(isThere, value)));
+  }
+
   /** Of a value and a fraction, or a constant array of fractions. */
-  private static Expr quantiles(String name, SparkCall c, Rows rows) {
-    UnaryOperator<Expr> quantile =
-        fraction -> rows.shared(name, c.get(0), Constants.fold(fraction));
+  private static Expr quantiles(SparkCall c, Rows rows, UnaryOperator<Expr> ofConstant) {
+    UnaryOperator<Expr> quantile = fraction -> ofConstant.apply(Constants.fold(fraction));
     if (!c.type(1).nested()) {
       return quantile.apply(c.get(1));
     }

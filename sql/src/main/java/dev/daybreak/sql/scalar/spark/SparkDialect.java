@@ -13,6 +13,7 @@ import dev.daybreak.sql.scalar.Arguments;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Dialect;
+import dev.daybreak.sql.scalar.Intervals;
 import dev.daybreak.sql.scalar.Nested;
 import dev.daybreak.sql.scalar.Ordering;
 import dev.daybreak.sql.scalar.TimeZones;
@@ -30,8 +31,13 @@ import org.jspecify.annotations.Nullable;
  * Spark's recorded answers.
  *
  * @param ansi whether a bad value fails the job, where it would otherwise give null or wrap round
+ * @param lastKeyWins whether a map takes the last value of a repeated key, where it would fail
  */
-public record SparkDialect(boolean ansi, ZoneId zone) implements Dialect {
+public record SparkDialect(boolean ansi, ZoneId zone, boolean lastKeyWins) implements Dialect {
+  public SparkDialect(boolean ansi, ZoneId zone) {
+    this(ansi, zone, false);
+  }
+
   public SparkDialect {
     zone = zone.normalized();
   }
@@ -105,6 +111,11 @@ public record SparkDialect(boolean ansi, ZoneId zone) implements Dialect {
 
   @Override
   public Expr choose(List<Expr> conditions, List<Expr> results) {
+    if (results.stream().anyMatch(Intervals::hasMonths)) {
+      return Intervals.withMonths(
+          choose(conditions, results.stream().map(Intervals::withoutMonths).toList()),
+          choose(conditions, results.stream().map(Intervals::monthsOf).toList()));
+    }
     List<Expr> values = unify(results);
     List<Expr> args = new ArrayList<>();
     for (int i = 0; i < conditions.size(); i++) {

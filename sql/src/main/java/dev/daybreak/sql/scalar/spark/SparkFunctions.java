@@ -18,7 +18,17 @@ import java.util.Set;
 /** Spark's scalar functions and operators, by name. */
 final class SparkFunctions {
   private static final Set<String> TAKE_MONTHS =
-      Set.of("+", "-", "*", "try_add", "try_subtract", "sequence", "date_part", "datepart");
+      Set.of(
+          "+",
+          "-",
+          "*",
+          "try_add",
+          "try_subtract",
+          "sequence",
+          "date_part",
+          "datepart",
+          "extract",
+          "if");
 
   /** These take an interval as its microseconds. */
   private static final Set<String> OF_LENGTHS =
@@ -40,6 +50,8 @@ final class SparkFunctions {
     MathFunctions.define(this);
     StringFunctions.define(this);
     ConversionFunctions.define(this);
+    BitmapFunctions.define(this);
+    CipherFunctions.define(this);
     DocumentFunctions.define(this);
     DateFunctions.define(this);
     TimeArithmetic.define(this);

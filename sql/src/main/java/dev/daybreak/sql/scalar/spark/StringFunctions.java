@@ -45,6 +45,17 @@ final class StringFunctions {
             c.type(0).nested()
                 ? NestedExprs.rearranged(Function.ARRAY_REVERSE, c.args().list(0))
                 : kernel(false, "reverse", TEXT, c.to(TEXT, c.get(0))));
+    functions.define(
+        "sentences",
+        "string string? string?",
+        c ->
+            kernel(
+                false,
+                c.name(),
+                Type.array(TEXTS),
+                c.get(0),
+                Build.coalesce(c.or(1, EMPTY), EMPTY),
+                Build.coalesce(c.or(2, EMPTY), EMPTY)));
     functions.define("repeat", "string int", c -> c.plain(Function.REPEAT, TEXT));
     functions.define("space", "int", c -> c.call("repeat", SPACE, c.get(0)));
     functions.define(
@@ -52,8 +63,8 @@ final class StringFunctions {
         "string string string?",
         c -> Call.of(Function.REPLACE, TEXT, c.get(0), c.get(1), c.or(2, EMPTY)));
     functions.define("translate", "string string string", c -> c.plain(Function.TRANSLATE, TEXT));
-    functions.define("lpad", "bytes int string?", c -> pad(Function.LPAD, c));
-    functions.define("rpad", "bytes int string?", c -> pad(Function.RPAD, c));
+    functions.define("lpad", "bytes int bytes?", c -> pad(Function.LPAD, c));
+    functions.define("rpad", "bytes int bytes?", c -> pad(Function.RPAD, c));
     functions.define("ascii", "string", c -> c.plain(Function.ASCII, Type.INTEGER));
     functions.define(
         "chr,char",
@@ -329,15 +340,15 @@ final class StringFunctions {
   }
 
   private static Expr pad(Function side, SparkCall c) {
-    if (!c.type(0).equals(TEXT)) {
-      throw c.unsupported("for bytes");
+    if (c.type(0).equals(Type.BINARY) && (c.size() == 2 || c.type(2).equals(Type.BINARY))) {
+      return kernel(false, c.name(), Type.BINARY, c.get(0), c.get(1), c.or(2, Literal.of("\0")));
     }
     return Lambdas.let(
-        c.get(0),
+        c.to(TEXT, c.get(0)),
         c.get(1),
         (text, length) ->
             Lambdas.let(
-                c.or(2, SPACE),
+                c.to(TEXT, c.or(2, SPACE)),
                 padding ->
                     Build.ifElse(
                         c.call("=", padding, EMPTY),

@@ -44,7 +44,9 @@ final class StructureFunctions {
                 c.session().call("array", alternate(c, 0)),
                 c.session().call("array", alternate(c, 1))));
     functions.define(
-        "map_from_arrays", "array array", c -> Nested.mapOfArrays(c.get(0), c.get(1), false));
+        "map_from_arrays",
+        "array array",
+        c -> Nested.mapOfArrays(c.get(0), c.get(1), c.session().lastKeyWins()));
     functions.define(
         "map_from_entries",
         "array",
@@ -54,7 +56,7 @@ final class StructureFunctions {
                 entries ->
                     Build.onlyIf(
                         Build.not(NestedExprs.containsNull(entries)),
-                        NestedExprs.map(entries, false))));
+                        NestedExprs.map(entries, c.session().lastKeyWins()))));
     functions.define("map_entries", "map", c -> NestedExprs.entries(c.get(0)));
     functions.define("map_keys", "map", c -> NestedExprs.fields(c.get(0), 0));
     functions.define("map_values", "map", c -> NestedExprs.fields(c.get(0), 1));
@@ -68,7 +70,7 @@ final class StructureFunctions {
         c ->
             NestedExprs.map(
                 c.session().call("concat", c.all().stream().map(NestedExprs::entries).toList()),
-                false));
+                c.session().lastKeyWins()));
     functions.define("str_to_map", "string string? string?", StructureFunctions::fromText);
   }
 
@@ -110,6 +112,6 @@ final class StructureFunctions {
                                     NestedExprs.entry(
                                         NestedExprs.element(pair, SparkCall.ZERO),
                                         NestedExprs.element(pair, SparkCall.ONE)))),
-                    false)));
+                    c.session().lastKeyWins())));
   }
 }

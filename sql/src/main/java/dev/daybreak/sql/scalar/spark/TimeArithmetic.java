@@ -76,11 +76,13 @@ final class TimeArithmetic {
     functions.define(
         "timestampadd",
         "string bigint timestamp",
-        c ->
-            shifted(
-                c.session(),
-                c.get(2),
-                Functions.call("$interval", List.of(c.get(1), Literal.of(unit(c))))));
+        c -> {
+          Expr interval = Functions.call("$interval", List.of(c.get(1), Literal.of(unit(c))));
+          // Unlike in an INTERVAL, 24 hours are no day here.
+          return unit(c).matches("HOUR|MINUTE|.*SECOND")
+              ? Arithmetic.add(c.get(2), interval)
+              : shifted(c.session(), c.get(2), interval);
+        });
     functions.define(
         "timestampdiff",
         "string instant instant",

@@ -1,0 +1,121 @@
+package dev.daybreak.sql.syntax;
+
+import dev.daybreak.sql.grammar.SqlParser;
+import dev.daybreak.sql.grammar.SqlParser.ExecuteContext;
+import dev.daybreak.sql.grammar.SqlParser.ExprContext;
+import dev.daybreak.sql.grammar.SqlParser.ItemContext;
+import dev.daybreak.sql.grammar.SqlParser.NameContext;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.antlr.v4.runtime.Token;
+
+/**
+ * Spark's {@code EXECUTE IMMEDIATE text [INTO variables] [USING values]}. It is replaced by the
+ * statement that it stands for, so all that holds of statements holds of it.
+ */
+final class ExecuteImmediate {
+  private final SqlText text;
+  private final Function<String, Optional<String>> variables;
+  private final QueryReader queries;
+  private final Terminals terminals;
+
+  private ExecuteImmediate(SqlText text, Function<String, Optional<String>> variables) {
+    this.text = text;
+    this.variables = variables;
+    this.terminals = new Terminals(text, Language.SPARK, Map.of());
+    this.queries = new QueryReader(terminals);
+  }
+
+  /** Any other statement stays as it is. Takes the text of each variable that has one. */
+  static StatementText unwrap(
+      StatementText statement, Function<String, Optional<String>> variables) {
+    if (!statement.sql().regionMatches(true, 0, "EXECUTE", 0, "EXECUTE".length())) {
+      return statement;
+    }
+    return new StatementText(
+        new ExecuteImmediate(statement.placed(), variables).inner(),
+        statement.line(),
+        statement.column());
+  }
+
+  private String inner() {
+    ExecuteContext rule = Parser.run(text, Lexer.tokens(text, Language.SPARK), SqlParser::execute);
+    if (!(rule.WORD(0).getText() + " " + rule.WORD(1).getText())
+        .equalsIgnoreCase("EXECUTE IMMEDIATE")) {
+      throw text.malformed(Position.of(rule), "Syntax error. Did you mean EXECUTE IMMEDIATE?");
+    }
+    String sql = withValues(joined(queries.exprs.expr(rule.expr())), rule);
+    return rule.INTO() == null
+        ? sql
+        : "SET VAR (%s) = (%s\n)"
+            .formatted(
+                rule.name().stream().map(NameContext::getText).collect(Collectors.joining(", ")),
+                sql);
+  }
+
+  private String joined(Expression strings) {
+    return switch (strings) {
+      case Expression.Text written -> written.value();
+      case Invocation call when call.name().matches("\\|\\||concat") -> {
+        StringBuilder all = new StringBuilder();
+        call.args().forEach(part -> Substitution.requireSize(all.append(joined(part))));
+        yield all.toString();
+      }
+      case Expression.Name name
+          when variables.apply(Names.fold(name.toString())).orElse(null) instanceof String value ->
+          value;
+      default ->
+          throw text.unsupported(
+              strings, "EXECUTE IMMEDIATE of anything but joined strings and variables");
+    };
+  }
+
+  /** Puts a value in place of each {@code ?} and {@code :name}. */
+  private String withValues(String sql, ExecuteContext rule) {
+    List<ItemContext> values = rule.items() == null ? List.of() : rule.items().item();
+    Iterator<ItemContext> inOrder = values.iterator();
+    Map<String, ItemContext> byName = new HashMap<>();
+    values.forEach(value -> byName.put(value.getStop().getText(), value));
+    List<Token> tokens = Lexer.scan(new SqlText(sql), Language.SPARK);
+    StringBuilder filled = new StringBuilder();
+    int copied = 0;
+    for (int i = 0; i < tokens.size() - 1; i++) {
+      Token marker = tokens.get(i);
+      boolean named = marker.getType() == SqlParser.COLON;
+      ItemContext value =
+          named
+              ? byName.get(tokens.get(i + 1).getText())
+              : marker.getText().equals("?") && inOrder.hasNext() ? inOrder.next() : null;
+      if (value != null) {
+        boolean isName = i > 1 && tokens.get(i - 2).getType() == SqlParser.IDENTIFIER;
+        filled
+            .append(sql, copied, marker.getStartIndex())
+            .append(isName ? source(value.expr()) : asValue(value.expr()));
+        copied = tokens.get(named ? i + 1 : i).getStopIndex() + 1;
+        Substitution.requireSize(filled);
+      }
+    }
+    return filled + sql.substring(copied);
+  }
+
+  /** A variable gets its full name, since the statement may have a column of the same. */
+  private String asValue(ExprContext rule) {
+    Expression value = queries.exprs.expr(rule);
+    if (value instanceof Expression.Name) {
+      return "(system.session." + rule.getStop().getText() + ")";
+    }
+    if (SyntaxTrees.find(value, Expression.Name.class).findAny().isPresent()) {
+      throw text.unsupported(value, "After USING, anything but a constant or a variable alone");
+    }
+    return "(" + source(rule) + ")";
+  }
+
+  private String source(ExprContext rule) {
+    return text.sql().substring(rule.getStart().getStartIndex(), rule.getStop().getStopIndex() + 1);
+  }
+}
