@@ -36,6 +36,7 @@ public final class ReferenceScript {
   private final Reference.Options options;
   private final Path scratch;
   private SessionState session = SessionState.INITIAL;
+  private boolean acted;
 
   private ReferenceScript(LocalResources resources, Reference.Options options, Path scratch) {
     this.resources = resources;
@@ -83,11 +84,12 @@ public final class ReferenceScript {
         Bound bound =
             StatementBinder.bind(statement, session, options.environment(), resources, format);
         carryOut(output == null ? Discarded.rowsOf(bound, session) : bound, output);
+        acted |= bound instanceof Bound.Writes || bound instanceof Bound.CatalogChange;
         return;
       } catch (JobException e) {
         if (!Failed.mayRunAgain(e.code(), attempt)) {
           throw new JobException(
-              e.code(), Failed.reason(number, count, e.code(), e.getMessage()), e);
+              e.code(), Failed.reason(number, count, acted, e.code(), e.getMessage()), e);
         }
       }
     }

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.iceberg.CatalogPlace;
 import dev.daybreak.storage.store.ObjectStores;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,7 +34,10 @@ class ReferenceScriptTest {
           Map.of("t", TableSpec.of(table.toString())),
           output.toString(),
           store,
-          Reference.Options.defaults().withEnvironment(environment));
+          Reference.Options.defaults()
+              .withEnvironment(environment)
+              .withCatalog(
+                  Catalog.at(new CatalogPlace.Folder(dir.resolve("warehouse").toString()), store)));
     }
     return Files.readString(output);
   }
@@ -71,7 +76,20 @@ class ReferenceScriptTest {
   void aFailureNamesItsStatementAndItsPlaceInTheScript() {
     assertThatThrownBy(() -> run("SELECT 1;\n\nSELECT 2; SELECT nme FROM t;\nSELECT 4"))
         .hasMessageContainingAll(
-            "Statement 3 of 4", "Statements 1 to 2 have run", "Line 3, column 18");
+            "Statement 3 of 4", "Nothing before it has changed", "Line 3, column 18");
+    assertThatThrownBy(() -> run("CREATE TABLE made (n INT); SELECT 1; SELECT nme FROM t"))
+        .hasMessageContaining("Statements 1 to 2 have run");
+  }
+
+  @Test
+  void sparksSyntaxIsRefusedWithAHintInDuckDbsDialect() {
+    assertThatThrownBy(
+            () ->
+                new StatementText("SELECT 1 DISTRIBUTE BY 1", 1, 1)
+                    .parse(Language.DUCKDB, Map.of()))
+        .hasMessageContaining("--dialect spark");
+    assertThatThrownBy(() -> new StatementText("SELECT 1 +", 1, 1).parse(Language.DUCKDB, Map.of()))
+        .hasMessageNotContaining("--dialect spark");
   }
 
   @Test

@@ -23,8 +23,13 @@ public final class Failed {
         code, cause.getMessage() + "\nThe statement's earlier inserts have been committed.", cause);
   }
 
-  /** Why a script has stopped, and what it had done. Statements count from 1. */
-  public static String reason(int number, int count, ErrorCode code, @Nullable String cause) {
+  /**
+   * Why a script has stopped, and what it had done. Statements count from 1.
+   *
+   * @param acted whether an earlier statement may have changed a table or the catalog
+   */
+  public static String reason(
+      int number, int count, boolean acted, ErrorCode code, @Nullable String cause) {
     if (count == 1) {
       return String.valueOf(cause);
     }
@@ -40,6 +45,12 @@ public final class Failed {
           case 2 -> "Statement 1 has run, and is not undone.";
           default -> "Statements 1 to %d have run, and are not undone.".formatted(number - 1);
         };
-    return "Statement %d of %d %s. %s\n%s".formatted(number, count, how, done, cause);
+    return "Statement %d of %d %s. %s\n%s"
+        .formatted(
+            number,
+            count,
+            how,
+            acted || number == 1 ? done : "Nothing before it has changed stored data.",
+            cause);
   }
 }

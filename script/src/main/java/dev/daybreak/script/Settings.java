@@ -5,6 +5,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.Identifiers;
 import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.sql.syntax.SparkHint;
 import dev.daybreak.sql.syntax.SparkSettings;
 import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.StatementText;
@@ -31,7 +32,8 @@ final class Settings {
     if (environment.language() == Language.DUCKDB && !ONLY_TUNE_DUCKDB.matcher(name).matches()) {
       throw new JobException(
           ErrorCode.NOT_SUPPORTED,
-          "The setting %s may change an answer, and is not supported.".formatted(name));
+          "The setting %s may change an answer, and is not supported.".formatted(name)
+              + (name.startsWith("spark.") ? " " + SparkHint.TEXT : ""));
     }
     SessionState next = session.withSetting(name, setting.value());
     var _ = spark(next, environment);

@@ -253,7 +253,15 @@ final class ScriptRun extends JobRun {
         null,
         state,
         code,
-        isAdmitted() ? Failed.reason(at + 1, statements, code, cause) : cause);
+        isAdmitted()
+            ? Failed.reason(at + 1, statements, mayHaveActedBefore(at), code, cause)
+            : cause);
+  }
+
+  private boolean mayHaveActedBefore(int statement) {
+    return mayBeRestored
+        || requireNonNull(logged().cursor()).turns().stream()
+            .anyMatch(turn -> turn.statement() < statement && turn.acts());
   }
 
   private void end(

@@ -18,6 +18,7 @@ import dev.daybreak.sql.scalar.Functions;
 import dev.daybreak.sql.scalar.Intervals;
 import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Ordering;
+import dev.daybreak.sql.scalar.spark.SparkDialect;
 import dev.daybreak.sql.syntax.Advice;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Aliased;
@@ -44,10 +45,12 @@ import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Limits;
 import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.Query;
+import dev.daybreak.sql.syntax.SparkHint;
 import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.Syntax;
 import dev.daybreak.sql.syntax.SyntaxTrees;
 import dev.daybreak.sql.syntax.TypeName;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -531,7 +534,7 @@ final class ExprBinder {
         && !SPECIAL_FUNCTIONS.contains(name)) {
       throw call.isOperator()
           ? text.unsupported(call, "The operator " + name.toUpperCase(Locale.ROOT))
-          : text.unknown(call, "function", name, functionNames());
+          : unknownFunction(call, name);
     }
     call.requirePlain();
 
@@ -579,6 +582,13 @@ final class ExprBinder {
     Table items = text.at(call, () -> new TableFunctions(context).bind(call, scope));
     unnested = items;
     return items.columns();
+  }
+
+  private SqlException unknownFunction(Invocation call, String name) {
+    SqlException refusal = text.unknown(call, "function", name, functionNames());
+    return !context.spark && BuiltIns.has(name, new SparkDialect(true, ZoneOffset.UTC))
+        ? SparkHint.addedTo(refusal)
+        : refusal;
   }
 
   /** Without the operators, whose names are symbols or several words. */

@@ -1,7 +1,9 @@
 package dev.daybreak.sql.syntax;
 
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NameCase;
+import dev.daybreak.sql.SqlException;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,13 +29,24 @@ public record Script(
     return defined.stream().map(Definition::statement).toList();
   }
 
+  private static SqlException needsScript(SqlText text, Statement statement, String what) {
+    return text.error(
+        ErrorCode.NOT_SUPPORTED,
+        statement,
+        what
+            + " cannot be explained, or given an output. Submit it with no output. `daybreak explain ID` then shows the plan of a statement's job.");
+  }
+
   /** The text of a job that has an output. The zone holds until the text sets another. */
   public static Script parse(
       String sql, Language language, ZoneId zone, Map<String, String> parameters) {
     SqlText written = new SqlText(sql);
     if (language == Language.DUCKDB) {
       return new Script(
-          new Origin(written, null, null), List.of(), Map.of(), Parser.parse(written, parameters));
+          new Origin(written, null, null),
+          List.of(),
+          Map.of(),
+          SparkHint.reading(written, parameters, () -> Parser.parse(written, parameters)));
     }
     SqlText text = Substitution.fill(written, Map.of(), parameters);
     SparkSettings settings = new SparkSettings(true, zone);
@@ -68,11 +81,9 @@ public record Script(
             Statement.SetVariables _,
             Statement.Use _,
             Statement.DropTemporary _ ->
-            throw text.unsupported(statement, "In a job that has an output, this statement");
-        case RowChange _ ->
-            throw text.unsupported(
-                statement, "In a job that has an output, a change of a table's rows");
-        case CatalogStatement _ -> throw text.unsupported(statement, "A change of the catalog");
+            throw needsScript(text, statement, "This statement");
+        case RowChange _ -> throw needsScript(text, statement, "A change of a table's rows");
+        case CatalogStatement _ -> throw needsScript(text, statement, "A change of the catalog");
         case Statement.Command command -> throw text.unsupported(command, command.name());
         case Statement.Setting(var _, var name, var value) -> {
           SparkSettings before = settings;

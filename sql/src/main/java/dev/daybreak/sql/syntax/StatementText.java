@@ -42,7 +42,9 @@ public record StatementText(String sql, int line, int column) {
   public Statement parse(Language language, Map<String, String> parameters) {
     SqlText text = placed();
     List<Statement> statements =
-        Parser.script(text, language, language == Language.SPARK ? Map.of() : parameters);
+        language == Language.SPARK
+            ? Parser.script(text, language, Map.of())
+            : SparkHint.reading(text, parameters, () -> Parser.script(text, language, parameters));
     if (statements.size() > 1) {
       throw text.malformed(statements.get(1).at(), "A variable cannot add a statement.");
     }
