@@ -261,7 +261,7 @@ final class ScriptRun extends JobRun {
   private boolean mayHaveActedBefore(int statement) {
     return mayBeRestored
         || requireNonNull(logged().cursor()).turns().stream()
-            .anyMatch(turn -> turn.statement() < statement && turn.acts());
+            .anyMatch(turn -> turn.statement() < statement);
   }
 
   private void end(

@@ -46,7 +46,8 @@ public record Script(
           new Origin(written, null, null),
           List.of(),
           Map.of(),
-          SparkHint.reading(written, parameters, () -> Parser.parse(written, parameters)));
+          SparkHint.reading(
+              written, language, parameters, () -> Parser.parse(written, parameters)));
     }
     SqlText text = Substitution.fill(written, Map.of(), parameters);
     SparkSettings settings = new SparkSettings(true, zone);

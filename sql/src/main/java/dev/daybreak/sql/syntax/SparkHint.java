@@ -20,15 +20,15 @@ public final class SparkHint {
         refusal.suggestions());
   }
 
-  /**
-   * Reads a text in DuckDB's dialect. A refusal has the hint if only Spark's syntax allows the
-   * text.
-   */
-  static <T> T reading(SqlText text, Map<String, String> parameters, Supplier<T> reader) {
+  /** Reads a text. A refusal has the hint if only Spark's syntax allows the text. */
+  static <T> T reading(
+      SqlText text, Language language, Map<String, String> parameters, Supplier<T> reader) {
     try {
       return reader.get();
     } catch (SqlException refusal) {
-      throw parses(text, Language.SPARK, Map.of()) && !parses(text, Language.DUCKDB, parameters)
+      throw language == Language.DUCKDB
+              && parses(text, Language.SPARK, Map.of())
+              && !parses(text, Language.DUCKDB, parameters)
           ? addedTo(refusal)
           : refusal;
     }

@@ -16,7 +16,8 @@ public record StatementText(String sql, int line, int column) {
   public static List<StatementText> split(String script, Language language) {
     var text = new SqlText(script);
     List<StatementText> statements = new ArrayList<>();
-    for (List<Token> tokens : Lexer.statements(text, language)) {
+    for (List<Token> tokens :
+        SparkHint.reading(text, language, Map.of(), () -> Lexer.statements(text, language))) {
       Position at = Position.of(tokens.getFirst());
       String sql = script.substring(at.offset(), tokens.getLast().getStopIndex() + 1);
       statements.add(new StatementText(sql, text.line(at), text.column(at)));
@@ -42,9 +43,12 @@ public record StatementText(String sql, int line, int column) {
   public Statement parse(Language language, Map<String, String> parameters) {
     SqlText text = placed();
     List<Statement> statements =
-        language == Language.SPARK
-            ? Parser.script(text, language, Map.of())
-            : SparkHint.reading(text, parameters, () -> Parser.script(text, language, parameters));
+        SparkHint.reading(
+            text,
+            language,
+            parameters,
+            () ->
+                Parser.script(text, language, language == Language.SPARK ? Map.of() : parameters));
     if (statements.size() > 1) {
       throw text.malformed(statements.get(1).at(), "A variable cannot add a statement.");
     }
