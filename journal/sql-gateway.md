@@ -26,35 +26,67 @@ another request follows, so there a statement whose end was told is never repeat
 We first required `node_id` in the statement itself. With a poll lost after each `INSERT`, both nights then passed 16 of 16, and yet a seed had 10 rows in place of 5:
 dbt puts no comment on a seed's inserts, and no test of the project counted them. They now take the node of the statement before.
 
-Over HTTP, a lost last poll and a deliberate repeat send the same requests, unless the first's result was fetched: dbt retries only while it polls. Its pause before a retry is no sign,
-since that is a setting, and a seed's next batch takes time to render too. Two equal batches of a seed so lost rows in silence. Such a batch now fails, as a seed can be loaded again.
-A model's `INSERT` cannot, so there the repeat still acts once.
+Over HTTP, a lost last poll and two equal hooks send the same Thrift calls: no close, cancel or fetch, and a new TCP connection for each. Both first acted once, which lost a hook's rows in silence.
+The sources of dbt-spark 1.11.1 and Thrift 0.22 show two true differences.
+
+- Thrift's client sends back the cookie of the last reply whose headers it has read. If the second statement has the cookie of a reply from before the first's end, it is a retry.
+- dbt sleeps for `poll_interval`, in whole seconds, before a retry. So a statement that comes within a second is meant, unless that setting is 0.
+  dbt sleeps as long between polls, so `RetryPause` answers one poll at once and measures it, before the statement runs. It must be 0.5 s longer than the gap was.
+
+Anything else fails, and says that the first has acted. dbt does not retry a statement that has failed.
+
+| Option | Why not |
+|---|---|
+| The end's cookie proves that the second is meant | A reply that is cut off after its headers leaves the cookie, and dbt retries |
+| No cookie proves a retry, since a proxy's error page wipes it | That page may have answered the second hook itself |
+| The gap alone | With `poll_interval: 0` a retry comes at once |
+| Fail whatever no cookie shows to be a retry | It needs no clock, but projects with a doubled hook, which run on Spark, would always fail |
+
+The measurement rests on a clock. It would be fooled if `poll_interval` were 0, the loss left no trace in the cookie, and the very next poll were 0.5 s late.
+
+## How long a poll is held
+
+We first held each for 20 s, to spare dbt its sleep of 5 s. But dbt first looks at `query_timeout` after its second poll, so a limit of 1 s let a statement run for 40 s, and dbt's suite caught it.
+The first is now held for 4 s, and later ones for a quarter of the statement's age. A statement of over 4 s so ends more often during dbt's sleep, as any may on Spark.
 
 ## Results
 
 With dbt-core 1.11.7, and dbt-spark 1.11.1 and dbt-adapters 1.24.6 from their source. An empty module stood in for `sqlparams`, which only ODBC uses.
+Clients used a follower of a local pool with two workers of two slots, all on four cores of a loaded machine. A proxy gave HTTPS and lost the replies.
 
 | Suite | Result |
 |---|---|
-| Two nights of seeds, views, three kinds of incremental model, a snapshot and tests | 16 of 16 each, over the binary port |
-| The same over HTTPS on a follower, with a poll lost after each new `INSERT`, and the leader killed in one | 16 of 16 each |
-| jaffle-shop-classic | 28 of 28 |
-| dbt-spark's functional suite, with the profile `apache_spark` | 75 passed, 4 failed, 65 skipped, and one file could not be loaded without `tenacity` |
+| Two nights of seeds, views, three kinds of incremental model, a snapshot and tests, over the binary port and over HTTPS | 16 of 16 each |
+| Over the binary port, with the leader killed in the second night's `INSERT` | 16 of 16 each |
+| Over HTTPS with the last poll of each new `INSERT` lost, and that again with the leader killed in one | 16 of 16 each. Seven tables had the same counts of rows in all five runs |
+| Two equal hooks, and a seed of two equal batches, over HTTPS | Both act, also with a poll lost. With a reply cut off after its headers the node fails, at a `poll_interval` of 1 or 0 |
+| jaffle-shop-classic, over the binary port, and over HTTPS with polls lost | 28 of 28 each |
+| dbt-spark's functional suite, with the profile `apache_spark` | 76 passed, 3 failed, 71 skipped, in 144 s |
 
-Three of those failures need a later dbt-core, for empty seeds. The fourth expects a timeout of 1 s, and dbt looks at its clock only between polls, which we hold for up to 20 s.
-Shorter holds would add dbt's sleep of 5 s to more statements. Spark passed 70 of the suite's version 1.10.3, which we did not run again.
+The three failures are of empty seeds, which need a later dbt-core than we could install. Spark 4.1.2 had 70 passed, 3 failed and 70 skipped, of the suite's version 1.10.3. We did not run it on this one.
+A poll cannot be lost on the binary port without its socket, which dbt does not open again.
 
-With PyHive on a follower of a warm local pool, on four cores of a loaded machine:
+With PyHive, on the warm pool:
 
 | Statement | Median |
 |---|--:|
-| `SELECT 1` | 18 ms |
-| `SHOW TABLES` | 18 ms |
-| A sum over one small file | 115 ms |
-| An `INSERT` of one row | 193 ms |
+| `SELECT 1` | 8 ms |
+| `SHOW TABLES` | 10 ms |
+| A sum over one small file | 72 ms |
+| An `INSERT` of one row | 158 ms |
 
-A million rows of five columns took 3.3 to 5.0 s through Hive's JDBC driver, of which the job took about 1 s. With `fetchSize=10000` they took 2.7 to 3.1 s. We had no Thrift server of Spark's to compare with.
-We guessed that the leader's JSON pages were the limit, and read the file in pieces instead. That gained little that could be told from the noise: 3.9 to 6.1 s before.
-The gateway takes about 2 s of CPU for those rows, and the driver about 1.5 s, one after the other. Preparing the next reply while the client reads the last was not tried.
+The night at scale 0.1, in alternating turns, with all 80 answers right each time:
 
-With 200 idle connections open, the small sum took 134 ms, against 117 ms before and 160 ms after they were closed. No night was timed beside them.
+| Beside it | Seconds |
+|---|---|
+| No connection | 9.5, 6.7, 7.6, 8.5 |
+| 200 idle connections | 8.6, 7.4, 8.2, 8.3 |
+| 200 that together send 20 of `SELECT 1` or `SHOW TABLES` a second | 8.5, 7.3, 7.2, 9.3 |
+
+The leader's own ports refused 1,800 wrong tokens, oversized frames and random ones in 5 s, beside 400 silent sockets. `SELECT 1` meanwhile took 6 ms against 5 ms, and the leader stayed.
+Silent sockets were closed after 10 s on the binary port and 30 s over HTTP, and half-sent requests after 60 s. A team's 1,001st connection was refused, and abandoned sockets freed their places within a second.
+
+## A million rows
+
+Five columns, 53 MB as CSV, through Hive's JDBC driver took 2.8 to 2.9 s once warm, of which the job took 0.75 s.
+We had no Thrift server of Spark's. Spark 4.1.4's `collect()` of the same Iceberg table, which that server does before it sends a row, took 0.95 s on the same cores.

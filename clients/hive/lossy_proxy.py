@@ -1,4 +1,4 @@
-"""An HTTP proxy on loopback that loses a reply, in the ways that networks and load balancers do."""
+"""An HTTP proxy on loopback that loses the report of a statement's end, as networks and load balancers do."""
 
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from threading import Thread
@@ -24,7 +24,9 @@ class Forward(BaseHTTPRequestHandler):
         message = self.rfile.read(int(self.headers["Content-Length"]))
         with urlopen(Request(self.server.target, message, dict(self.headers))) as reply:
             body, cookie = reply.read(), reply.headers["Set-Cookie"]
-        loss, self.server.next_loss = self.server.next_loss, None
+        loss = None
+        if cookie.endswith("=end"):
+            loss, self.server.next_loss = self.server.next_loss, None
         if loss == "error page":
             self.send_error(504)
         elif loss != "whole":

@@ -3,6 +3,7 @@
 import base64
 import json
 import os
+import re
 import signal
 import socket
 import ssl
@@ -30,6 +31,7 @@ from tls_pool import TlsPool, free_ports
 
 from daybreak import State
 
+MANUAL = (Path(__file__).parents[2] / "docs/clients.md").read_text()
 FROM_DBT = '/* {"app": "dbt", "dbt_version": "1.11.7", "node_id": "model.shop.log"} */\n'
 EVERY_TYPE = """SELECT true, 1Y, 2S, 3, 4L, 1.5F, double('-inf'), 0.25, 'a,"b"', DATE '2026-01-02',
     TIMESTAMP '2026-01-02 03:04:05.678', X'00FF', array(1, NULL), map('k', 'v'), named_struct('a', int(NULL)), NULL"""
@@ -118,9 +120,9 @@ def test_hives_jdbc_driver_lists_reads_and_cancels(pool, transport):
         CREATE OR REPLACE VIEW jdbc.skus AS SELECT sku FROM jdbc.prices""",
     )
     server = follower(pool)
-    place = (
-        f"{server['port']}/jdbc" if transport == "binary" else f"{server['http_port']}/;transportMode=http;httpPath=sql"
-    )
+    url = re.findall("`(jdbc:hive2:[^`]+)`", MANUAL)[transport == "http"]
+    for name, value in ("HOST", "host"), ("HTTP_PORT", "http_port"), ("PORT", "port"):
+        url = url.replace(name, str(server[value]))
     java = [
         Path(os.environ["JAVA_HOME"], "bin/java"),
         "-cp",
@@ -128,7 +130,7 @@ def test_hives_jdbc_driver_lists_reads_and_cancels(pool, transport):
         Path(__file__).parent / "JdbcCheck.java",
     ]
     seen = subprocess.check_output(
-        [*java, f"jdbc:hive2://{server['host']}:{place}", pool.description["token"], EVERY_TYPE], text=True
+        [*java, url.replace("SCHEMA", "jdbc"), pool.description["token"], EVERY_TYPE], text=True
     )
     assert seen.splitlines() == [
         *(
@@ -218,7 +220,7 @@ def test_a_statement_sent_again_after_its_end_is_never_silently_wrong(
         proxy.next_loss = loss
         if loss:
             with pytest.raises((ConnectionResetError, EOFError, TTransportException)):  # dbt retries after these.
-                first.poll()
+                end_of(first)
         else:
             end_of(first)
         time.sleep(gap_s)
@@ -226,6 +228,12 @@ def test_a_statement_sent_again_after_its_end_is_never_silently_wrong(
         assert (end_of(second, pause_s) == TOperationState.FINISHED_STATE) == succeeds
         assert succeeds or "the one before, which has acted" in second.poll().errorMessage
         assert run(connection, "SELECT count(*) FROM hooked") == [(rows,)]
+
+
+def test_a_failure_says_whether_earlier_statements_have_changed_anything(pool):
+    for first, said in ("CREATE TEMP VIEW v AS SELECT 1", "Nothing before it"), ("CREATE SCHEMA made", "1 has run"):
+        with pytest.raises(hive.OperationalError, match=said):
+            run(connect(pool), f"{first}; SELECT int(concat('x', id)) FROM range(3)")
 
 
 def test_a_job_with_an_output_reads_a_view_that_a_client_has_stored(pool):
@@ -267,10 +275,10 @@ def test_bad_frames_are_refused_and_an_abandoned_statement_is_cancelled(pool):
         with socket.create_connection((server["host"], server["port"]), timeout=60) as raw:
             raw.sendall(b"\1\0\0\0\5PLAIN\2" + struct.pack(">i", len(login)) + login + frame)
             assert raw.makefile("rb").read() == b"\5\0\0\0\0"
-    for password, status in (token, 400), ("wrong", 401):
+    for password, size, status in (token, 9, 400), (token, (2 << 20) + 1, 413), ("wrong", 9, 401):
         url = f"http://{server['host']}:{server['http_port']}/"
         with pytest.raises(HTTPError) as refusal:
-            urlopen(Request(url, b"\xff" * 9, {"Authorization": f"Bearer {password}"}))
+            urlopen(Request(url, b"\xff" * size, {"Authorization": f"Bearer {password}"}))
         assert refusal.value.code == status
 
     connection = connect(pool)
@@ -311,7 +319,12 @@ def test_a_pool_with_certificates_serves_both_ports_with_tls(tmp_path):
             lambda: hive.get_installed_sasl("", "PLAIN", "hive", "token", token), "PLAIN", secure
         )
         assert run(hive.connect(thrift_transport=sasl), "SELECT 1") == [(1,)]
-        https = THttpClient(f"https://127.0.0.1:{http_port}/sql", ssl_context=trust)
-        assert run(over_http(https, token), "SELECT 2") == [(2,)]
+        # The manual's profile, opened as dbt-spark opens it, but for its host and port.
+        profile = dict(re.findall(r"^ {6}(\w+): ([^#\n]*[^#\s])", MANUAL, re.MULTILINE))
+        assert (profile["type"], profile["method"]) == ("spark", "http")
+        assert {"host", "port", "token", "schema"} <= profile.keys()
+        url = f"https://127.0.0.1:{http_port}/sql/protocolv1/o/0/{profile['cluster']}"
+        debug = start(over_http(THttpClient(url, ssl_context=trust), token), f"{FROM_DBT}select 1 as id")
+        assert (end_of(debug), debug.fetchall()) == (TOperationState.FINISHED_STATE, [(1,)])
     finally:
         pool.kill(*pool.processes)

@@ -1,5 +1,8 @@
 package dev.daybreak.gateway;
 
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -16,7 +19,21 @@ final class Dbt {
       Pattern.compile(
           "(?i)" + COMMENT + "\\s*+create or replace ()view `?\\w+__dbt_tmp`?\\s+as\\b");
 
+  private static final Duration FIRST_HOLD = Duration.ofSeconds(4);
+  private static final Duration LONGEST_HOLD = Duration.ofSeconds(20);
+
   private Dbt() {}
+
+  /**
+   * dbt sleeps for seconds between polls, so a poll waits for the statement's end. But dbt looks at
+   * its {@code query_timeout} only between polls, so later ones wait for a quarter of the
+   * statement's age.
+   */
+  static Duration holdOfPoll(Duration age) {
+    return age.compareTo(FIRST_HOLD) < 0
+        ? FIRST_HOLD.minus(age)
+        : Collections.min(List.of(age.dividedBy(4), LONGEST_HOLD));
+  }
 
   /** The model, test or seed that a statement is for. */
   static Optional<String> nodeOf(String sql) {

@@ -88,12 +88,8 @@ final class HiveService implements TCLIService.Iface {
   private static final int MAX_ITEMS = 1000;
   private static final short ROWS = 0;
 
-  /**
-   * dbt sleeps for seconds between polls. Others wait on their socket, and cannot cancel meanwhile.
-   */
-  private static final Duration DBT_POLL = Duration.ofSeconds(20);
+  private static final Duration TOUCH_EVERY = Duration.ofSeconds(20);
 
-  private static final Duration POLL = Duration.ofMillis(500);
   private static final Failure UNSUPPORTED =
       new Failure(ErrorCode.NOT_SUPPORTED.name(), "This call is not supported.");
 
@@ -214,7 +210,7 @@ final class HiveService implements TCLIService.Iface {
 
   private static TOperationHandle onceEnded(Connection connection, UUID handle) {
     Operation operation = connection.get(handle);
-    while (!operation.await(DBT_POLL)) {
+    while (!operation.await(TOUCH_EVERY)) {
       connection.touch();
     }
     var _ = operation.tell();
@@ -247,9 +243,7 @@ final class HiveService implements TCLIService.Iface {
         TGetOperationStatusResp::new,
         reply -> {
           Operation operation = operation(request.getOperationHandle());
-          if (!operation.polled()) {
-            var _ = operation.await(operation.node != null ? DBT_POLL : POLL);
-          }
+          operation.holdPoll();
           TOperationState state = operation.tell();
           leftRunning = state == TOperationState.RUNNING_STATE;
           reply.setOperationState(state);

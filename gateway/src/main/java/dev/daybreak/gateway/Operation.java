@@ -14,11 +14,15 @@ import org.jspecify.annotations.Nullable;
  * One statement, or one question about the catalog, from its start until it is closed. Thread-safe.
  */
 final class Operation {
+  /** Clients wait on their socket, and cannot cancel meanwhile. */
+  private static final Duration POLL = Duration.ofMillis(500);
+
   final String sql;
 
   /** Null unless dbt has sent it. */
   final @Nullable String node;
 
+  private final long startNanos = System.nanoTime();
   private final Connection connection;
   private final StatementRun run;
   private final CompletableFuture<Cursor> ended = new CompletableFuture<>();
@@ -90,9 +94,15 @@ final class Operation {
     return TOperationState.ERROR_STATE;
   }
 
-  /** Notes a poll, and says whether it must be answered at once. */
-  boolean polled() {
-    return pause != null && pause.polled();
+  /** Returns when a poll should be answered. */
+  void holdPoll() {
+    if (pause == null || !pause.polled()) {
+      var _ =
+          await(
+              node == null
+                  ? POLL
+                  : Dbt.holdOfPoll(Duration.ofNanos(System.nanoTime() - startNanos)));
+    }
   }
 
   void stopMeasuring() {
