@@ -62,4 +62,6 @@ Its files then hold ids that the table has yet to give out. If another writer's 
 
 ## A folder as a target
 
-`INSERT OVERWRITE DIRECTORY` must replace all of a folder's files at once, and no store can. One object inside it could be published atomically, but the files of an earlier engine would stay beside it and be counted twice. So it is refused.
+`INSERT OVERWRITE DIRECTORY` must replace all of a folder's files at once, and no store can. One object inside it can be published atomically, but the files of an earlier engine would stay beside it and be counted twice, so at first it was refused.
+A third of one public body of jobs has it, nearly always for one small file. So it now writes one object under a fixed name, and is refused only where other files lie.
+Deleting those before or after the commit would show readers a part of the old rows, or both old and new.

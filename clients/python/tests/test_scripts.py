@@ -152,3 +152,16 @@ def test_a_statement_that_loses_a_race_runs_again_and_outlives_the_sweep_of_its_
     assert not any(job["id"].startswith(f"{lost['id']}-") for job in tries)
     until(lambda: not list(Path(lost["output"].partition("@")[2], "data", lost["id"]).glob("*")))
     assert list(client.query("SELECT n FROM lake.raced")) == [(2,)]
+
+
+def test_one_statement_at_a_time_overwrites_a_directory(cluster: Cluster) -> None:
+    client, folder = cluster.client, cluster.folder / "exported"
+    export = f"INSERT OVERWRITE DIRECTORY '{folder}' USING csv SELECT id FROM range"
+    cluster.hold_work()
+    first = client.submit(f"{export}(5); {export}(2)", dialect="spark")
+    until(lambda: client.statements(first.id)[0].state)
+    assert client.wait(client.submit(f"{export}(9)", dialect="spark").id).error_code == "OUTPUT_EXISTS"
+    cluster.release_work()
+    client.wait(first.id).check()
+    assert [each.changed for each in client.statements(first.id)] == [True, True]
+    assert (folder / "part-00000.csv").read_text() == "0\n1\n"

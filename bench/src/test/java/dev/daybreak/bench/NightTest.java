@@ -87,7 +87,7 @@ class NightTest {
   }
 
   @ParameterizedTest
-  @EnumSource(OutputFormat.class)
+  @EnumSource(names = {"PARQUET", "CSV"})
   void outputsAreRightAndEqualTheReferenceRuns(OutputFormat format) throws Exception {
     String extension = Words.lowerCase(format);
     startCluster(extension, "");

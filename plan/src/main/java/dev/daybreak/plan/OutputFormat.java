@@ -1,19 +1,24 @@
 package dev.daybreak.plan;
 
 import dev.daybreak.plan.table.IcebergUrl;
+import java.util.List;
 import java.util.Locale;
 
 /** The formats that a job can write. */
 public enum OutputFormat {
   PARQUET,
-  CSV;
+  CSV,
+  /**
+   * The values of one text column, a line each. The column's name comes first, unless it is empty.
+   */
+  LINES;
 
   /** The format that an output's extension names. */
   public static OutputFormat of(String url) {
     if (IcebergUrl.is(url)) {
       return PARQUET;
     }
-    for (OutputFormat format : values()) {
+    for (OutputFormat format : List.of(PARQUET, CSV)) {
       if (url.toLowerCase(Locale.ROOT).endsWith("." + format.name().toLowerCase(Locale.ROOT))) {
         return format;
       }

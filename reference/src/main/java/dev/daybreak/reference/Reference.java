@@ -150,18 +150,26 @@ public final class Reference {
             write,
             write == null ? null : Targets.look(store, catalog, outputUrl, write, _ -> {}));
     Query query = plan(sql, tables, target, store, catalog, options.environment());
-    execute(query, outputUrl, store, options, stager);
+    execute(query, outputUrl, null, store, options, stager);
   }
 
-  /** Runs a query that has been planned, and publishes its output. */
+  /**
+   * Runs a query that has been planned, and publishes its output, in place of any object with that
+   * ETag.
+   */
   static void execute(
-      Query query, String outputUrl, ObjectStore store, Options options, Stager stager) {
+      Query query,
+      String outputUrl,
+      @Nullable String replaces,
+      ObjectStore store,
+      Options options,
+      Stager stager) {
     Catalog catalog = options.catalog();
     try (LocalStages stages = new LocalStages(store, options)) {
       if (query.output() == null) {
         Outputs.requireRoomFor(store, outputUrl);
       }
-      if (query.output() == null && store.head(outputUrl).isPresent()) {
+      if (query.output() == null && replaces == null && store.head(outputUrl).isPresent()) {
         throw new JobException(
             ErrorCode.OUTPUT_EXISTS,
             "Cannot write %s: it exists. Choose another location.".formatted(outputUrl));
@@ -186,7 +194,7 @@ public final class Reference {
       if (query.output() instanceof TableOutput table) {
         LocalCommit.publish(table, step.stages().getFirst(), stages, outputUrl, store, catalog);
       } else {
-        publish(step.stages().getFirst(), stages, outputUrl, store);
+        publish(step.stages().getFirst(), stages, outputUrl, replaces, store);
       }
     } catch (StoreException e) {
       throw e.asJobException();
@@ -234,7 +242,8 @@ public final class Reference {
     }
   }
 
-  private static void publish(Stage last, LocalStages stages, String url, ObjectStore store) {
+  private static void publish(
+      Stage last, LocalStages stages, String url, @Nullable String replaces, ObjectStore store) {
     String uploadId = Outputs.open(store, ObjectStores.real(url), "reference");
     try {
       StageSummary parts = stages.run(last.forUpload(last.id(), new Sink.Target(url, uploadId)));
@@ -242,7 +251,7 @@ public final class Reference {
           url,
           uploadId,
           parts.results().stream().map(StageSummary.Result::etag).toList(),
-          Condition.IF_ABSENT);
+          replaces == null ? Condition.IF_ABSENT : new Condition.IfMatch(replaces));
     } catch (RuntimeException e) {
       store.abortUpload(url, uploadId);
       throw e;

@@ -84,7 +84,10 @@ public final class ReferenceScript {
         Bound bound =
             StatementBinder.bind(statement, session, options.environment(), resources, format);
         carryOut(output == null ? Discarded.rowsOf(bound, session) : bound, output);
-        acted |= bound instanceof Bound.Writes || bound instanceof Bound.CatalogChange;
+        acted |=
+            bound instanceof Bound.Writes
+                || bound instanceof Bound.Export
+                || bound instanceof Bound.CatalogChange;
         return;
       } catch (JobException e) {
         if (!Failed.mayRunAgain(e.code(), attempt)) {
@@ -121,6 +124,7 @@ public final class ReferenceScript {
           }
         }
       }
+      case Bound.Export(var url, var replaces, var query) -> execute(query, url, replaces);
       case Bound.CatalogChange(CatalogIntent intent) ->
           CatalogChanges.apply(intent, "reference-" + UUID.randomUUID(), false, resources);
     }
@@ -128,6 +132,11 @@ public final class ReferenceScript {
   }
 
   private void execute(Query query, String url) {
-    Reference.execute(query, url, resources.store(), options, new AdaptiveStager(options.sizing()));
+    execute(query, url, null);
+  }
+
+  private void execute(Query query, String url, @Nullable String replaces) {
+    Reference.execute(
+        query, url, replaces, resources.store(), options, new AdaptiveStager(options.sizing()));
   }
 }

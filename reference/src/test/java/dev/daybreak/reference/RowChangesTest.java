@@ -541,8 +541,6 @@ class RowChangesTest {
             () ->
                 run("MERGE INTO t USING range(2) r ON id = 5 WHEN MATCHED THEN UPDATE SET s = 'x'"))
         .hasMessageContaining("matches several");
-    assertThatThrownBy(() -> run("INSERT OVERWRITE DIRECTORY '/x' SELECT 1"))
-        .hasMessageContaining("CREATE OR REPLACE TABLE");
     assertThat(files()).isEqualTo(before);
   }
 }

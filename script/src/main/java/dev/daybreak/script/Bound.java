@@ -4,6 +4,7 @@ import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Query;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one statement comes to, in its session and with the tables as they are when its turn comes.
@@ -35,6 +36,9 @@ public sealed interface Bound {
    * @param query whose output says how it is committed
    */
   record Write(String output, Query query) {}
+
+  /** Publishes one object, in place of the one with this ETag, or of none. */
+  record Export(String url, @Nullable String replaces, Query query) implements Bound {}
 
   /** Changes the catalog, and writes no rows. */
   record CatalogChange(CatalogIntent intent) implements Bound {}

@@ -47,13 +47,13 @@ public final class ScriptTraces {
   }
 
   /**
-   * A statement's effect on a name, or on the URL of a table outside the catalog.
+   * A statement's effect on a name, or on the URL of an object or of a table outside the catalog.
    *
    * @param name null if only running could tell
    */
   private record Use(int statement, Kind kind, @Nullable String name, Effect effect) {
     String key() {
-      return kind + " " + (name == null || IcebergUrl.is(name) ? name : NameCase.fold(name));
+      return kind + " " + (name == null || name.contains("/") ? name : NameCase.fold(name));
     }
   }
 
@@ -81,12 +81,18 @@ public final class ScriptTraces {
               given == null
                   ? nameOf(target, origin)
                   : requireNonNullElse(IcebergUrl.catalogName(given), given);
-          var use = new Use(n, target.kind(), name, target.effect());
-          uses.computeIfAbsent(use.key(), _ -> new ArrayList<>()).add(use);
+          add(new Use(n, target.kind(), name, target.effect()));
         }
+      }
+      if (statement instanceof Statement.Export export) {
+        add(new Use(n, Kind.TABLE, Exports.urlOf(export), Effect.CREATES));
       }
       session = Foresight.after(statement, session, environment);
     }
+  }
+
+  private void add(Use use) {
+    uses.computeIfAbsent(use.key(), _ -> new ArrayList<>()).add(use);
   }
 
   private @Nullable String urlOf(Name table) {
@@ -197,6 +203,9 @@ public final class ScriptTraces {
   private NameHistory historyOf(Use use) {
     if (!(use.name instanceof String name)) {
       throw unknown(use);
+    }
+    if (name.contains("/") && !IcebergUrl.is(name)) {
+      return NameHistory.ofObject(resources.store().head(resources.writable(name)));
     }
     return switch (use.kind) {
       case TABLE ->

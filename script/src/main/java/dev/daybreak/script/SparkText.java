@@ -26,10 +26,7 @@ public final class SparkText {
   private SparkText() {}
 
   public static Query of(Query query, SessionState session, Environment environment) {
-    SparkSettings settings =
-        requireNonNullElse(
-            Settings.spark(session, environment), new SparkSettings(true, environment.zone()));
-    Dialect spark = new SparkDialect(settings.ansi(), settings.zone());
+    Dialect spark = dialectOf(session, environment);
     Select select = query.select();
     var ids = new Ids(select.nextId());
     Map<Symbol, Expr> texts = new LinkedHashMap<>();
@@ -44,16 +41,32 @@ public final class SparkText {
     if (texts.isEmpty()) {
       return query;
     }
-    // Rows that ORDER BY leaves tied keep the order of their values, and not that of their text.
+    return new Query(
+        new Select(
+            Nodes.extend(select.root(), texts),
+            columns,
+            select.names(),
+            wholeOrderOf(select),
+            ids.next()),
+        query.tables(),
+        query.format());
+  }
+
+  static Dialect dialectOf(SessionState session, Environment environment) {
+    SparkSettings settings =
+        requireNonNullElse(
+            Settings.spark(session, environment), new SparkSettings(true, environment.zone()));
+    return new SparkDialect(settings.ansi(), settings.zone());
+  }
+
+  /** Rows that ORDER BY leaves tied keep the order of their values, and not that of their text. */
+  static List<SortKey> wholeOrderOf(Select select) {
     List<SortKey> order = new ArrayList<>(select.order());
     select.columns().stream()
         .distinct()
         .filter(column -> select.order().stream().noneMatch(key -> key.symbol().equals(column)))
         .forEach(column -> order.add(SortKey.ascending(column)));
-    return new Query(
-        new Select(Nodes.extend(select.root(), texts), columns, select.names(), order, ids.next()),
-        query.tables(),
-        query.format());
+    return order;
   }
 
   private static Expr textOf(Symbol column, Dialect spark) {

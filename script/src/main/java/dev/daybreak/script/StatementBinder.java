@@ -51,7 +51,7 @@ public final class StatementBinder {
       session = text.at(statement, () -> Foresight.after(statement, before, environment));
       switch (statement) {
         case Statement.Command command -> throw text.unsupported(command, command.name());
-        case RowChange _ -> writes = true;
+        case RowChange _, Statement.Export _ -> writes = true;
         case CatalogStatement.CreateTable table -> writes |= table.query() != null;
         default -> {}
       }
@@ -113,6 +113,7 @@ public final class StatementBinder {
           when SessionStatements.drop(drop, session).orElse(null) instanceof Bound dropped ->
           dropped;
       case Statement.Tuning _ -> new Bound.SessionChange(session);
+      case Statement.Export export -> new Exports(binding, export).bind();
       case RowChange change -> new RowChanges(binding).bind(change);
       case CatalogStatement.CreateTable create when create.query() instanceof Query query ->
           new RowChanges(binding).bind(create, query);

@@ -103,6 +103,7 @@ public final class ScriptCalls {
   private static List<Query> queriesOf(Bound bound) {
     return switch (bound) {
       case Bound.Rows(Query query) -> List.of(query);
+      case Bound.Export export -> List.of(export.query());
       case Bound.Assignment(var _, Query query) -> List.of(query);
       case Bound.Writes(var writes) -> writes.stream().map(Bound.Write::query).toList();
       case Bound.SessionChange _, Bound.Listing _, Bound.CatalogChange _ -> List.of();
@@ -229,6 +230,7 @@ public final class ScriptCalls {
         assignment = Blob.of(new Variable(variable, query.select().fields().getFirst().type()));
       }
       case Bound.Writes(List<Bound.Write> writes) -> writes.forEach(jobs::writing);
+      case Bound.Export export -> jobs.add(export.url(), export.replaces(), export.query(), null);
       case Bound.CatalogChange(CatalogIntent change) ->
           intent = Blob.of(new Intent(jobs.nextId(), change, call.grants()));
     }
@@ -301,20 +303,18 @@ public final class ScriptCalls {
     void returning(Returned result) {
       add(
           planning.resultOf(nextId(), result.query().format()),
-          result.query(),
           null,
+          result.query(),
           result.columns());
     }
 
     void writing(Bound.Write write) {
-      add(write.output(), write.query(), requireNonNull(write.query().output()), null);
+      add(write.output(), null, write.query(), null);
     }
 
     private void add(
-        String output,
-        Query query,
-        @Nullable TableOutput table,
-        @Nullable List<Rows.Column> result) {
+        String output, @Nullable String replaces, Query query, @Nullable List<Rows.Column> result) {
+      TableOutput table = query.output();
       String id = nextId();
       Change.Submitted script = call.script();
       Submission whole = script.submission();
@@ -324,7 +324,7 @@ public final class ScriptCalls {
               Map.of(),
               Map.of(),
               output,
-              false,
+              replaces != null,
               whole.team(),
               requireNonNullElse(whole.name(), "statement") + " #" + number,
               null,
@@ -342,7 +342,7 @@ public final class ScriptCalls {
               id,
               submission,
               "",
-              null,
+              replaces,
               call.now(),
               script.confined(),
               table == null ? null : table.base(),

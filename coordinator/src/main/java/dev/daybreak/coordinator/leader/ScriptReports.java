@@ -9,11 +9,11 @@ import dev.daybreak.coordinator.log.Cursor;
 import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.log.Turn;
-import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.sql.syntax.StatementText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +23,8 @@ public final class ScriptReports {
   private static final int MAX_SHOWN_SQL = 500;
 
   /** What is needed of the log to describe each statement, away from the leader's loop. */
-  public record Snapshot(JobState state, List<Turn> turns, Map<String, JobStatus> jobs) {
+  public record Snapshot(
+      JobState state, List<Turn> turns, Map<String, JobStatus> jobs, Set<String> readers) {
     public List<StatementStatus> describe(List<StatementText> statements) {
       List<StatementStatus> all = new ArrayList<>();
       int at = turns.isEmpty() ? -1 : turns.getLast().statement();
@@ -43,7 +44,7 @@ public final class ScriptReports {
                 n < at ? JobState.SUCCEEDED : n == at ? state : null,
                 own.stream()
                     .anyMatch(
-                        turn -> turn.jobs().isEmpty() ? turn.statement() < at : wroteATable(turn)),
+                        turn -> turn.jobs().isEmpty() ? turn.statement() < at : hasWritten(turn)),
                 own.isEmpty() ? null : own.getFirst().at(),
                 over ? turns.get(Math.min(end, turns.size() - 1)).at() : null,
                 own.stream()
@@ -55,10 +56,10 @@ public final class ScriptReports {
       return all;
     }
 
-    private boolean wroteATable(Turn turn) {
+    private boolean hasWritten(Turn turn) {
       return jobs.get(turn.jobs().getFirst()) instanceof JobStatus first
           && first.state() == JobState.SUCCEEDED
-          && IcebergUrl.is(first.output());
+          && !readers.contains(first.id());
     }
   }
 
@@ -72,7 +73,14 @@ public final class ScriptReports {
     return new Snapshot(
         reports.state(script),
         cursor.turns(),
-        jobsOf(cursor, reports).collect(Collectors.toMap(JobStatus::id, job -> job)));
+        jobsOf(cursor, reports).collect(Collectors.toMap(JobStatus::id, job -> job)),
+        cursor
+            .jobs()
+            .filter(
+                id ->
+                    reports.log().find(id) instanceof LoggedJob job
+                        && job.action() instanceof Action.ReturnRows)
+            .collect(Collectors.toSet()));
   }
 
   /** The job that has the rows of a script's last statement, if that gives any. */

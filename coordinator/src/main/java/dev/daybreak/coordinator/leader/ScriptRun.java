@@ -88,7 +88,10 @@ final class ScriptRun extends JobRun {
   }
 
   private void followChange(Turn turn, Blob intent) {
-    if (changed instanceof BlockingCall.Failed cause) {
+    if (changed instanceof BlockingCall.Failed cause
+        && Failed.mayRunAgain(cause.code(), attemptsOf(turn))) {
+      goOn(turn.statement(), attemptsOf(turn) + 1, null);
+    } else if (changed instanceof BlockingCall.Failed cause) {
       failedIn(turn, cause.code(), cause.message());
     } else if (changed != null) {
       goOn(turn.statement() + 1, 1, null);
@@ -107,6 +110,14 @@ final class ScriptRun extends JobRun {
   }
 
   private void followJobs(Turn turn, Cursor cursor) {
+    if (leader.log().find(turn.jobs().getFirst()) == null) {
+      // The log has refused the job: one unfinished job owns an object.
+      failedIn(
+          turn,
+          ErrorCode.OUTPUT_EXISTS,
+          "Another job is writing to this directory. Wait for that one.");
+      return;
+    }
     if (!turn.jobs().stream().allMatch(leader::endStands)) {
       if (cursor.cancelled() instanceof String reason && !cancelPassedOn) {
         cancelPassedOn = true;
@@ -123,14 +134,20 @@ final class ScriptRun extends JobRun {
     }
     Ending end = ends.get(succeeded);
     var cause = new JobException(requireNonNull(end.code()), String.valueOf(end.reason()));
-    int attempts =
-        (int) cursor.turns().stream().filter(each -> each.statement() == turn.statement()).count();
+    int attempts = attemptsOf(turn);
     if (succeeded == 0 && Failed.mayRunAgain(cause.code(), attempts)) {
       goOn(turn.statement(), attempts + 1, null);
     } else {
       JobException told = succeeded == 0 ? cause : Failed.afterOtherInserts(cause);
       failedIn(turn, told.code(), told.getMessage());
     }
+  }
+
+  private int attemptsOf(Turn turn) {
+    return (int)
+        requireNonNull(logged().cursor()).turns().stream()
+            .filter(each -> each.statement() == turn.statement())
+            .count();
   }
 
   /** Every statement before this one has succeeded, and no other can still have an effect. */

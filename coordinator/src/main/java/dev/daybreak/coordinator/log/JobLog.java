@@ -174,6 +174,7 @@ public final class JobLog {
     if (submitted.part() instanceof Change.Submitted.Part part) {
       // Its script has been admitted, and the turn that names it is right before it in the log.
       return currentJobsOf(part.script()).contains(submitted.job())
+              && !owners.containsKey(submission.output())
           ? Verdict.ACCEPTED
           : Verdict.TOO_LATE;
     }

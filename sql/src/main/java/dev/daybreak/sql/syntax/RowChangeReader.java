@@ -1,7 +1,6 @@
 package dev.daybreak.sql.syntax;
 
 import com.google.common.collect.Streams;
-import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.sql.grammar.SqlParser.AlterContext;
 import dev.daybreak.sql.grammar.SqlParser.AssignmentsContext;
 import dev.daybreak.sql.grammar.SqlParser.ChangeContext;
@@ -18,6 +17,8 @@ import dev.daybreak.sql.grammar.SqlParser.WhereContext;
 import dev.daybreak.sql.syntax.Expression.Name;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,13 @@ record RowChangeReader(Terminals terminals, QueryReader queries) {
             && !rule.queryTerm().simpleQuery().insert().isEmpty());
   }
 
-  RowChange read(StatementContext rule) {
+  Statement read(StatementContext rule) {
+    if (rule.change() != null
+        && rule.change().insert() != null
+        && rule.change().insert().DIRECTORY() != null) {
+      return export(
+          rule.change().insert(), queries.with(rule.with(), queries.query(rule.change().query())));
+    }
     List<Change> changes =
         switch (rule.command()) {
           case TruncateContext truncate ->
@@ -61,6 +68,37 @@ record RowChangeReader(Terminals terminals, QueryReader queries) {
         rule.with() != null && rule.with().RECURSIVE() != null,
         queries.definitions(rule.with()),
         changes);
+  }
+
+  private Statement.Export export(InsertContext rule, Query rows) {
+    Position at = Position.of(rule);
+    var reader = new TableOptions(terminals, queries, List.of());
+    Map<String, String> options = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    String format = "";
+    for (var option : rule.tableOption()) {
+      if (option.OPTIONS() != null) {
+        option
+            .properties()
+            .property()
+            .forEach(each -> options.put(reader.key(each), reader.value(each)));
+      } else if (option.USING() != null || option.STORED() != null) {
+        format = Names.fold(option.getStop().getText());
+      } else {
+        throw terminals
+            .text()
+            .unsupported(
+                Position.of(option), "This clause for a DIRECTORY (write USING csv with OPTIONS)");
+      }
+    }
+    String path = options.remove("path");
+    String folder = rule.string() == null ? path : terminals.string(rule.string()).value();
+    if (folder == null || rule.LOCAL() != null || !format.matches("parquet|csv|json")) {
+      throw terminals
+          .text()
+          .unsupported(
+              at, "A DIRECTORY that is LOCAL, or lacks a path or USING parquet, csv or json,");
+    }
+    return new Statement.Export(at, folder, format, options, rows);
   }
 
   private List<Change> inserts(StatementContext rule) {
@@ -120,15 +158,7 @@ record RowChangeReader(Terminals terminals, QueryReader queries) {
   private Change insert(InsertContext rule, Query rows) {
     Position at = Position.of(rule);
     if (rule.DIRECTORY() != null) {
-      throw terminals
-          .text()
-          .error(
-              ErrorCode.NOT_SUPPORTED,
-              at,
-              """
-          INSERT OVERWRITE DIRECTORY is not supported, since a folder's files cannot be replaced in \
-          one step. Submit the query with --output FILE --overwrite, or write CREATE OR REPLACE TABLE \
-          with AS and the query.""");
+      throw terminals.text().unsupported(at, "A DIRECTORY in an insert that starts with FROM");
     }
     if (rule.ifNotExists() != null) {
       throw terminals

@@ -79,6 +79,7 @@ public record Script(
         case Statement.Reset _,
             Statement.ShowSettings _,
             Statement.Explain _,
+            Statement.Export _,
             Statement.SetVariables _,
             Statement.Use _,
             Statement.DropTemporary _ ->

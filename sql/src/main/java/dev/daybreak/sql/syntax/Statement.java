@@ -2,6 +2,7 @@ package dev.daybreak.sql.syntax;
 
 import dev.daybreak.sql.syntax.Expression.Name;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What stands between two semicolons. */
@@ -14,6 +15,7 @@ public sealed interface Statement extends Syntax
         Statement.Reset,
         Statement.ShowSettings,
         Statement.Explain,
+        Statement.Export,
         Statement.Use,
         Statement.SetVariables,
         Statement.DropTemporary,
@@ -84,4 +86,8 @@ public sealed interface Statement extends Syntax
    * @param name such as EXPLAIN
    */
   record Command(Position at, String name) implements Statement {}
+
+  /** INSERT OVERWRITE DIRECTORY. Its format is {@code parquet}, {@code csv} or {@code json}. */
+  record Export(Position at, String folder, String format, Map<String, String> options, Query query)
+      implements Statement {}
 }

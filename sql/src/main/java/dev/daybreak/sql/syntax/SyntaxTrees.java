@@ -55,6 +55,7 @@ public final class SyntaxTrees {
           case CatalogStatement n -> parts.add(n.parts());
           case Statement.View n -> parts.add(n.columns()).add(n.query());
           case Statement.SetVariables n -> parts.add(n.row());
+          case Statement.Export n -> parts.add(n.query());
           case Statement.Explain n -> parts.add(n.query());
           case Statement.Variable n -> parts.add(n.value());
           case Statement.ValueFunction n -> parts.addDefaults(n.parameters()).add(n.body());

@@ -183,7 +183,7 @@ final class TableOptions {
         : terminals.path(rule.path()).toString();
   }
 
-  private String value(PropertyContext rule) {
+  String value(PropertyContext rule) {
     return switch (rule.literal() == null ? null : terminals.literal(rule.literal())) {
       case Expression.Text text -> text.value();
       case Numeral number -> number.written();

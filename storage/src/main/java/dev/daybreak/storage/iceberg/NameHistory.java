@@ -1,5 +1,6 @@
 package dev.daybreak.storage.iceberg;
 
+import dev.daybreak.storage.store.ObjectInfo;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -29,6 +30,15 @@ public record NameHistory(
             .flatMap(snapshot -> Stream.ofNullable(snapshot.summary().get(NextVersion.JOB_KEY)))
             .toList(),
         drops);
+  }
+
+  /** Each version of an object counts as another thing, with its writer as its one receipt. */
+  public static NameHistory ofObject(Optional<ObjectInfo> object) {
+    return new NameHistory(
+        object.map(ObjectInfo::etag).orElse(null),
+        object.map(ObjectInfo::owner).stream().toList(),
+        List.of(),
+        0);
   }
 
   static <T> NameHistory of(Slot.Content<T> content, Function<T, String> uuid) {

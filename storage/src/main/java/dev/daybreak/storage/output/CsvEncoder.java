@@ -22,12 +22,19 @@ final class CsvEncoder implements OutputEncoder {
 
   private final List<Field> fields;
 
-  CsvEncoder(List<Field> fields) {
+  private final boolean quotes;
+
+  /** Without quotes it suits only one column, whose values are whole lines. */
+  CsvEncoder(List<Field> fields, boolean quotes) {
+    this.quotes = quotes;
     this.fields = fields;
   }
 
   @Override
   public byte[] header() {
+    if (!quotes && fields.getFirst().name().isEmpty()) {
+      return new byte[0];
+    }
     TextWriter text = new TextWriter();
     for (int i = 0; i < fields.size(); i++) {
       byte[] name = fields.get(i).name().getBytes(UTF_8);
@@ -49,8 +56,8 @@ final class CsvEncoder implements OutputEncoder {
     return (byte) (column == fields.size() - 1 ? '\n' : ',');
   }
 
-  private static void writeString(TextWriter text, byte[] bytes, int start, int length) {
-    if (!needsQuotes(bytes, start, length)) {
+  private void writeString(TextWriter text, byte[] bytes, int start, int length) {
+    if (!quotes || !needsQuotes(bytes, start, length)) {
       text.append(bytes, start, length);
       return;
     }

@@ -117,7 +117,7 @@ class OutputEncoderTest {
   }
 
   @ParameterizedTest
-  @EnumSource(OutputFormat.class)
+  @EnumSource(names = {"PARQUET", "CSV"})
   void bytesDependOnNeitherBatchesNorColumnFormsNorWriters(OutputFormat format) {
     Reading whole = Reading.of(input);
     Reading other =

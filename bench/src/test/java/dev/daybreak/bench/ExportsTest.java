@@ -1,0 +1,56 @@
+package dev.daybreak.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.storage.store.Condition;
+import java.nio.file.Path;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** INSERT OVERWRITE DIRECTORY. */
+class ExportsTest {
+  private static final String ROWS =
+      "WITH r AS (SELECT * FROM VALUES (9, 'a;b'), (10, NULL), (2, '') v(n, s)) SELECT * FROM r ORDER BY n DESC";
+
+  @ParameterizedTest
+  @EnumSource(names = {"WAREHOUSE", "BUCKET"})
+  void aDirectoryHasOneObjectThatIsReplacedWhole(ScriptRig.Kind kind, @TempDir Path scratch)
+      throws Exception {
+    try (var rig = new ScriptRig(kind, scratch)) {
+      String into = "INSERT OVERWRITE DIRECTORY '" + rig.folder + "/%s/' %s";
+      UnaryOperator<String> text =
+          file -> new String(rig.stores.get(rig.folder + file).orElseThrow().bytes(), UTF_8);
+      rig.stores.put(rig.folder + "/c/_SUCCESS", new byte[1], Condition.ALWAYS);
+
+      rig.run(
+          into.formatted(
+              "c", "USING csv OPTIONS ('sep' ';', header true, compression 'none') " + ROWS));
+      assertThat(text.apply("/c/part-00000.csv")).isEqualTo("n;s\n10;\n9;\"a;b\"\n2;\"\"\n");
+      rig.run(into.formatted("c", "USING csv SELECT 1e7, DATE '2026-01-31'"));
+      assertThat(text.apply("/c/part-00000.csv")).isEqualTo("1.0E7,2026-01-31\n");
+      rig.run(into.formatted("j", "USING json " + ROWS + " LIMIT 2"));
+      assertThat(text.apply("/j/part-00000.json"))
+          .isEqualTo("{\"n\":10}\n{\"n\":9,\"s\":\"a;b\"}\n");
+
+      rig.run(into.formatted("p", "STORED AS PARQUET " + ROWS));
+      rig.tables.put("p", TableSpec.of(rig.folder + "/p"));
+      assertThat(
+              rig.run(
+                  into.formatted("p", "USING parquet SELECT n + 1 AS n FROM p; SELECT * FROM p")))
+          .containsExactly("3", "10", "11");
+
+      rig.refuses(
+          into.formatted("c", "USING csv SELECT raise_error('no') || id FROM range(3)"), "no");
+      rig.refuses(into.formatted("c", "USING parquet SELECT 1"), "it has other files");
+      rig.refuses(
+          into.formatted("c", "USING csv OPTIONS (compression 'gzip') SELECT 1"), "Compressed");
+      rig.refuses(into.formatted("c", "USING csv OPTIONS (lineSep ';') SELECT 1"), "lineSep");
+      rig.refuses(into.formatted("c", "SELECT 1"), "USING parquet");
+      assertThat(text.apply("/c/part-00000.csv")).isEqualTo("1.0E7,2026-01-31\n");
+    }
+  }
+}

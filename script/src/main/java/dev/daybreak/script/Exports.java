@@ -1,0 +1,122 @@
+package dev.daybreak.script;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.daybreak.engine.expr.Constants;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Ids;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.NestedExprs;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.OutputFormat;
+import dev.daybreak.plan.Query;
+import dev.daybreak.plan.Select;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.planner.QueryTarget;
+import dev.daybreak.sql.scalar.Dialect;
+import dev.daybreak.sql.syntax.Statement;
+import dev.daybreak.storage.store.ObjectInfo;
+import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.storage.store.Outputs;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Binds INSERT OVERWRITE DIRECTORY. No store replaces several files in one step, so the rows are
+ * one object, and the folder must have no other that a reader would take for rows.
+ */
+record Exports(Binding binding, Statement.Export export) {
+  private static final int PROBED_FILES = 100;
+
+  /** Readers of a folder pass over names such as {@code _SUCCESS} and {@code .part.crc}. */
+  private static final Pattern HIDDEN = Pattern.compile("/[._][^/=]*(/|$)");
+
+  static String urlOf(Statement.Export export) {
+    String folder =
+        IcebergUrl.place(IcebergUrl.of(export.folder().replaceFirst("^file:(//)?", "")));
+    return ObjectStores.absolute(folder) + "/part-00000." + export.format();
+  }
+
+  Bound bind() {
+    ObjectStore store = binding.resources().store();
+    String url = binding.resources().writable(urlOf(export));
+    String folder = url.substring(0, url.lastIndexOf('/'));
+    Outputs.requireRoomFor(store, url);
+    List<ObjectInfo> files = store.list(folder + "/", PROBED_FILES);
+    if (files.size() == PROBED_FILES
+        || files.stream()
+            .anyMatch(
+                file ->
+                    file.size() > 0
+                        && !file.url().equals(url)
+                        && !HIDDEN.matcher(file.url().substring(folder.length())).find())) {
+      throw new JobException(
+          ErrorCode.OUTPUT_EXISTS,
+          "Cannot overwrite %s: it has other files, and those cannot be replaced in one step. Delete them once, or choose another directory."
+              .formatted(folder));
+    }
+    String replaces = store.head(url).map(ObjectInfo::etag).orElse(null);
+    Query rows =
+        binding.plan(
+            binding.scriptOf(export.query()), new QueryTarget(OutputFormat.PARQUET, null, null));
+    return new Bound.Export(url, replaces, binding.text().at(export, () -> formatted(rows)));
+  }
+
+  private Query formatted(Query rows) {
+    Map<String, String> options = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    options.putAll(export.options());
+    String compression = requireNonNullElse(options.remove("compression"), "none");
+    if (export.format().equals("parquet")) {
+      if (!options.isEmpty()) {
+        throw binding.text().unsupported(export, "For Parquet, an option other than compression");
+      }
+      return rows;
+    }
+    if (!compression.matches("(?i)none|uncompressed")) {
+      throw binding.text().unsupported(export, "Compressed text");
+    }
+    boolean header =
+        Boolean.parseBoolean(options.remove("header")) && export.format().equals("csv");
+    Select select = rows.select();
+    var ids = new Ids(select.nextId());
+    Symbol line = ids.symbol("line", Type.VARCHAR);
+    return new Query(
+        new Select(
+            Nodes.extend(
+                select.root(),
+                Map.of(line, lineOf(select.names(), List.copyOf(select.columns()), options))),
+            List.of(line),
+            List.of(header ? headerOf(select.names(), options) : ""),
+            SparkText.wholeOrderOf(select),
+            ids.next()),
+        rows.tables(),
+        OutputFormat.LINES);
+  }
+
+  /** Spark's writers of these formats are those of {@code to_csv} and {@code to_json}. */
+  private Expr lineOf(List<String> names, List<Expr> values, Map<String, String> options) {
+    Dialect spark = SparkText.dialectOf(binding.session(), binding.environment());
+    Expr row = NestedExprs.struct(names, values);
+    List<Expr> entries =
+        options.entrySet().stream()
+            .flatMap(each -> Stream.of(each.getKey(), each.getValue()))
+            .<Expr>map(Literal::of)
+            .toList();
+    return spark.call(
+        "to_" + export.format(),
+        entries.isEmpty() ? List.of(row) : List.of(row, spark.call("map", entries)));
+  }
+
+  private String headerOf(List<String> names, Map<String, String> options) {
+    Expr line = lineOf(names, names.stream().<Expr>map(Literal::of).toList(), options);
+    return ((Literal.Text) Constants.evaluate(line)).value();
+  }
+}
