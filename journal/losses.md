@@ -115,6 +115,20 @@ Pricing that stall into the choice of runs to copy is the next thing to try, tho
 Small jobs' slowdown on this pool was 6.2 and 5.1 at the 95th percentile; a third night had not ended when the machines were given up.
 The 9.4 in [sharing.md](sharing.md) was on eight larger machines, so the two cannot be compared. We did not look for its cause here.
 
+## Do shared exchanges make losses dearer?
+
+Three of eight workers wiped had redone 36 to 45 slot-seconds, where [the baseline](baseline.md) redid 22 to 28. We suspected that one lost piece of a
+shared exchange brings much more down with it. The counts of splits say that it does not.
+
+| Night | Workers lost | The month's scan, splits redone | Its gather | Slot time recomputed, of the useful |
+|---|--:|--:|--:|--:|
+| 8 workers on four shared cores, scale 0.5 | 38% | 12 of 40 | 5 of 19 | 4.7% |
+| 30 machines, e3b1aead | 6.7% | 18 of 236 | None | 1.5% |
+| 220 machines, e3b1aead | 5.0% | 83 of 1,727 | 23 of 509 | 1.2% |
+
+Each is one run. What is redone is what the lost workers held, and the baseline's figure is 6 to 9% of its useful time. Seconds could not be compared, as sixteen slots shared four cores.
+Shared stages are most of it, since they live until their last reader ends. Copying a gather would cost about as much as making it, so nothing was changed.
+
 ## Blame
 
 [Telling a crash from a kill](crash-or-kill.md) has that decision.
