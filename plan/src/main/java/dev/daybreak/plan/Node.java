@@ -1,7 +1,11 @@
 package dev.daybreak.plan;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,18 +38,53 @@ public sealed interface Node {
    *
    * @param whole whether every split reads them all
    * @param only the buckets to read, if not all
+   * @param except buckets to leave out, in ascending ranges that do not touch
    */
-  record Read(int id, int stage, boolean whole, List<Symbol> outputs, @Nullable Buckets only)
+  record Read(
+      int id,
+      int stage,
+      boolean whole,
+      List<Symbol> outputs,
+      @Nullable Buckets only,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<Buckets> except)
       implements Node {
     /** A range of buckets, which includes its start only. */
     public record Buckets(int from, int to) {}
 
     public Read(int id, int stage, boolean whole, List<Symbol> outputs) {
-      this(id, stage, whole, outputs, null);
+      this(id, stage, whole, outputs, null, List.of());
     }
 
     public Read withWhole(boolean copied) {
-      return new Read(id, stage, copied, outputs, only);
+      return new Read(id, stage, copied, outputs, only, except);
+    }
+
+    public Read without(List<Buckets> leftOut) {
+      return new Read(id, stage, whole, outputs, only, List.copyOf(leftOut));
+    }
+
+    /** The parts of a range of buckets that it does not leave out. */
+    public List<Buckets> keptOf(int from, int to) {
+      List<Buckets> kept = new ArrayList<>();
+      int next = from;
+      for (Buckets out : except) {
+        if (next < Math.min(out.from, to)) {
+          kept.add(new Buckets(next, Math.min(out.from, to)));
+        }
+        next = Math.max(next, out.to);
+      }
+      if (next < to) {
+        kept.add(new Buckets(next, to));
+      }
+      return kept;
+    }
+
+    /** Adds up what it reads of a range, given a count for each of the stage's buckets. */
+    public long total(long[] counts, int from, int to) {
+      return keptOf(from, to).stream()
+          .mapToLong(kept -> Arrays.stream(counts, kept.from, kept.to).sum())
+          .sum();
     }
   }
 

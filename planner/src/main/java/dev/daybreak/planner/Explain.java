@@ -79,7 +79,12 @@ public final class Explain {
               + n.stage()
               + (n.only() == null
                   ? ""
-                  : ", buckets " + n.only().from() + " to " + (n.only().to() - 1));
+                  : ", buckets " + n.only().from() + " to " + (n.only().to() - 1))
+              + (n.except().isEmpty()
+                  ? ""
+                  : ", less "
+                      + n.except().stream().mapToInt(out -> out.to() - out.from()).sum()
+                      + " buckets");
       case Node.Values n -> "Values, " + n.rows().size() + " rows";
       case Node.Filter n -> "Filter" + clause(" ", n.conjuncts());
       case Node.Project n -> "Project " + list(n.exprs());

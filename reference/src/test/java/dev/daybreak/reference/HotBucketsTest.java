@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,7 @@ class HotBucketsTest {
           FROM range(40000) t(i)""";
       write(db, "hot", rows.formatted(2));
       write(db, "even", rows.formatted(0));
+      write(db, "few", "SELECT i AS w FROM range(7) t(i)");
       write(db, "owners", "SELECT i::INTEGER AS k, i % 7 AS w FROM range(6000) t(i)");
     }
     warehouse = new Warehouse(folder, scratch, 2);
@@ -112,10 +114,59 @@ class HotBucketsTest {
         "SELECT k AS id, sum(v) AS x FROM hot GROUP BY k",
         "SELECT k AS id, count(DISTINCT v % 9) + count(DISTINCT id) AS x FROM hot GROUP BY k",
         "SELECT id, k AS x FROM hot QUALIFY row_number() OVER (PARTITION BY k ORDER BY v, id) < 3",
-        "SELECT k AS id, max(v * w) AS x FROM hot LEFT JOIN owners USING (k) GROUP BY k"
+        "SELECT k AS id, avg(v * w)::BIGINT AS x FROM hot JOIN few ON v % 7 = w WHERE v > 9 GROUP BY k"
       })
-  void combinedRowsStayWhereTheyWereRead(String sql) throws IOException {
+  void onlyTheCutBucketsAreCombinedFirst(String sql) throws IOException {
     List<Stage> stages = run(sql, SHARED);
+
+    Stage gather = gatherOfHot(stages);
+    List<Stage> readers =
+        stages.stream().filter(stage -> stage.inputs().contains(gather.id())).toList();
+    assertThat(readers).hasSize(2);
+    assertThat(bucketsRead(readers.getFirst(), gather)).isLessThan(gather.buckets() / 8);
+    assertThat(bucketsRead(readers.getLast(), gather))
+        .isEqualTo(gather.buckets() - bucketsRead(readers.getFirst(), gather));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"JOIN", "LEFT JOIN", "FULL JOIN"})
+  void theirGroupsStillLieByTheKeyForTheNextJoin(String join) throws IOException {
+    List<Stage> stages =
+        run(
+            """
+            SELECT k AS id, total + most AS x FROM (SELECT k, sum(v) AS total FROM hot GROUP BY k)
+            %s (SELECT k, max(id) AS most FROM even GROUP BY k) USING (k)"""
+                .formatted(join),
+            SHARED);
+
+    assertThat(stages)
+        .filteredOn(stage -> stage.label().contains("join"))
+        .singleElement()
+        .matches(stage -> stage.inputs().contains(gatherOfHot(stages).id()));
+  }
+
+  @Test
+  void aCutBucketWithManyGroupsIsSpreadAgainByAllTheKeys() throws IOException {
+    assertThat(
+            run(
+                "SELECT id, max(v) + k AS x FROM hot GROUP BY k, id",
+                SHARED.withSizing(new Sizing(32))))
+        .anyMatch(stage -> stage.program().sink() instanceof Sink.Hash by && by.keys().size() == 2);
+  }
+
+  @Test
+  void evenKeysAreGroupedInOneStage() throws IOException {
+    assertThat(run("SELECT k AS id, sum(v) AS x FROM even GROUP BY k", SHARED))
+        .map(Stage::label)
+        .startsWith("scan even", "gather", "aggregate, combine");
+  }
+
+  @Test
+  void theCombinedRowsOfAJoinStayWhereTheyWereRead() throws IOException {
+    List<Stage> stages =
+        run(
+            "SELECT k AS id, max(v * w) AS x FROM hot LEFT JOIN owners USING (k) GROUP BY k",
+            SHARED);
 
     Stage combining =
         stages.stream()
@@ -154,6 +205,21 @@ class HotBucketsTest {
         .singleElement()
         .asString()
         .contains("window", "combine");
+  }
+
+  private static Stage gatherOfHot(List<Stage> stages) {
+    return stages.stream()
+        .filter(stage -> stage.label().equals("gather"))
+        .filter(stage -> stages.get(stage.inputs().getFirst()).label().equals("scan hot"))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static long bucketsRead(Stage reader, Stage stored) {
+    return slices(reader, stored.id()).stream()
+        .flatMapToInt(slice -> IntStream.range(slice.fromBucket(), slice.toBucket()))
+        .distinct()
+        .count();
   }
 
   private static List<Slice> slices(Stage reader, int stage) {

@@ -29,6 +29,7 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.WindowCall;
 import dev.daybreak.plan.stage.Sink;
+import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.storage.scan.Scanner;
 import java.util.ArrayList;
@@ -146,10 +147,24 @@ final class Pipelines {
   }
 
   private BatchStream read(Node.Read read, List<Symbol> columns, Lane lane) {
+    Slice slice = Objects.requireNonNull(lane.slices().get(read.id()));
+    if (read.except().isEmpty()) {
+      return read(read, columns, slice);
+    }
+    List<Slice> kept =
+        read.keptOf(slice.fromBucket(), slice.toBucket()).stream()
+            .map(buckets -> slice.withBuckets(buckets.from(), buckets.to()))
+            .toList();
+    return kept.size() == 1
+        ? read(read, columns, kept.getFirst())
+        : new StreamSequence(kept.size(), index -> read(read, columns, kept.get(index)), () -> {});
+  }
+
+  private BatchStream read(Node.Read read, List<Symbol> columns, Slice slice) {
     return new BlockReader(
         Columns.types(read.outputs()),
         Columns.positions(columns, read.outputs()),
-        inputs.open(Objects.requireNonNull(lane.slices().get(read.id()))),
+        inputs.open(slice),
         context);
   }
 

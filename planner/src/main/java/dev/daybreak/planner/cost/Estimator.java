@@ -14,7 +14,6 @@ import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.plan.table.ColumnStats;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.storage.table.Splits;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -210,11 +209,12 @@ public final class Estimator {
   private Estimate read(Node.Read read) {
     Estimate all = Objects.requireNonNull(stages.get(read.stage()));
     Node.Read.Buckets only = read.only();
-    if (only == null || !summaries.containsKey(read.stage())) {
+    if ((only == null && read.except().isEmpty()) || !summaries.containsKey(read.stage())) {
       return all;
     }
     long[] rows = Objects.requireNonNull(summaries.get(read.stage())).bucketRows();
-    return all.withRows((double) Arrays.stream(rows, only.from(), only.to()).sum());
+    only = Objects.requireNonNullElse(only, new Node.Read.Buckets(0, rows.length));
+    return all.withRows((double) read.total(rows, only.from(), only.to()));
   }
 
   private Estimate scan(Node.Scan scan) {

@@ -52,9 +52,12 @@ final class BucketedUnions {
     };
   }
 
-  /** The flow of a union that has been prepared, or else null. */
+  /** The flow of a union that has been prepared, here or by {@link CutBuckets}, or else null. */
   @Nullable Flow flowOf(Node.Union union, List<Flow> branches) {
-    return flowOf(union, branches, passedOn(union.inputs().getFirst()));
+    return flowOf(
+        union,
+        branches,
+        CutBuckets.isParted(union) ? branches.getFirst() : passedOn(union.inputs().getFirst()));
   }
 
   private static @Nullable Flow flowOf(Node.Union union, List<Flow> branches, Flow ofFirst) {

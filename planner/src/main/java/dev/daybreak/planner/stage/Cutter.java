@@ -180,6 +180,14 @@ public final class Cutter {
     return slice(read, buckets(read).from(), buckets(read).to());
   }
 
+  /** What every split of the subtree reads whole. */
+  List<Slice> copies(Node node) {
+    return Nodes.find(node, Node.Read.class).stream()
+        .filter(Node.Read::whole)
+        .map(this::slice)
+        .toList();
+  }
+
   Node.Read.Buckets buckets(Node.Read read) {
     return Objects.requireNonNullElse(
         read.only(), new Node.Read.Buckets(0, input(read).sink().buckets()));
@@ -353,7 +361,8 @@ public final class Cutter {
 
   /** Another leaf that reads the same stage. */
   Node.Read again(Node.Read read) {
-    return new Node.Read(ids.fresh(), read.stage(), false, read.outputs(), read.only());
+    return new Node.Read(
+        ids.fresh(), read.stage(), false, read.outputs(), read.only(), read.except());
   }
 
   /** A subtree of one read, over another leaf that reads only some of that stage's buckets. */
@@ -363,7 +372,8 @@ public final class Cutter {
         rows,
         each ->
             each instanceof Node.Read read
-                ? new Node.Read(ids.fresh(), read.stage(), false, read.outputs(), buckets)
+                ? new Node.Read(
+                    ids.fresh(), read.stage(), false, read.outputs(), buckets, read.except())
                 : each);
   }
 
@@ -400,6 +410,11 @@ public final class Cutter {
   /** Runs and outputs hold narrowed columns, about half their size in memory. */
   private long storedBytes(Node node) {
     return (long) estimator.bytes(node) / 2;
+  }
+
+  /** Corrects the estimate of a stage that has just been cut. */
+  void expect(Node.Read read, double rows) {
+    remember(input(read).withRows(rows));
   }
 
   private void remember(Remainder.Input input) {

@@ -46,7 +46,7 @@ public final class Distributor {
       case Node.Window n -> window(n);
       case Node.Sort n -> limit(n);
       case Node.Join n -> new JoinStaging(cutter, this).visit(n, wanted);
-      case Node.Union n -> union(n);
+      case Node.Union n -> union(CutBuckets.unlessStillHot(cutter, n));
       case Node.Let n -> let(n);
       case Node.Recursion n -> new RecursionLevels(cutter, this).visit(n);
       case Node.KeyFilter n -> keyFilter(n);
@@ -68,7 +68,10 @@ public final class Distributor {
           Flow.hashed(
               read,
               refine.keys(),
-              cutter.input(read).shared() && read.only() == null && SharedStages.isSkewed(refine));
+              cutter.input(read).shared()
+                  && read.only() == null
+                  && read.except().isEmpty()
+                  && SharedStages.isSkewed(refine));
       default -> Flow.spread(read);
     };
   }
@@ -129,11 +132,16 @@ public final class Distributor {
   /**
    * Brings together rows that each split has combined. If they lie by some of the group's keys, and
    * only a hot bucket was cut among splits, all but that bucket's stay where they are.
+   *
+   * @param inPlace the whole operator, over the same rows
    */
-  private Node merge(Node.Unary consumer, Flow combined, List<Symbol> group, List<Symbol> keys) {
+  private Node merge(
+      Node inPlace, Node.Unary consumer, Flow combined, List<Symbol> group, List<Symbol> keys) {
     List<Symbol> lyingBy = combined.hashedAmong(group).stream().map(group::get).toList();
     if (!lyingBy.isEmpty() && combined.readsAllBuckets()) {
-      return Nodes.withInput(consumer, cutter.cutInPlace(combined, lyingBy));
+      return CutBuckets.of(cutter, combined.node()) instanceof CutBuckets buckets
+          ? buckets.apart(inPlace, combined.node(), consumer, lyingBy)
+          : Nodes.withInput(consumer, cutter.cutInPlace(combined, lyingBy));
     }
     Sink sink =
         OwnedExchanges.ofCombined(cutter, combined.node(), cutter.sinkBy(keys, combined.node()));
@@ -150,6 +158,7 @@ public final class Distributor {
           Node partial = new Node.Aggregate(input.node(), node.keys(), steps.first(), true);
           Node merging = new Node.Aggregate(partial, node.keys(), steps.second(), false);
           return merge(
+              Nodes.withInput(node, input.node()),
               (Node.Unary) merging,
               input.with(partial),
               node.keys(),
@@ -189,6 +198,7 @@ public final class Distributor {
         node.partition(),
         input ->
             merge(
+                Nodes.withInput(node, input.node()),
                 node,
                 input.with(
                     new Node.TopPerGroup(

@@ -31,7 +31,7 @@ final class HotGroups {
   @Nullable Node apart(
       Node.Unary node, List<Symbol> keys, java.util.function.Function<Flow, Node> move) {
     Node.Read read = input.stored();
-    if (read == null || input.isSingle() || input.isPart()) {
+    if (read == null || !read.except().isEmpty() || input.isSingle() || input.isPart()) {
       return null;
     }
     boolean combines = node instanceof Node.Aggregate || node instanceof Node.TopPerGroup;

@@ -94,6 +94,7 @@ final class KeyedScans {
   private boolean isShared(Node node) {
     return Flow.spread(node).filtered() instanceof Node.Read read
         && read.only() == null
+        && read.except().isEmpty()
         && !read.whole()
         && cutter.sharing().stages().containsKey(read.stage());
   }

@@ -35,6 +35,10 @@ final class Lanes {
   private final List<Node.Read> reads;
   private final List<List<BucketedScans.Part>> scanned;
   private final Set<Node.Read> cuttable = new HashSet<>();
+
+  /** The reads that get no slice of buckets that they leave out, as no operator would miss it. */
+  private final Set<Integer> parted = new HashSet<>();
+
   private final double targetRows;
   private final int count;
   private final long[] rows;
@@ -98,6 +102,13 @@ final class Lanes {
           .forEach(
               start -> seams.set((int) ((long) (start - range.from()) * count / buckets(largest))));
     }
+    Nodes.find(node, Node.Union.class).stream()
+        .filter(CutBuckets::isParted)
+        .flatMap(union -> Nodes.find(union, Node.Read.class).stream())
+        .forEach(this::part);
+    if (reads.size() == 1 && scans.isEmpty()) {
+      part(reads.getFirst());
+    }
     if (owners != null) {
       seams.or(OwnedExchanges.seams(owners, total / targetRows, cutter.pool()));
     }
@@ -120,6 +131,14 @@ final class Lanes {
     double median =
         count == 1 ? 0 : (double) LongStream.of(rows).sorted().toArray()[(count - 1) / 2];
     hotRows = Math.max(HOT_OVER_TARGET * targetRows, HOT_OVER_MEDIAN * median);
+  }
+
+  private void part(Node.Read read) {
+    parted.add(read.id());
+    for (Node.Read.Buckets out :
+        read.only() == null ? read.except() : List.<Node.Read.Buckets>of()) {
+      seams.set((int) ((long) out.from() * count / buckets(read)));
+    }
   }
 
   /** Whether an operator's output for some rows is right whichever other rows it is given. */
@@ -195,6 +214,7 @@ final class Lanes {
       }
       shares.add(share(first, lane));
     }
+    shares.removeIf(share -> share.slices().isEmpty() && share.parts().isEmpty());
     return shares;
   }
 
@@ -246,7 +266,7 @@ final class Lanes {
     List<Slice> whole = slices(lane, lane + 1);
     List<Slice> pieces =
         byProducer(
-            whole.get(reads.indexOf(hot)),
+            cutter.slice(hot, start(hot, lane), start(hot, lane + 1)),
             cutter.input(hot),
             (int) (cutRows / Math.max(liesApart(hot, lane) ? 1 : targetRows, copiedRows / 4)));
     return pieces.stream()
@@ -305,14 +325,16 @@ final class Lanes {
 
   private List<Slice> slices(int fromLane, int toLane) {
     return reads.stream()
+        .filter(
+            read ->
+                !parted.contains(read.id())
+                    || !read.keptOf(start(read, fromLane), start(read, toLane)).isEmpty())
         .map(read -> cutter.slice(read, start(read, fromLane), start(read, toLane)))
         .toList();
   }
 
   private long rows(Node.Read read, int lane) {
-    return Arrays.stream(
-            cutter.summary(read).bucketRows(), start(read, lane), start(read, lane + 1))
-        .sum();
+    return read.total(cutter.summary(read).bucketRows(), start(read, lane), start(read, lane + 1));
   }
 
   /** The first of the read's buckets in a lane. */

@@ -153,7 +153,7 @@ final class SplitLayout {
   private List<Share> shares(Node node, boolean rowWise, double targetRows) {
     return switch (node) {
       case Node.Scan scan when rowWise -> scanShares(scan, targetRows);
-      case Node.Union union when rowWise ->
+      case Node.Union union when rowWise && !CutBuckets.isParted(union) ->
           union.inputs().stream()
               .flatMap(branch -> shares(branch, rowWise, targetRows).stream())
               .toList();
@@ -162,7 +162,7 @@ final class SplitLayout {
       case Node.KeyFilter filter ->
           withCopies(shares(filter.input(), rowWise, targetRows), filter.filter());
       case Node.Join join
-          when !copies(join.right()).isEmpty()
+          when !cutter.copies(join.right()).isEmpty()
               && Nodes.find(join.right(), Node.Read.class).stream().allMatch(Node.Read::whole)
               && Nodes.find(join.right(), Node.Scan.class).isEmpty() ->
           withCopies(shares(join.left(), rowWise, targetRows), join.right());
@@ -194,14 +194,7 @@ final class SplitLayout {
   }
 
   private List<Share> withCopies(List<Share> shares, Node node) {
-    List<Slice> copies = copies(node);
+    List<Slice> copies = cutter.copies(node);
     return shares.stream().map(share -> share.plus(copies)).toList();
-  }
-
-  private List<Slice> copies(Node node) {
-    return Nodes.find(node, Node.Read.class).stream()
-        .filter(Node.Read::whole)
-        .map(cutter::slice)
-        .toList();
   }
 }
