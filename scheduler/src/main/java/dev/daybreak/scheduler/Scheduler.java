@@ -366,7 +366,10 @@ public final class Scheduler {
       }
       case ToLeader.Owning seat -> intakeRounds.claim(worker, seat);
       case ToLeader.Folded report -> accounts.folded(worker, report);
-      case ToLeader.Cores(int count) -> worker.cores = Math.clamp(count, 1, worker.slots);
+      case ToLeader.Cores(int count) -> {
+        worker.cores = Math.clamp(count, 1, worker.slots);
+        state.vacancies.update(worker);
+      }
       case ToLeader.Crossing() -> worker.heardAtPing = state.ping;
       case ToLeader.Metered measured -> accounts.poolTime.metered(worker, measured);
       case ToLeader.Crashed(String cause) -> {

@@ -16,6 +16,11 @@ class CriticalPathTest {
   }
 
   @Test
+  void aStageThatIsLittleOfItsOwnJobGoesFirst() {
+    assertThat(firstOf(job("long", 100, 200), job("brief", 12, 150))).isEqualTo("brief");
+  }
+
+  @Test
   void ofLongStagesThatWithMostBehindItGoesFirst() {
     assertThat(firstOf(job("less", 100, 100), job("more", 100, 200))).isEqualTo("more");
   }

@@ -15,6 +15,7 @@ import dev.daybreak.scheduler.membership.Worker;
 import dev.daybreak.scheduler.sharing.Tier;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -25,10 +26,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Hands pending splits to workers, once a step.
  *
- * <p>Repairs go anywhere, first. Then jobs, by rank, fill their crews' idle slots; any slots that
- * are still idle are lent, within each stage's {@link StageWidth}; and last the crews' queues are
- * filled, a little ahead of need. A stage with a {@link SplitAffinity} has the whole pool as its
- * crew.
+ * <p>Repairs go anywhere, first. Then jobs, by rank, take free cores, and fill their crews' idle
+ * slots; any slots that are still idle are lent, within each stage's {@link StageWidth}; and last
+ * the crews' queues are filled, a little ahead of need. A stage with a {@link SplitAffinity} has
+ * the whole pool as its crew.
  */
 public final class Placement {
 
@@ -62,6 +63,9 @@ public final class Placement {
     for (Job job : state.jobs.repairing) {
       repair(job, newlyRunnable.contains(job));
     }
+    Set<Worker> free = state.vacancies.withFreeCore;
+    byRank(free, this::hasUnownedWork, job -> fillCrew(job, free));
+    byRank(free, job -> !job.crew.isConfined() && hasUnownedWork(job), this::borrowCores);
     byRank(state.vacancies.idle, job -> fillCrew(job, state.vacancies.idle));
     byRank(state.vacancies.idle, job -> !job.crew.isConfined(), this::borrow);
     byRank(state.vacancies.idle, job -> job.crew.isConfined(), this::borrow);
@@ -94,8 +98,8 @@ public final class Placement {
   }
 
   /**
-   * Gives scans to the slots that stand empty while their workers' tasks wait for the network. A
-   * scan needs no peer, so it starts at once.
+   * Gives work that needs no peer to the slots that stand empty while their workers' tasks wait for
+   * the network: scans, and splits whose input lies there.
    */
   public void fillStalledSlots() {
     taskSize.survey();
@@ -105,11 +109,16 @@ public final class Placement {
         Job job = jobs.next();
         while (stalled > 0
             && (!job.crew.isConfined() || job.crew.contains(worker))
-            && tryHandOut(job, worker, stage -> stage.inputs.isEmpty())) {
+            && tryHandOut(job, worker, stage -> startsAtOnce(stage, worker))) {
           stalled--;
         }
       }
     }
+  }
+
+  private boolean startsAtOnce(StageState stage, Worker worker) {
+    return stage.inputs.isEmpty()
+        || (!worker.queue.isFull() && stage.affinity.hasInputOn(worker, state.pool));
   }
 
   private void byRank(Set<Worker> open, Consumer<Job> action) {
@@ -187,6 +196,21 @@ public final class Placement {
         job.crew.add(worker);
       }
     }
+  }
+
+  private boolean hasUnownedWork(Job job) {
+    return job.runnable.stream().anyMatch(s -> s.splits.pendingCost() > 0 && !hasOwners(s));
+  }
+
+  /** Two tasks on one core take twice as long, so whole cores are lent first, the fastest first. */
+  private void borrowCores(Job job) {
+    Set<Worker> free = state.vacancies.withFreeCore;
+    List<Worker> fastestFirst =
+        free.stream()
+            .filter(worker -> reaches(job, worker))
+            .sorted(Comparator.comparingDouble(worker -> worker.slowness.factor()))
+            .toList();
+    deal(job, fastestFirst, free::contains, stage -> !hasOwners(stage) && soonerAway(stage));
   }
 
   private void borrow(Job job) {

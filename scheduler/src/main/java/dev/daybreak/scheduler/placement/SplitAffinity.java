@@ -82,6 +82,15 @@ public final class SplitAffinity {
     return own == null ? Splits.NONE : pending(own, true);
   }
 
+  /** Whether the worker holds most of the input of a pending split. */
+  boolean hasInputOn(Worker worker, Pool pool) {
+    if (ownership != Ownership.BY_HOLDER || !applies()) {
+      return false;
+    }
+    refresh(pool);
+    return next(worker) != Splits.NONE;
+  }
+
   /** A split that is nobody's, or {@link Splits#NONE}. */
   int nextUnowned() {
     return pending(unowned, true);

@@ -20,6 +20,9 @@ public final class StageWidth {
     }
     return stage.defined.contains(worker)
         || hasVacancy(stage, worker.slots)
+        || (worker.active < worker.cores
+            && (long) stage.defined.size() * worker.cores
+                < (long) width(stage, worker.slots) * worker.slots)
         || (2 * worker.active <= worker.slots && isCrowdedOut(stage, worker.slots));
   }
 

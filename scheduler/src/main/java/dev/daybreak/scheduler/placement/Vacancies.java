@@ -11,6 +11,9 @@ public final class Vacancies {
   /** Those with a slot that has no task. */
   final SequencedSet<Worker> idle = new LinkedHashSet<>();
 
+  /** Those of them that have fewer cores than slots, and a core with no task. */
+  final SequencedSet<Worker> withFreeCore = new LinkedHashSet<>();
+
   /** Those whose queues have room. */
   final SequencedSet<Worker> roomy = new LinkedHashSet<>();
 
@@ -20,6 +23,10 @@ public final class Vacancies {
   /** Call after a change to the worker's status or attempts. */
   public void update(Worker worker) {
     include(idle, worker, worker.queue.idleSlots() > 0);
+    include(
+        withFreeCore,
+        worker,
+        worker.cores < worker.slots && worker.active < worker.cores && idle.contains(worker));
     include(roomy, worker, worker.queue.hasRoom());
     include(backlogged, worker, worker.live && worker.active > worker.slots);
   }

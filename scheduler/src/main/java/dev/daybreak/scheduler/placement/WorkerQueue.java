@@ -57,7 +57,7 @@ public final class WorkerQueue {
 
   /** Whether a task of this priority would overtake or displace enough to be worth adding. */
   boolean hasRoomAhead(int priority) {
-    if (!worker.usable() || worker.alone > 0 || worker.active >= 3 * (worker.slots + ahead())) {
+    if (!worker.usable() || worker.alone > 0 || isFull()) {
       return false;
     }
     int before = 0;
@@ -69,6 +69,11 @@ public final class WorkerQueue {
       }
     }
     return before < worker.slots + ahead();
+  }
+
+  /** Whether it takes no further task, however urgent. */
+  boolean isFull() {
+    return worker.active >= 3 * (worker.slots + ahead());
   }
 
   /** The slots that are empty though every task that it has was sent long enough ago to start. */

@@ -145,7 +145,10 @@ public final class Ranking {
   private boolean isBrief(Job job) {
     return (job.standing.tier == Tier.OWED || job.standing.tier == Tier.CRITICAL)
         && mayEndTheNight(job)
-        && job.estimate.presentMicros <= Tuning.BRIEF_OF_BACKLOG * backlogMicros;
+        && job.estimate.presentMicros
+            <= Math.max(
+                Tuning.BRIEF_OF_BACKLOG * backlogMicros,
+                Tuning.MINOR * job.estimate.remainingMicros);
   }
 
   private Tier tier(Job job, boolean atRisk, double shortLimit) {

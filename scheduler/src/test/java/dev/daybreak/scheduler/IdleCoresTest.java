@@ -1,0 +1,59 @@
+package dev.daybreak.scheduler;
+
+import static dev.daybreak.scheduler.core.Micros.MILLI;
+import static dev.daybreak.scheduler.core.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.plan.stage.Slice;
+import dev.daybreak.plan.stage.Split;
+import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.scheduler.Rig.Held;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** No task shares a core, or waits for one, while another core could run it. */
+class IdleCoresTest {
+  @Test
+  void aNarrowStageTakesACoreForEachTask() {
+    assertThat(workersUsed(1)).isEqualTo(20);
+  }
+
+  @Test
+  void itGetsNoWiderWhereEachSlotHasACore() {
+    assertThat(workersUsed(2)).isEqualTo(10);
+  }
+
+  @Test
+  void aSlotThatWaitsForPeersRunsASplitWhoseInputIsThere() {
+    Rig rig = new Rig(2, 1);
+    Stage stored = Rig.scan(0, 8);
+    rig.submit("inPlace", stored);
+    rig.submit("fetching", stored);
+    rig.finishAll();
+    rig.tell(Rig.stages("fetching", Rig.shuffle(1, 4, stored)));
+    Stage reader = Rig.stage(1, 8, i -> List.of(new Slice(0, 0, 0, 1, i, i + 1, false, 1 << 30)));
+    rig.tell(Rig.stages("inPlace", reader));
+    rig.finishWhile(task -> task.job().equals("inPlace"));
+    assertThat(rig.tasks).hasSize(4);
+
+    rig.pass(SECOND / 10);
+
+    assertThat(rig.tasks)
+        .filteredOn(task -> task.job().equals("inPlace"))
+        .map(Held::worker)
+        .containsExactlyInAnyOrder("w0", "w1");
+  }
+
+  /** The stage's work pays for ten workers of two slots. */
+  private static long workersUsed(int cores) {
+    Rig rig = new Rig(60, 2);
+    IntStream.range(0, 60).forEach(i -> rig.say("w" + i, new ToLeader.Cores(cores)));
+    var split = new Split(List.of(), List.of(), 1, 20 * MILLI, null);
+    rig.submit("job", Rig.withSplits(0, Collections.nCopies(20, split), 1));
+    assertThat(rig.tasks).hasSize(20);
+    return rig.tasks.stream().map(Held::worker).distinct().count();
+  }
+}
