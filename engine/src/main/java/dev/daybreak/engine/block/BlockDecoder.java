@@ -180,12 +180,12 @@ public final class BlockDecoder {
 
   private void decompress(int method, int[] lengths, int rows, byte[] text, int textBytes) {
     decompressedBytes += textBytes;
-    int at = in.take(in.unsigned(Integer.BYTES));
+    int bytes = in.unsigned(Integer.BYTES);
     switch (method) {
-      case BlockFormat.PATTERNS -> patterns.decode(in.bytes(), at, lengths, rows, text);
+      case BlockFormat.PATTERNS -> patterns.decode(in.bytes(), in.take(bytes), lengths, rows, text);
       case BlockFormat.SYMBOLS -> {
         symbols = symbols == null ? new Symbols.Decoder() : symbols;
-        symbols.decode(in.bytes(), at, text, textBytes);
+        symbols.decode(in, text, textBytes);
       }
       default -> throw corrupt("has text of the unknown kind " + method);
     }

@@ -13,33 +13,53 @@ import java.util.List;
  * those of them, and of the pairs of them, that cover the most text.
  */
 final class SymbolLearner {
-  static final int SAMPLE_BYTES = 12 << 10;
+  private static final int LEAST_SAMPLE_BYTES = 12 << 10;
+  private static final int MOST_SAMPLE_BYTES = 32 << 10;
 
-  private static final int ROUNDS = 6;
-  private static final int SLOT_BITS = 14;
+  /** A larger sample saves a tenth of the codes, which repays it in so much more text. */
+  private static final int TEXT_PER_SAMPLE_BYTE = 192;
+
+  private static final int LEAST_ROUNDS = 6;
+  private static final int SAMPLE_BYTES_PER_ROUND = 2560;
   private static final int LEAST_USES = 3;
 
-  /** A byte that has no symbol takes two, and stalls the decoder. */
-  private static final int SINGLE_BYTE_WEIGHT = 8;
+  /** A use counts for the symbol's length and this. By length alone, near twins crowd out pairs. */
+  private static final int BASE_WEIGHT = 4;
 
-  private final long[] words = new long[1 << SLOT_BITS];
-  private final byte[] lengths = new byte[1 << SLOT_BITS];
-  private final char[] uses = new char[1 << SLOT_BITS];
-  private final int[] taken = new int[1 << SLOT_BITS];
+  /** A byte that has no symbol takes two, and stalls the decoder. */
+  private static final int SINGLE_BYTE_WEIGHT = 24;
+
+  private final long[] words;
+  private final byte[] lengths;
+  private final char[] uses;
+  private final int[] taken;
   private int candidates;
 
-  private SymbolLearner() {}
+  /** The candidates are the symbols, the single bytes, and at most a pair for each byte. */
+  private SymbolLearner(int sampleBytes) {
+    int slots = Integer.highestOneBit(2 * (sampleBytes + 1024));
+    words = new long[slots];
+    lengths = new byte[slots];
+    uses = new char[slots];
+    taken = new int[slots];
+  }
+
+  /** How large a sample is worth learning from, for so much text. */
+  static int sampleBytes(long textBytes) {
+    return Math.clamp(textBytes / TEXT_PER_SAMPLE_BYTE, LEAST_SAMPLE_BYTES, MOST_SAMPLE_BYTES);
+  }
 
   /**
-   * @param sample of at most {@link #SAMPLE_BYTES}
+   * @param sample no larger than {@link #sampleBytes} says
    * @param blockBytes the text of a block, in which a symbol must save more than it takes
    */
   static void learn(BlockOutput sample, int blockBytes, Symbols symbols) {
-    SymbolLearner learner = new SymbolLearner();
+    SymbolLearner learner = new SymbolLearner(sample.size());
     symbols.define(new Symbol[0]);
-    for (int round = 1; round <= ROUNDS; round++) {
-      int bytes = Math.min(sample.size(), SAMPLE_BYTES * (round + 1) / ROUNDS);
-      learner.count(sample.bytes(), bytes, symbols, round < ROUNDS);
+    int rounds = Math.max(LEAST_ROUNDS, sample.size() / SAMPLE_BYTES_PER_ROUND);
+    for (int round = 1; round <= rounds; round++) {
+      int bytes = Math.min(sample.size(), sample.size() * (round + 1) / rounds);
+      learner.count(sample.bytes(), bytes, symbols, round < rounds);
       symbols.define(learner.best((double) blockBytes / bytes));
     }
   }
@@ -61,7 +81,7 @@ final class SymbolLearner {
 
   private void use(long text, int length) {
     long word = text & (-1L >>> (Long.SIZE - length * Byte.SIZE));
-    int slot = (int) ((word + length) * 0x9E3779B97F4A7C15L >>> (Long.SIZE - SLOT_BITS));
+    int slot = (int) ((word + length) * 0x9E3779B97F4A7C15L >>> -Integer.numberOfTrailingZeros(words.length));
     while (uses[slot] > 0 && (words[slot] != word || lengths[slot] != length)) {
       slot = (slot + 1) & (words.length - 1);
     }
@@ -80,7 +100,7 @@ final class SymbolLearner {
       int slot = taken[i];
       int length = lengths[slot];
       if (length == 1 || (uses[slot] >= LEAST_USES && uses[slot] * samplesPerBlock > length)) {
-        long gain = (long) uses[slot] * (length == 1 ? SINGLE_BYTE_WEIGHT : length);
+        long gain = (long) uses[slot] * (length == 1 ? SINGLE_BYTE_WEIGHT : BASE_WEIGHT + length);
         gains[worthy++] = gain << Integer.SIZE | slot;
       }
       uses[slot] = 0;

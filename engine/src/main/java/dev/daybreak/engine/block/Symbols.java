@@ -9,7 +9,7 @@ import java.util.Arrays;
  *
  * <pre>
  * text   = counts:u8[8] symbol* stream*    counts are of the symbols of each length
- * stream = codes:u32 strays:u32 code:u8* stray:u8*
+ * stream = codes:varint strays:varint code:u8* stray:u8*
  * </pre>
  *
  * Each stream has an equal stretch of the text, and its last symbol may reach beyond that. Each
@@ -22,6 +22,10 @@ final class Symbols implements TextEncoder {
   /** Finding a symbol waits for the one before, so a core works on this many streams at once. */
   private static final int STREAMS = 8;
 
+  /** So many symbols of each stream are found in one loop, also by a stream that ends sooner. */
+  private static final int ROUND_STEPS = TextEncoder.SLACK_BYTES / Long.BYTES - 1;
+
+  private static final long ONES = 0x0101010101010101L;
   private static final int SLOT_BITS = 11;
 
   /** Longer symbols are found by this many bytes, and so no two of them start alike. */
@@ -30,20 +34,28 @@ final class Symbols implements TextEncoder {
   /** A piece of text, as the low end of a word. */
   record Symbol(long word, int length) {}
 
-  // A match is: code << 8 | the bits of a word that the symbol leaves.
+  // A match has the symbol's length, its code, and then the bits of a word that it leaves.
+  private static final int CODE_SHIFT = 6;
+  private static final int LENGTH_SHIFT = CODE_SHIFT + Byte.SIZE;
+  private static final int MATCH_BITS = LENGTH_SHIFT + 4;
+
   private final char[] matchOfPair = new char[1 << 16];
-  private final char[] matchOfSlot = new char[1 << SLOT_BITS];
+  private final int[] matchOfSlot = new int[1 << SLOT_BITS];
   private final long[] wordOfSlot = new long[1 << SLOT_BITS];
   private final BlockOutput table = new BlockOutput();
 
-  // Where each stream has got to in the text. Its codes and strays start where its text does.
-  private final int[] cursors = new int[STREAMS];
+  // In a round the streams take turns. These say where each turn's symbol starts, and its code.
+  private final int[] startOfTurn = new int[(ROUND_STEPS + 1) * STREAMS];
+  private final byte[] codeOfTurn = new byte[ROUND_STEPS * STREAMS];
+
+  // A stream's codes and strays start where its text does.
+  private final int[] codeEnds = new int[STREAMS];
   private final int[] strayEnds = new int[STREAMS];
   private byte[] codes = {};
   private byte[] strays = {};
 
   static int slot(long word) {
-    return ((int) word << Byte.SIZE) * 0x9E3779B1 >>> (Integer.SIZE - SLOT_BITS);
+    return (int) word * (0x9E3779B1 << Byte.SIZE) >>> (Integer.SIZE - SLOT_BITS);
   }
 
   /** Takes symbols in order of length, of which no two that have a prefix share a slot. */
@@ -54,14 +66,14 @@ final class Symbols implements TextEncoder {
       counts += 1L << (symbol.length - 1) * Byte.SIZE;
     }
     table.putUnsigned(counts, Long.BYTES);
-    Arrays.fill(matchOfPair, 0, 1 << Byte.SIZE, match(ESCAPE, 1));
+    Arrays.fill(matchOfPair, 0, 1 << Byte.SIZE, (char) match(ESCAPE, 1));
     // An empty slot holds a word that belongs in another, so nothing matches it.
-    Arrays.fill(matchOfSlot, (char) 0);
+    Arrays.fill(matchOfSlot, 0);
     Arrays.fill(wordOfSlot, 0);
     wordOfSlot[slot(0)] = 1;
     int code = 0;
     for (; code < symbols.length && symbols[code].length == 1; code++) {
-      matchOfPair[(int) symbols[code].word] = match(code, 1);
+      matchOfPair[(int) symbols[code].word] = (char) match(code, 1);
     }
     for (int filled = 1 << Byte.SIZE; filled < matchOfPair.length; filled *= 2) {
       System.arraycopy(matchOfPair, 0, matchOfPair, filled, filled);
@@ -69,7 +81,7 @@ final class Symbols implements TextEncoder {
     for (; code < symbols.length; code++) {
       Symbol symbol = symbols[code];
       if (symbol.length < PREFIX_BYTES) {
-        matchOfPair[(int) symbol.word] = match(code, symbol.length);
+        matchOfPair[(int) symbol.word] = (char) match(code, symbol.length);
       } else {
         matchOfSlot[slot(symbol.word)] = match(code, symbol.length);
         wordOfSlot[slot(symbol.word)] = symbol.word;
@@ -82,11 +94,11 @@ final class Symbols implements TextEncoder {
 
   /** The length of the longest symbol that starts the word, or 1 if none does. */
   int lengthAt(long word) {
-    return length(find(word, matchOfPair, matchOfSlot, wordOfSlot));
+    return find(word, matchOfPair, matchOfSlot, wordOfSlot) >>> LENGTH_SHIFT;
   }
 
   long retainedBytes() {
-    return 2L * matchOfPair.length + 10L * wordOfSlot.length + codes.length + strays.length;
+    return 2L * matchOfPair.length + 12L * wordOfSlot.length + 5L * startOfTurn.length + codes.length + strays.length;
   }
 
   @Override
@@ -104,23 +116,22 @@ final class Symbols implements TextEncoder {
     codes = Bytes.withRoom(codes, bytes);
     strays = Bytes.withRoom(strays, bytes);
     for (int stream = 0; stream < STREAMS; stream++) {
-      cursors[stream] = start(stream, bytes);
-      strayEnds[stream] = cursors[stream];
+      startOfTurn[stream] = start(stream, bytes);
+      codeEnds[stream] = startOfTurn[stream];
+      strayEnds[stream] = startOfTurn[stream];
     }
-    int together = 0;
-    for (int steps; (steps = safeSteps(0, STREAMS, bytes)) > 0; together += steps) {
-      advance(text, bytes / STREAMS, 0, STREAMS, together, together + steps);
+    for (int steps; (steps = likelySteps(bytes)) > 0; ) {
+      takeTurns(text, steps * STREAMS);
+      for (int stream = 0; stream < STREAMS; stream++) {
+        collect(stream, steps, text, start(stream + 1, bytes));
+      }
     }
     out.putBytes(table.bytes(), 0, table.size());
     for (int stream = 0; stream < STREAMS; stream++) {
-      int count = together;
-      for (int steps; (steps = safeSteps(stream, stream + 1, bytes)) > 0; count += steps) {
-        advance(text, bytes / STREAMS, stream, stream + 1, count, count + steps);
-      }
       int start = start(stream, bytes);
-      out.putUnsigned(count, Integer.BYTES);
-      out.putUnsigned(strayEnds[stream] - start, Integer.BYTES);
-      out.putBytes(codes, start, count);
+      out.putVarint(codeEnds[stream] - start);
+      out.putVarint(strayEnds[stream] - start);
+      out.putBytes(codes, start, codeEnds[stream] - start);
       out.putBytes(strays, start, strayEnds[stream] - start);
     }
     return true;
@@ -130,51 +141,75 @@ final class Symbols implements TextEncoder {
     return stream == STREAMS ? bytes : bytes / STREAMS * stream;
   }
 
-  /** So many more symbols surely start within each of these streams. */
-  private int safeSteps(int fromStream, int toStream, int bytes) {
-    int least = bytes;
-    for (int stream = fromStream; stream < toStream; stream++) {
-      least = Math.min(least, start(stream + 1, bytes) - cursors[stream]);
+  /** Zero once every stream has ended. A symbol is taken to have half a word. */
+  private int likelySteps(int bytes) {
+    int most = 0;
+    for (int stream = 0; stream < STREAMS; stream++) {
+      most = Math.max(most, start(stream + 1, bytes) - startOfTurn[stream]);
     }
-    return Math.ceilDiv(least, Long.BYTES);
+    return Math.min(ROUND_STEPS, Math.ceilDiv(most, Integer.BYTES));
   }
 
-  /** Workers inline only the shortest methods, so this loop calls no long one. */
-  private void advance(byte[] text, int stride, int fromStream, int toStream, int from, int to) {
-    int[] at = cursors;
-    byte[] target = codes;
+  /** One flat loop: a short inner one for the streams would cost as much as their symbols. */
+  private void takeTurns(byte[] text, int turns) {
+    int[] starts = startOfTurn;
+    byte[] found = codeOfTurn;
     char[] pairs = matchOfPair;
-    char[] matches = matchOfSlot;
+    int[] matches = matchOfSlot;
     long[] words = wordOfSlot;
-    for (int step = from; step < to; step++) {
-      for (int stream = fromStream; stream < toStream; stream++) {
-        int cursor = at[stream];
-        long word = Bytes.getLong(text, cursor);
-        int match = find(word, pairs, matches, words);
-        at[stream] = cursor + length(match);
-        target[stream * stride + step] = (byte) (match >>> Byte.SIZE);
-        if (match >>> Byte.SIZE == ESCAPE) {
-          strays[strayEnds[stream]++] = (byte) word;
-        }
+    for (int turn = 0; turn < turns; turn++) {
+      int start = starts[turn];
+      int match = find(Bytes.getLong(text, start), pairs, matches, words);
+      starts[turn + STREAMS] = start + (match >>> LENGTH_SHIFT);
+      found[turn] = (byte) (match >>> CODE_SHIFT);
+    }
+  }
+
+  /** Keeps those of a round's symbols that start within a stream, and readies its next round. */
+  private void collect(int stream, int steps, byte[] text, int end) {
+    int count = steps;
+    while (count > 0 && startOfTurn[(count - 1) * STREAMS + stream] >= end) {
+      count--;
+    }
+    int from = codeEnds[stream];
+    int to = from + count;
+    copyTurns(codeOfTurn, stream, count, codes, from);
+    for (int at = nextEscape(codes, from, to); at < to; at = nextEscape(codes, at + 1, to)) {
+      strays[strayEnds[stream]++] = text[startOfTurn[(at - from) * STREAMS + stream]];
+    }
+    codeEnds[stream] = to;
+    startOfTurn[stream] = Math.min(end, startOfTurn[count * STREAMS + stream]);
+  }
+
+  private static void copyTurns(byte[] turns, int stream, int count, byte[] target, int start) {
+    for (int i = 0; i < count; i++) {
+      target[start + i] = turns[i * STREAMS + stream];
+    }
+  }
+
+  /** The place of the first ESCAPE among some codes, or else their end. */
+  private static int nextEscape(byte[] codes, int from, int to) {
+    for (int at = from; at < to; at += Long.BYTES) {
+      long eight = Bytes.getLong(codes, at);
+      long escapes = (~eight - ONES) & eight & 0x80 * ONES;
+      if (escapes != 0) {
+        return Math.min(to, at + Long.numberOfTrailingZeros(escapes) / Byte.SIZE);
       }
     }
+    return to;
   }
 
   /** It has no branch, since no processor could predict one. */
-  private static int find(long word, char[] pairs, char[] matches, long[] words) {
+  private static int find(long word, char[] pairs, int[] matches, long[] words) {
     int slot = slot(word);
     int longer = matches[slot & (matches.length - 1)];
     long difference = (word ^ words[slot & (words.length - 1)]) << longer;
-    int differs = (int) ((difference | -difference) >> 63);
-    return longer ^ ((longer ^ pairs[(int) word & (pairs.length - 1)]) & differs);
+    return Math.max(
+        pairs[(int) word & (pairs.length - 1)], longer - (Long.bitCount(difference) << MATCH_BITS));
   }
 
-  private static char match(int code, int length) {
-    return (char) (code << Byte.SIZE | (Long.BYTES - length) * Byte.SIZE);
-  }
-
-  private static int length(int match) {
-    return Long.BYTES - ((match >>> 3) & 7);
+  private static int match(int code, int length) {
+    return length << LENGTH_SHIFT | code << CODE_SHIFT | (Long.BYTES - length) * Byte.SIZE;
   }
 
   /** Reads what {@link Symbols} wrote. */
@@ -183,50 +218,43 @@ final class Symbols implements TextEncoder {
     private final int[] lengths = new int[ESCAPE + 1];
 
     /** Fills the start of the text, which has two words to spare. */
-    void decode(byte[] block, int start, byte[] text, int bytes) {
-      lengths[ESCAPE] = 1;
-      int at = start + Long.BYTES;
-      for (int length = 1, code = 0; length <= Long.BYTES; length++) {
-        for (int left = block[start + length - 1] & 0xFF; left > 0; left--, at += length) {
-          words[code] = Bytes.getLong(block, at);
-          lengths[code++] = length;
-        }
+    void decode(BlockInput in, byte[] text, int bytes) {
+      byte[] block = in.bytes();
+      long counts = in.word(Long.BYTES);
+      for (int length = 1, code = 0; length <= Long.BYTES; length++, counts >>>= Byte.SIZE) {
+        int count = (int) counts & 0xFF;
+        Cells.load(block, in.take(count * length), length, count, words, code);
+        Arrays.fill(lengths, code, code + count, length);
+        code += count;
       }
       for (int stream = 0; stream < STREAMS; stream++) {
-        long counts = Bytes.getLong(block, at);
-        int from = at + Long.BYTES;
-        decodeStream(block, from, from + (int) counts, text, start(stream, bytes));
-        at = from + (int) counts + (int) (counts >>> Integer.SIZE);
+        int codes = (int) in.varint();
+        int strays = (int) in.varint();
+        int from = in.take(codes);
+        int to = in.take(strays);
+        int written = start(stream, bytes);
+        for (int stray = to; stray < to + strays; stray++) {
+          int escape = nextEscape(block, from, to);
+          written = expand(block, from, escape, text, written);
+          text[written++] = block[stray];
+          from = escape + 1;
+        }
+        expand(block, from, to, text, written);
       }
     }
 
-    private void decodeStream(byte[] block, int from, int to, byte[] text, int start) {
+    /** Writes the symbols of some codes, and returns where they end. */
+    private int expand(byte[] block, int from, int to, byte[] text, int start) {
       long[] word = words;
       int[] length = lengths;
       int written = start;
-      int stray = to;
-      // Masks of the arrays' own lengths spare the checks of bounds.
-      int wordMask = word.length - 1;
-      int lengthMask = length.length - 1;
-      for (int at = from; at < to; ) {
-        int four = (int) Bytes.getLong(block, at);
-        boolean anyEscape = ((~four - 0x01010101) & four & 0x80808080) != 0;
-        if (at + Integer.BYTES <= to && !anyEscape) {
-          Bytes.putLong(text, written, word[four & wordMask]);
-          written += length[four & lengthMask];
-          Bytes.putLong(text, written, word[four >>> 8 & wordMask]);
-          written += length[four >>> 8 & lengthMask];
-          Bytes.putLong(text, written, word[four >>> 16 & wordMask]);
-          written += length[four >>> 16 & lengthMask];
-          Bytes.putLong(text, written, word[four >>> 24 & wordMask]);
-          written += length[four >>> 24 & lengthMask];
-          at += Integer.BYTES;
-        } else {
-          int code = block[at++] & 0xFF;
-          Bytes.putLong(text, written, code == ESCAPE ? block[stray++] : word[code]);
-          written += length[code];
-        }
+      for (int at = from; at < to; at++) {
+        int code = block[at];
+        // Masks of the arrays' own lengths spare the checks of bounds.
+        Bytes.putLong(text, written, word[code & (word.length - 1)]);
+        written += length[code & (length.length - 1)];
       }
+      return written;
     }
   }
 }

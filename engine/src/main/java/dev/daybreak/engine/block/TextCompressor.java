@@ -1,5 +1,6 @@
 package dev.daybreak.engine.block;
 
+import java.util.function.IntFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,7 @@ final class TextCompressor {
 
   private final double byteNanos;
   private final Consumer<BlockOutput> copier;
-  private final Consumer<BlockOutput> sampler;
+  private final IntFunction<BlockOutput> sampler;
   private final BlockOutput plain = new BlockOutput();
   private final Patterns patterns = new Patterns();
   private @Nullable Symbols symbols;
@@ -44,9 +45,9 @@ final class TextCompressor {
   /**
    * @param byteNanos what a byte of a block will cost
    * @param copier adds the text of the block that is being written
-   * @param sampler adds {@link SymbolLearner#SAMPLE_BYTES} of the column's text, or what there is
+   * @param sampler gives so many bytes of the column's text, or what there is
    */
-  TextCompressor(double byteNanos, Consumer<BlockOutput> copier, Consumer<BlockOutput> sampler) {
+  TextCompressor(double byteNanos, Consumer<BlockOutput> copier, IntFunction<BlockOutput> sampler) {
     this.copier = copier;
     this.byteNanos = byteNanos;
     this.sampler = sampler;
@@ -68,6 +69,7 @@ final class TextCompressor {
     if (trial || chosen != null) {
       plain.clear();
       copier.accept(plain);
+      plain.extend(TextEncoder.SLACK_BYTES);
     }
     byte[] text = plain.bytes();
     if (trial) {
@@ -97,13 +99,12 @@ final class TextCompressor {
       return;
     }
     if (Symbols.NANOS_PER_BYTE + BEST_SYMBOL_SHARE * byteNanos < cost()) {
-      BlockOutput sample = new BlockOutput();
-      sampler.accept(sample);
       symbols = symbols == null ? new Symbols() : symbols;
-      SymbolLearner.learn(sample, bytes, symbols);
+      SymbolLearner.learn(sampler.apply(SymbolLearner.sampleBytes(seenBytes)), bytes, symbols);
       tryOut(symbols, text, bytes, lengths, rows, out);
     }
-    nextTrialBytes = writtenBytes + trialGapBytes;
+    // The sample stood for all the text that waits.
+    nextTrialBytes = Math.max(writtenBytes, seenBytes) + trialGapBytes;
     trialGapBytes = Math.min(LAST_TRIAL_GAP_BYTES, 2 * trialGapBytes);
   }
 

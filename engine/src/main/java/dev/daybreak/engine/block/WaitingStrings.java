@@ -118,11 +118,12 @@ final class WaitingStrings {
   }
 
   /** Takes the text of other buckets first, so that a trial on this one is fair. */
-  private void sample(BlockOutput sample) {
-    for (int i = 1; i <= text.buckets(); i++) {
-      int room = SymbolLearner.SAMPLE_BYTES - sample.size();
-      text.copyTo((draining + i) % text.buckets(), room, sample);
+  private BlockOutput sample(int bytes) {
+    BlockOutput sample = new BlockOutput();
+    for (int i = 1; i <= text.buckets() && sample.size() < bytes; i++) {
+      text.copyTo((draining + i) % text.buckets(), bytes - sample.size(), sample);
     }
+    return sample;
   }
 
   private void writeDictionary(int @Nullable [] blockCodes, int rows, BlockOutput out) {

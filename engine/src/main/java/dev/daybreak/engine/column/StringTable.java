@@ -22,13 +22,18 @@ public final class StringTable {
   private static final int MAX_DICTIONARY_BYTES = 1 << 18;
   private static final int MAX_FORESEEN_BYTES = 1 << 26;
   private static final int CACHED_BYTES = 1 << 18;
-  private static final int PREFETCHED_PROBES = 4;
+
+  /** So many rows' entries stay in a core's first cache. */
+  private static final int PREFETCHED_ROWS = 64;
+
   private static final int ID_AT = 3 * Long.BYTES;
   private static final int ENTRY_BYTES = ID_AT + Long.BYTES;
 
   // A slot is the offset of an entry, or zero: there lies an entry that matches no string.
+  // The bits that no offset needs hold the top of the hash, so a probe seldom loads a wrong entry.
   private int[] slots = new int[16];
   private byte[] entries = new byte[2 * ENTRY_BYTES];
+  private int offsetMask = 2 * ENTRY_BYTES - 1;
   private int usedBytes = ENTRY_BYTES;
   private int[] starts = {};
   private int[] lengths = {};
@@ -95,7 +100,7 @@ public final class StringTable {
     for (int row = 0; row < rows; row++) {
       bytes += column.lengths()[row] > StringWords.MAX_SHORT_BYTES ? column.lengths()[row] : 0;
     }
-    entries = Bytes.withRoom(entries, Math.min(bytes, MAX_FORESEEN_BYTES));
+    reserveBytes(Math.min(bytes, MAX_FORESEEN_BYTES));
     reserve(rows);
   }
 
@@ -107,99 +112,150 @@ public final class StringTable {
     int capacity = Math.max(wanted, starts.length * (starts.length < 1 << 14 ? 4 : 2));
     starts = Heap.copyOf(starts, capacity);
     lengths = Heap.copyOf(lengths, capacity);
-    entries = Bytes.withRoom(entries, usedBytes + (long) (capacity - size) * ENTRY_BYTES);
+    reserveBytes(usedBytes + (long) (capacity - size) * ENTRY_BYTES);
     slots = Heap.newInts(Integer.highestOneBit(2 * capacity - 1) * (capacity > 1 << 13 ? 2 : 4));
     for (int id = 0; id < size; id++) {
       int entry = lengths[id] > StringWords.MAX_SHORT_BYTES ? starts[id] - ENTRY_BYTES : starts[id];
-      int slot = firstSlot(StringWords.hash(word(entry, 0), word(entry, 1), word(entry, 2)));
+      int hash = StringWords.hash(word(entry, 0), word(entry, 1), word(entry, 2));
+      int slot = firstSlot(hash);
       while (slots[slot] != 0) {
         slot = (slot + 1) & (slots.length - 1);
       }
-      slots[slot] = entry;
+      slots[slot] = (hash & ~offsetMask) | entry;
     }
+  }
+
+  private void reserveBytes(long bytes) {
+    entries = Bytes.withRoom(entries, bytes);
+    int taken = (-1 >>> Integer.numberOfLeadingZeros(entries.length - 1)) & ~offsetMask;
+    for (int slot = 0; taken != 0 && slot < slots.length; slot++) {
+      slots[slot] &= ~taken;
+    }
+    offsetMask |= taken;
   }
 
   void insert(StringColumn column, int count, StringWords words, int[] ids) {
     int unsettled = firstProbe(column, count, words, ids, 1);
     reserve(size + unsettled);
     for (int i = 0; i < unsettled; i++) {
-      prefetchIfDue(column, words, i, unsettled);
       int row = words.rows[i];
       int slot = slotOf(column, words, row);
       if (slots[slot] == 0) {
-        slots[slot] = append(column, words, row);
+        int entry = append(column, words, row);
+        slots[slot] = (words.hashes[row] & ~offsetMask) | entry;
       }
-      ids[row] = idOf(slots[slot]);
+      ids[row] = idOf(slots[slot] & offsetMask);
     }
   }
 
   void find(StringColumn column, int count, StringWords words, int[] ids) {
     int unsettled = firstProbe(column, count, words, ids, 0);
     for (int i = 0; i < unsettled; i++) {
-      prefetchIfDue(column, words, i, unsettled);
-      ids[words.rows[i]] = idOf(slots[slotOf(column, words, words.rows[i])]);
+      ids[words.rows[i]] = idOf(slots[slotOf(column, words, words.rows[i])] & offsetMask);
     }
   }
 
-  /** Tries each row's first slot, and lists the rows that this does not settle. */
+  /**
+   * Tries the first entry that each row's hash suits, and lists the rows that this does not settle.
+   *
+   * @param whenAbsent 1 if a row that has no such entry is unsettled, or else 0
+   */
   private int firstProbe(
-      StringColumn column, int count, StringWords words, int[] ids, int whenEmpty) {
-    words.load(column, count);
-    int[] table = slots;
+      StringColumn column, int count, StringWords words, int[] ids, int whenAbsent) {
+    boolean anyLong = words.load(column, count);
     int[] found = words.rows;
-    for (int row = 0; row < count; row++) {
-      found[row] = table[firstSlot(words.hashes[row])];
+    loadSlots(words.hashes, count, found);
+    int displaced = listDisplaced(words.hashes, count, found, ids);
+    for (int i = 0; i < displaced; i++) {
+      int hash = words.hashes[ids[i]];
+      found[ids[i]] = slots[nextSuitable(hash, hash + 1)] & offsetMask;
     }
-    for (int row = 0; row < count; row++) {
-      ids[row] = idOf(found[row]);
+    loadIds(found, count, ids);
+    if (!anyLong) {
+      return listUnlike(words, count, ids, whenAbsent);
     }
     int unsettled = 0;
     for (int row = 0; row < count; row++) {
-      long doubt = difference(found[row], words, row) | (words.third[row] >>> 63);
-      int empty = ids[row] >>> 31;
+      if (row % PREFETCHED_ROWS == 0 && usedBytes > CACHED_BYTES) {
+        words.prefetched = touch(found, column, row, Math.min(count, row + PREFETCHED_ROWS));
+      }
+      int entry = found[row];
       found[unsettled] = row;
-      unsettled += (empty & whenEmpty) | ((int) ((doubt | -doubt) >>> 63) & ~empty);
+      unsettled += entry == 0 ? whenAbsent : holds(entry, column, words, row) ? 0 : 1;
     }
     return unsettled;
   }
 
-  private void prefetchIfDue(StringColumn column, StringWords words, int next, int unsettled) {
-    if ((next & (StringWords.PREFETCHED_ROWS - 1)) == 0 && usedBytes > CACHED_BYTES) {
-      prefetch(column, words, next, Math.min(StringWords.PREFETCHED_ROWS, unsettled - next));
+  private void loadSlots(int[] hashes, int count, int[] found) {
+    int[] table = slots;
+    for (int row = 0; row < count; row++) {
+      found[row] = table[hashes[row] & (table.length - 1)];
     }
   }
 
-  /** Loads the entries and text that some unsettled rows will need, so that the misses overlap. */
-  private void prefetch(StringColumn column, StringWords words, int from, int wanted) {
-    int[] rows = words.further;
-    System.arraycopy(words.rows, from, rows, 0, wanted);
-    int[] lengths = column.lengths();
-    int sum = 0;
-    for (int probe = 0, count = wanted; probe < PREFETCHED_PROBES && count > 0; probe++) {
-      int kept = 0;
-      for (int i = 0; i < count; i++) {
-        int row = rows[i];
-        int entry = slots[firstSlot(words.hashes[row] + probe)];
-        long difference = word(entry, 0) ^ words.first[row];
-        int differs = (int) ((difference | -difference) >>> 63);
-        int textBytes = lengths[row] & (int) (words.third[row] >> 63) & (differs - 1);
-        int last = Math.min(entry + ENTRY_BYTES + textBytes, usedBytes) - 1;
-        sum += entries[last] + entries[(entry + last) >>> 1];
-        rows[kept] = row;
-        kept += differs & (-entry >>> 31);
-      }
-      count = kept;
+  /** Turns slots into entries, and lists the rows whose slot has another hash. */
+  private int listDisplaced(int[] hashes, int count, int[] found, int[] rows) {
+    int mask = offsetMask;
+    int displaced = 0;
+    for (int row = 0; row < count; row++) {
+      int entry = found[row] & mask;
+      int other = (found[row] ^ hashes[row]) & ~mask;
+      found[row] = entry;
+      rows[displaced] = row;
+      displaced += (-entry & (other | -other)) >>> 31;
     }
-    words.prefetched = sum;
+    return displaced;
+  }
+
+  private void loadIds(int[] found, int count, int[] ids) {
+    for (int row = 0; row < count; row++) {
+      ids[row] = idOf(found[row]);
+    }
+  }
+
+  /** Replaces the entries that were found for short strings with the list of unsettled rows. */
+  private int listUnlike(StringWords words, int count, int[] ids, int whenAbsent) {
+    int[] found = words.rows;
+    int unsettled = 0;
+    for (int row = 0; row < count; row++) {
+      long doubt = difference(found[row], words, row);
+      int absent = ids[row] >>> 31;
+      found[unsettled] = row;
+      unsettled += (absent & whenAbsent) | ((int) ((doubt | -doubt) >>> 63) & ~absent);
+    }
+    return unsettled;
+  }
+
+  /** Loads the text that some rows will be compared with, so that the misses overlap. */
+  private int touch(int[] found, StringColumn column, int from, int to) {
+    int[] wanted = column.lengths();
+    int sum = 0;
+    for (int row = from; row < to; row++) {
+      int entry = found[row];
+      int last = entry + Math.min(ENTRY_BYTES + wanted[row], usedBytes - entry) - 1;
+      sum += entries[entry] + entries[(entry + last) >>> 1] + entries[last];
+    }
+    return sum;
+  }
+
+  /** The first slot, from a given one on, that is empty or has the top of this hash. */
+  private int nextSuitable(int hash, int from) {
+    int slot = firstSlot(from);
+    while (slots[slot] != 0 && ((slots[slot] ^ hash) & ~offsetMask) != 0) {
+      slot = firstSlot(slot + 1);
+    }
+    return slot;
   }
 
   /** The slot that holds the string, or else the empty one where it belongs. */
   private int slotOf(StringColumn column, StringWords words, int row) {
-    int slot = firstSlot(words.hashes[row]);
-    while (slots[slot] != 0 && !holds(slots[slot], column, words, row)) {
-      slot = (slot + 1) & (slots.length - 1);
+    int hash = words.hashes[row];
+    for (int slot = hash; ; slot++) {
+      slot = nextSuitable(hash, slot);
+      if (slots[slot] == 0 || holds(slots[slot] & offsetMask, column, words, row)) {
+        return slot;
+      }
     }
-    return slot;
   }
 
   private boolean holds(int entry, StringColumn column, StringWords words, int row) {
@@ -218,7 +274,7 @@ public final class StringTable {
     int length = column.lengths()[row];
     int textBytes = length > StringWords.MAX_SHORT_BYTES ? length : 0;
     if (entries.length - entry - ENTRY_BYTES < textBytes) {
-      entries = Bytes.withRoom(entries, (long) entry + ENTRY_BYTES + textBytes);
+      reserveBytes((long) entry + ENTRY_BYTES + textBytes);
     }
     Bytes.putLong(entries, entry, words.first[row]);
     Bytes.putLong(entries, entry + 8, words.second[row]);

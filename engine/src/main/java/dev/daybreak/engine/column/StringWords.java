@@ -10,9 +10,6 @@ import java.util.Arrays;
 final class StringWords {
   static final int MAX_SHORT_BYTES = 3 * Long.BYTES - 1;
 
-  /** So many rows' entries stay in a core's first cache. */
-  static final int PREFETCHED_ROWS = 64;
-
   /** Third words that no short string has. Both are negative. */
   static final long LONG_STRING = -1;
 
@@ -35,14 +32,14 @@ final class StringWords {
   long[] third = {};
   int[] hashes = {};
   int[] rows = {};
-  final int[] further = new int[PREFETCHED_ROWS];
 
   /** Only so that the compiler keeps the loads that went into it. */
   int prefetched;
 
   private final byte[] padded = new byte[3 * Long.BYTES];
 
-  void load(StringColumn column, int count) {
+  /** Returns whether any string is long. */
+  boolean load(StringColumn column, int count) {
     if (first.length < count) {
       int capacity = Math.max(count, Math.min(4 * first.length, Batch.MAX_ROWS));
       first = new long[capacity];
@@ -54,8 +51,10 @@ final class StringWords {
     byte[] bytes = column.bytes();
     int[] starts = column.starts();
     int[] lengths = column.lengths();
+    boolean anyLong = false;
     for (int row = 0; row < count; row++) {
       if (lengths[row] > MAX_SHORT_BYTES) {
+        anyLong = true;
         first[row] = Bytes.hash(bytes, starts[row], lengths[row]);
         second[row] = lengths[row];
         third[row] = LONG_STRING;
@@ -67,6 +66,7 @@ final class StringWords {
       }
     }
     hashAll(first, second, third, hashes, count);
+    return anyLong;
   }
 
   static int hash(long first, long second, long third) {
