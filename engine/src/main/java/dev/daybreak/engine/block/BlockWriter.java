@@ -87,7 +87,7 @@ public final class BlockWriter implements AutoCloseable {
   public BlockWriter(
       List<Type> types, int buckets, BlockSink sink, TaskContext task, Shipping shipping) {
     this.shipping = shipping;
-    dense = shipping.isDense() ? new DenseWords() : null;
+    dense = shipping.isDense() ? new DenseWords(buckets) : null;
     impliedKeys =
         shipping.isDense() && shipping.impliedKey() >= 0
             ? new ImpliedKeys(shipping.allBuckets())
@@ -302,7 +302,7 @@ public final class BlockWriter implements AutoCloseable {
     for (WaitingStrings column : strings) {
       maySort &= column.coded();
     }
-    words.write(waiting, bucket, maySort, out);
+    words.write(waiting, bucket, rowsWritten, maySort, out);
     waiting.forget(bucket);
   }
 

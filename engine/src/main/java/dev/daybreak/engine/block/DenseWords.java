@@ -1,5 +1,7 @@
 package dev.daybreak.engine.block;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Bytes;
 import dev.daybreak.engine.pack.Packing;
@@ -23,50 +25,57 @@ final class DenseWords {
   /** Sorting saves a row about two bits less than the logarithm of their number. */
   private static final int LEAST_SORTED_ROWS = 48;
 
-  private static final int SAMPLE_ROWS = 1024;
-  private static final int ROWS_PER_TRIAL = 1 << 17;
+  /** A bucket with so many times the mean of rows is mostly one key, which then needs no bits. */
+  private static final int HOT_FACTOR = 4;
 
-  /** Trims are fitted again this soon if they have left too many strays. */
-  private static final int ROWS_PER_EARLY_TRIAL = 1 << 14;
+  private static final int MAX_HOT_BUCKETS = 16;
 
+  private final long[] rowsOfBucket;
+  private final Map<Integer, Trims> hotTrims = new HashMap<>();
+  private Trims commonTrims;
   private long[][] words = {};
   private long[] spare = {};
   private long[] strayRows = {};
   private int[] places = {};
   private int[] placeOfRow = {};
   private long[] marks = {};
-  private Trim[] trims = {};
-  private long rowsSinceTrial;
-  private boolean surprised;
+
+  DenseWords(int buckets) {
+    rowsOfBucket = new long[buckets];
+    commonTrims = new Trims(buckets);
+  }
 
   /** Must follow any change of the packing. */
   void forgetTrims() {
-    trims = new Trim[0];
+    commonTrims = new Trims(rowsOfBucket.length);
+    hotTrims.clear();
   }
 
   long retainedBytes() {
-    return (words.length + 3L) * Long.BYTES * spare.length;
+    return Long.BYTES * ((words.length + 3L) * spare.length + rowsOfBucket.length);
   }
 
-  /** Writes the rows that wait in a bucket, in any order if they may be sorted. */
-  void write(WaitingRows waiting, int bucket, boolean maySort, BlockOutput out) {
+  /**
+   * Writes the rows that wait in a bucket, in any order if they may be sorted.
+   *
+   * @param allRows of all buckets so far, with those that wait
+   */
+  void write(WaitingRows waiting, int bucket, long allRows, boolean maySort, BlockOutput out) {
     Packing packing = waiting.packing;
     int rows = waiting.rows(bucket);
     makeRoom(packing, waiting.blockRows);
-    if (trims.length == 0
-        || rowsSinceTrial >= (surprised ? ROWS_PER_EARLY_TRIAL : ROWS_PER_TRIAL)) {
-      fitTrims(waiting, bucket);
-    }
-    rowsSinceTrial += rows;
+    rowsOfBucket[bucket] += rows;
+    Trims trims = trimsOf(bucket, allRows);
+    trims.prepare(waiting, bucket);
     waiting.load(bucket, words, 0);
-    long sortable = trims[0].kept();
+    long sortable = trims.of(0).kept();
     int digitBits =
         maySort && rows >= LEAST_SORTED_ROWS
             ? Math.min(Long.bitCount(sortable), 31 - Integer.numberOfLeadingZeros(rows - rows / 4))
             : 0;
     out.putUnsigned(digitBits, 1);
     for (int word = 0; word < packing.words() && packing.bits(word) > 0; word++) {
-      writeWord(packing, word, rows, word == 0 ? digitBits : 0, out);
+      writeWord(packing, trims, word, rows, word == 0 ? digitBits : 0, out);
     }
   }
 
@@ -82,29 +91,21 @@ final class DenseWords {
     }
   }
 
-  private void fitTrims(WaitingRows waiting, int first) {
-    Packing packing = waiting.packing;
-    long[][] sample = new long[packing.words()][SAMPLE_ROWS + waiting.blockRows];
-    int count = 0;
-    for (int i = 0; i < Math.min(waiting.buckets(), SAMPLE_ROWS) && count < SAMPLE_ROWS; i++) {
-      int bucket = (first + i) % waiting.buckets();
-      waiting.load(bucket, sample, count);
-      count += waiting.rows(bucket);
-    }
-    trims = new Trim[packing.words()];
-    for (int word = 0; word < trims.length; word++) {
-      trims[word] = Trim.of(packing, word, sample[word], count);
-    }
-    rowsSinceTrial = 0;
-    surprised = false;
+  private Trims trimsOf(int bucket, long allRows) {
+    boolean hot =
+        rowsOfBucket[bucket] >= Batch.MAX_ROWS
+            && rowsOfBucket[bucket] * rowsOfBucket.length >= HOT_FACTOR * allRows
+            && (hotTrims.size() < MAX_HOT_BUCKETS || hotTrims.containsKey(bucket));
+    return hot ? hotTrims.computeIfAbsent(bucket, _ -> new Trims(1)) : commonTrims;
   }
 
-  private void writeWord(Packing packing, int word, int rows, int digitBits, BlockOutput out) {
-    Trim trim = trims[word];
+  private void writeWord(
+      Packing packing, Trims trims, int word, int rows, int digitBits, BlockOutput out) {
+    Trim trim = trims.of(word);
     long all = BitStrings.lowBits(packing.bits(word));
     long dropped = all & ~trim.kept();
     int strays = dropped == 0 ? 0 : countStrays(words[word], rows, trim.floor(), dropped);
-    surprised |= strays > (2 * trim.strayShare() + 0.03) * rows + 2;
+    trims.observe(word, strays, rows);
     int wordBytes = BlockFormat.bytesOf(packing, word);
     boolean trimmed =
         2 * Byte.SIZE * wordBytes + strays * Long.bitCount(rowMask(rows))

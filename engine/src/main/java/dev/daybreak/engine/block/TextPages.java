@@ -142,6 +142,8 @@ final class TextPages {
     slab[bucket] = slabOfPage.get(page);
     cursor[bucket] = startOfPage[page];
     limit[bucket] = startOfPage[page] + pageBytes;
+    // This fetches the page's lines at the speed of a stream. Strings would miss them one by one.
+    Arrays.fill(slab[bucket], cursor[bucket], limit[bucket], (byte) 0);
   }
 
   /** Doubles the pages, until a whole slab is less than that. */

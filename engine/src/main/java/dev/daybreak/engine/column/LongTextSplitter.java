@@ -108,8 +108,11 @@ public final class LongTextSplitter implements BatchStream {
       return flat.totalBytes(rows);
     }
     long bytes = 0;
-    for (int row = 0; column instanceof DictionaryColumn && row < rows; row++) {
-      bytes += column.isNull(row) ? 0 : length(column, row);
+    if (column instanceof DictionaryColumn(var dictionary, var codes, var nulls)) {
+      int[] lengths = dictionary.values().lengths();
+      for (int row = 0; row < rows; row++) {
+        bytes += nulls != null && nulls[row] ? 0 : lengths[codes[row]];
+      }
     }
     return bytes;
   }
