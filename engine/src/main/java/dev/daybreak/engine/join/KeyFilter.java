@@ -128,12 +128,15 @@ public final class KeyFilter {
     private int testNumbers(long[] values, int rows, long first, int[] passed) {
       long[] bitmap = words;
       long last = (long) bitmap.length * Long.SIZE - 1;
-      int count = 0;
       for (int row = 0; row < rows; row++) {
         long offset = values[row] - first;
-        long bit = (offset | ((offset | (last - offset)) >> 63)) & last;
+        passed[row] = (int) ((offset | ((offset | (last - offset)) >> 63)) & last);
+      }
+      int count = 0;
+      for (int row = 0; row < rows; row++) {
+        int bit = passed[row];
         passed[count] = row;
-        count += (int) (bitmap[(int) (bit >>> 6)] >>> bit) & 1;
+        count += (int) (bitmap[bit >>> 6] >>> bit) & 1;
       }
       return count;
     }

@@ -20,13 +20,13 @@ final class SnappyDecoder {
   /** The fast loop moves this many bytes for each element, whatever its length. */
   private static final int STRIDE = 16;
 
-  /** The fast loop returns this often, so that it is compiled as a whole method. */
-  private static final int BURST_BYTES = 8 << 10;
+  /** A loop is chosen for so much input. It returns then, and so is compiled as a whole method. */
+  private static final int BURST_BYTES = 16 << 10;
 
-  /** The loop for tiny elements rests for a burst if it stops after fewer bytes than this. */
-  private static final int MIN_TINY_BYTES = 128;
+  private static final int SAMPLED_ELEMENTS = 64;
 
   private static final int LONGEST_INLINE_LITERAL = 60;
+  private static final int LONGEST_COPY = 64;
 
   /** More than any offset of two bytes, so it fails the fast loop's test for overlap. */
   private static final int NOT_A_SHORT_COPY = 1 << 16;
@@ -70,25 +70,59 @@ final class SnappyDecoder {
     ByteCursor header = new ByteCursor(input);
     require(header.varint() == size, Decompressor.DAMAGED);
     SnappyDecoder decoder = new SnappyDecoder(header.rest(), out, size);
-    for (int restUntil = 0; decoder.read < decoder.inEnd; decoder.takeAnyElement()) {
-      int start = decoder.read;
-      if (start < restUntil) {
-        decoder.takeShortElements();
-      } else {
-        decoder.takeTinyElements();
-        restUntil = decoder.read - start < MIN_TINY_BYTES ? start + BURST_BYTES : 0;
-      }
+    while (decoder.read < decoder.inEnd) {
+      decoder.takeBurst();
     }
     return decoder.written;
   }
 
+  /** What most of some elements are like, which decides the loop that takes them. */
+  private enum Mix {
+    TINY,
+    COPIES,
+    OTHER
+  }
+
+  private void takeBurst() {
+    Mix mix = sample();
+    int end = read + Math.min(BURST_BYTES, inEnd - read);
+    for (int fastEnd = Math.min(end, inEnd - 2 * STRIDE); read < end; takeAnyElement()) {
+      switch (mix) {
+        case TINY -> takeTinyElements(fastEnd);
+        case COPIES -> takeMostlyCopies(fastEnd);
+        case OTHER -> takeShortElements(fastEnd);
+      }
+    }
+  }
+
+  private Mix sample() {
+    int literals = 0;
+    int notTiny = 0;
+    for (int i = 0, at = read; i < SAMPLED_ELEMENTS && at < inEnd; i++) {
+      int tag = in[at] & 0xFF;
+      if ((tag & 3) != LITERAL) {
+        notTiny += SHORT_LENGTHS[tag] > Long.BYTES && SHORT_LENGTHS[tag] <= STRIDE ? 1 : 0;
+        at += 1 + (tag & 3);
+      } else if (tag >>> 2 < LONGEST_INLINE_LITERAL) {
+        literals++;
+        notTiny += tag >>> 2 < Integer.BYTES ? 0 : 1;
+        at += (tag >>> 2) + 2;
+      } else {
+        return Mix.OTHER;
+      }
+    }
+    if (notTiny <= SAMPLED_ELEMENTS / 32) {
+      return Mix.TINY;
+    }
+    return literals <= SAMPLED_ELEMENTS / 5 ? Mix.COPIES : Mix.OTHER;
+  }
+
   /** As {@link #takeShortElements}, for literals of up to 4 bytes and copies of up to 8. */
-  private void takeTinyElements() {
+  private void takeTinyElements(int fromLimit) {
     byte[] source = in;
     byte[] target = out;
     int from = read;
     int to = written;
-    int fromLimit = Math.min(inEnd - 2 * STRIDE, from + BURST_BYTES);
     int toLimit = outEnd - 2 * STRIDE;
     while (from < fromLimit && to < toLimit) {
       long pair = getLong(source, from);
@@ -104,7 +138,7 @@ final class SnappyDecoder {
         word = (int) (pair >>> (2 * word + 16));
       }
       int length = SHORT_LENGTHS[word & 0xFF];
-      int offset = HIGH_OFFSETS[word & 0xFF] | (word >>> 8 & OFFSET_MASKS[word & 0xFF]);
+      int offset = offsetOf(word);
       int start = to - offset;
       if (length > Long.BYTES || length > offset || start < 0) {
         break;
@@ -117,13 +151,41 @@ final class SnappyDecoder {
     written = to;
   }
 
-  /** Stops before an element that is long, overlaps its own output, or is near either end. */
-  private void takeShortElements() {
+  /** As {@link #takeShortElements}, but it expects no literal, as in text of few words. */
+  private void takeMostlyCopies(int fromLimit) {
     byte[] source = in;
     byte[] target = out;
     int from = read;
     int to = written;
-    int fromLimit = Math.min(inEnd - 2 * STRIDE, from + BURST_BYTES);
+    int toLimit = outEnd - 2 * STRIDE;
+    while (from < fromLimit && to < toLimit) {
+      int word = getInt(source, from);
+      if ((word & 0xE3) == LITERAL) {
+        putLong(target, to, getLong(source, from + 1));
+        to += (word >>> 2 & 7) + 1;
+        from += (word >>> 2 & 7) + 2;
+        word = getInt(source, from);
+      }
+      int length = SHORT_LENGTHS[word & 0xFF];
+      int offset = offsetOf(word);
+      if (length > offset || offset > to) {
+        break;
+      }
+      from += 1 + (word & 3);
+      putLong(target, to, getLong(target, to - offset));
+      putLong(target, to + Long.BYTES, getLong(target, to - offset + Long.BYTES));
+      to += length;
+    }
+    read = from;
+    written = to;
+  }
+
+  /** Stops before an element that is long, overlaps its own output, or is near either end. */
+  private void takeShortElements(int fromLimit) {
+    byte[] source = in;
+    byte[] target = out;
+    int from = read;
+    int to = written;
     int toLimit = outEnd - 2 * STRIDE;
     while (from < fromLimit && to < toLimit) {
       // Each turn waits for the last one's value of from, so that takes as few steps as it can.
@@ -137,7 +199,7 @@ final class SnappyDecoder {
 
       int word = getInt(source, from);
       int length = SHORT_LENGTHS[word & 0xFF];
-      int offset = HIGH_OFFSETS[word & 0xFF] | (word >>> 8 & OFFSET_MASKS[word & 0xFF]);
+      int offset = offsetOf(word);
       int start = to - offset;
       if (length > offset || start < 0) {
         break;
@@ -151,6 +213,11 @@ final class SnappyDecoder {
     }
     read = from;
     written = to;
+  }
+
+  /** Of a copy with one or two bytes of offset, from its first four bytes. */
+  private static int offsetOf(int word) {
+    return HIGH_OFFSETS[word & 0xFF] | (word >>> 8 & OFFSET_MASKS[word & 0xFF]);
   }
 
   private void takeAnyElement() {
@@ -185,10 +252,22 @@ final class SnappyDecoder {
   private void copy(int length, long offset) {
     require(offset > 0 && offset <= written && length <= outEnd - written, Decompressor.DAMAGED);
     int from = written - (int) offset;
+    if (offset == Long.BYTES && outEnd - written >= LONGEST_COPY) {
+      repeatWord(getLong(out, from), out, written);
+      written += length;
+      return;
+    }
     for (int end = written + length; written < end; ) {
       int step = Math.min(end - written, written - from);
       System.arraycopy(out, from, out, written, step);
       written += step;
+    }
+  }
+
+  /** A sorted column repeats its values. A loop of the copy's own length would be mispredicted. */
+  private static void repeatWord(long word, byte[] target, int start) {
+    for (int at = 0; at < LONGEST_COPY; at += Long.BYTES) {
+      putLong(target, start + at, word);
     }
   }
 }
