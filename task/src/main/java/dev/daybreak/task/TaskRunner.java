@@ -46,7 +46,7 @@ public final class TaskRunner {
   /** Runs the task on the calling thread, writing its run to {@code run}. */
   public StageSummary run(Task task, TaskContext context, Inputs inputs, BlockSink run) {
     StageSummary summary = Effort.of(context, () -> compute(task, context, inputs, run));
-    context.passSparesOn();
+    context.passSparesOn(task.job());
     return summary.with(CsvTotals.takeUnjudged(context));
   }
 
@@ -123,7 +123,7 @@ public final class TaskRunner {
   public void release(String job) {
     scanner.release(job);
     broadcasts.release(job);
-    memory.dropSpares();
+    memory.dropSpares(job);
   }
 
   private void absorb(SplitQueue queue, Combiner combiner, TaskContext context, Inputs inputs) {

@@ -10,6 +10,7 @@ import dev.daybreak.engine.pack.FieldRanges;
 import dev.daybreak.engine.pack.Fields;
 import dev.daybreak.engine.pack.Packing;
 import dev.daybreak.engine.pack.Unpacker;
+import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.stage.StageSummary;
 import java.util.Arrays;
@@ -124,6 +125,20 @@ public final class BlockWriter implements AutoCloseable {
     int firstRows = FIRST_ROWS_IN_ALL / Batch.MAX_ROWS * Batch.rowsFor(types.size());
     int blockRows = Math.clamp(firstRows / buckets, MIN_BLOCK_ROWS, maxBlockRows);
     waiting = new WaitingRows(Packing.exact(chooser.overall), buckets, blockRows);
+  }
+
+  /** Starts from what the stage's last writer learned of these columns' text. */
+  public void takeOver(List<Symbol> layout, TaskContext task) {
+    for (int i = 0; i < strings.length; i++) {
+      strings[i].compressor.takeOver(layout.get(stringColumns[i]), task);
+    }
+  }
+
+  /** Leaves what it has learned to the next. No row waits, and none follows. */
+  public void leaveTo(List<Symbol> layout, TaskContext task) {
+    for (int i = 0; i < strings.length; i++) {
+      strings[i].compressor.leaveTo(layout.get(stringColumns[i]), task);
+    }
   }
 
   /** Adds each row to the bucket that {@code bucketOfRow} gives for it. */

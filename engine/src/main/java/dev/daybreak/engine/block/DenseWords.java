@@ -1,11 +1,11 @@
 package dev.daybreak.engine.block;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Bytes;
 import dev.daybreak.engine.pack.Packing;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Writes a block's packed words in the fewest bits that are cheap to reach, for another machine.

@@ -81,7 +81,10 @@ final class SymbolLearner {
 
   private void use(long text, int length) {
     long word = text & (-1L >>> (Long.SIZE - length * Byte.SIZE));
-    int slot = (int) ((word + length) * 0x9E3779B97F4A7C15L >>> -Integer.numberOfTrailingZeros(words.length));
+    int slot =
+        (int)
+            ((word + length) * 0x9E3779B97F4A7C15L
+                >>> -Integer.numberOfTrailingZeros(words.length));
     while (uses[slot] > 0 && (words[slot] != word || lengths[slot] != length)) {
       slot = (slot + 1) & (words.length - 1);
     }

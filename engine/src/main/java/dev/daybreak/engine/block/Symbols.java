@@ -98,7 +98,11 @@ final class Symbols implements TextEncoder {
   }
 
   long retainedBytes() {
-    return 2L * matchOfPair.length + 12L * wordOfSlot.length + 5L * startOfTurn.length + codes.length + strays.length;
+    return 2L * matchOfPair.length
+        + 12L * wordOfSlot.length
+        + 5L * startOfTurn.length
+        + codes.length
+        + strays.length;
   }
 
   @Override

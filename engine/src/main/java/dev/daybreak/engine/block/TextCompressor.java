@@ -1,7 +1,8 @@
 package dev.daybreak.engine.block;
 
-import java.util.function.IntFunction;
+import dev.daybreak.engine.memory.TaskContext;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,12 +30,19 @@ final class TextCompressor {
   /** They are tried sooner if blocks have cost this much more than the last trial foretold. */
   private static final double MAX_SURPRISE_NANOS = 4e6;
 
+  /** An earlier task's symbols are kept if they leave no more than this times what they left it. */
+  private static final double MAX_DECAY = 1.06;
+
+  /** Symbols, the size of their sample, and that of the block that they were first tried on. */
+  private record Learned(Symbols symbols, int sampleBytes, int blockBytes, double share) {}
+
   private final double byteNanos;
   private final Consumer<BlockOutput> copier;
   private final IntFunction<BlockOutput> sampler;
   private final BlockOutput plain = new BlockOutput();
   private final Patterns patterns = new Patterns();
-  private @Nullable Symbols symbols;
+  private @Nullable Learned learned;
+  private boolean inherited;
   private @Nullable TextEncoder chosen;
   private double expectedNanosPerByte;
   private double surpriseNanos;
@@ -85,7 +93,21 @@ final class TextCompressor {
   }
 
   long retainedBytes() {
-    return plain.bytes().length + (symbols == null ? 0 : symbols.retainedBytes());
+    return plain.bytes().length + (learned == null ? 0 : learned.symbols.retainedBytes());
+  }
+
+  /** Starts with the symbols that an earlier writer of the owner's column left, if any did. */
+  void takeOver(Object owner, TaskContext task) {
+    learned = task.takeSpare(owner, Learned.class);
+    inherited = learned != null;
+  }
+
+  void leaveTo(Object owner, TaskContext task) {
+    if (learned != null) {
+      task.keepSpare(owner, learned, learned.symbols.retainedBytes());
+    }
+    learned = null;
+    chosen = null;
   }
 
   private void choose(
@@ -99,26 +121,45 @@ final class TextCompressor {
       return;
     }
     if (Symbols.NANOS_PER_BYTE + BEST_SYMBOL_SHARE * byteNanos < cost()) {
-      symbols = symbols == null ? new Symbols() : symbols;
-      SymbolLearner.learn(sampler.apply(SymbolLearner.sampleBytes(seenBytes)), bytes, symbols);
-      tryOut(symbols, text, bytes, lengths, rows, out);
+      trySymbols(text, bytes, lengths, rows, SymbolLearner.sampleBytes(seenBytes), out);
     }
     // The sample stood for all the text that waits.
     nextTrialBytes = Math.max(writtenBytes, seenBytes) + trialGapBytes;
     trialGapBytes = Math.min(LAST_TRIAL_GAP_BYTES, 2 * trialGapBytes);
   }
 
-  private void tryOut(
+  private void trySymbols(
+      byte[] text, int bytes, int[] lengths, int rows, int sampleBytes, BlockOutput out) {
+    boolean suits =
+        inherited
+            && learned != null
+            && sampleBytes < 2 * learned.sampleBytes
+            && bytes < 2 * learned.blockBytes
+            && tryOut(learned.symbols, text, bytes, lengths, rows, out)
+                <= MAX_DECAY * learned.share;
+    inherited = false;
+    if (!suits) {
+      Symbols symbols = learned == null ? new Symbols() : learned.symbols;
+      SymbolLearner.learn(sampler.apply(sampleBytes), bytes, symbols);
+      double share = tryOut(symbols, text, bytes, lengths, rows, out);
+      learned = new Learned(symbols, sampleBytes, bytes, share);
+    }
+  }
+
+  /** Chooses the encoder if it is the best so far, and returns the share of the text it leaves. */
+  private double tryOut(
       TextEncoder encoder, byte[] text, int bytes, int[] lengths, int rows, BlockOutput out) {
     int start = out.size();
-    if (encode(encoder, text, bytes, lengths, rows, out)) {
-      double moving = byteNanos * (out.size() - start) / bytes;
-      if (encoder.nanosPerByte() + moving < cost()) {
-        chosen = encoder;
-        expectedNanosPerByte = moving;
-      }
+    if (!encode(encoder, text, bytes, lengths, rows, out)) {
+      return 1;
+    }
+    double share = (double) (out.size() - start) / bytes;
+    if (encoder.nanosPerByte() + byteNanos * share < cost()) {
+      chosen = encoder;
+      expectedNanosPerByte = byteNanos * share;
     }
     out.truncate(start);
+    return share;
   }
 
   private double cost() {

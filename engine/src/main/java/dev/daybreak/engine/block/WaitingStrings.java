@@ -22,7 +22,7 @@ final class WaitingStrings {
   private StringTable merged = new StringTable();
   private final Gatherer gatherer = new Gatherer();
   private final BlockOutput dictionary = new BlockOutput();
-  private final TextCompressor compressor;
+  final TextCompressor compressor;
   private final TextPages text;
   private @Nullable StringCoder coder = StringCoder.inserting(merged);
   private @Nullable StringColumn source;

@@ -86,9 +86,11 @@ public final class MemoryPool {
     return sentByteNanos;
   }
 
-  /** Frees what tasks have {@linkplain TaskContext#passSparesOn passed on}, and the slabs. */
-  public void dropSpares() {
-    spares.clear();
+  /**
+   * Frees what a job's tasks have {@linkplain TaskContext#passSparesOn passed on}, and the slabs.
+   */
+  public void dropSpares(String job) {
+    spares.clear(job);
     slabs.clear();
   }
 

@@ -1,6 +1,7 @@
 package dev.daybreak.engine.memory;
 
 import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Symbol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -23,7 +24,11 @@ final class Spares {
   private long bytes;
 
   private record Spare(
-      Object owner, Class<?> type, AtomicReference<@Nullable Object> value, CacheEntry entry) {}
+      Object owner,
+      Class<?> type,
+      AtomicReference<@Nullable Object> value,
+      CacheEntry entry,
+      @Nullable String job) {}
 
   Spares(MemoryPool pool, long maxBytes) {
     this.pool = pool;
@@ -34,7 +39,7 @@ final class Spares {
     var held = new AtomicReference<@Nullable Object>(value);
     CacheEntry entry = pool.tryCache(size + SCRATCH_BYTES, () -> held.set(null));
     if (entry != null) {
-      add(new Spare(owner, value.getClass(), held, entry));
+      add(new Spare(owner, value.getClass(), held, entry, null));
     }
   }
 
@@ -49,14 +54,23 @@ final class Spares {
     return null;
   }
 
-  /** Hands over those that a node of a plan owns, which all tasks of its stage share. */
-  synchronized void passOn(Spares other) {
+  /** Hands over those that a node or a symbol owns, which all tasks of its stage share. */
+  synchronized void passOn(Spares other, String job) {
     for (var each = oldestFirst.iterator(); each.hasNext(); ) {
       Spare spare = each.next();
-      if (spare.owner instanceof Node) {
+      if (spare.owner instanceof Node || spare.owner instanceof Symbol) {
         each.remove();
         bytes -= spare.entry.bytes();
-        other.add(spare);
+        other.add(new Spare(spare.owner, spare.type, spare.value, spare.entry, job));
+      }
+    }
+  }
+
+  /** Drops those that a job's tasks have passed on. */
+  synchronized void clear(String job) {
+    for (int i = oldestFirst.size() - 1; i >= 0; i--) {
+      if (job.equals(oldestFirst.get(i).job)) {
+        remove(i);
       }
     }
   }

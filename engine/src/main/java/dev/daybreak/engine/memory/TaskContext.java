@@ -8,12 +8,14 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one running task lends its operators: memory, a folder to spill to, and word that it has
@@ -96,14 +98,18 @@ public final class TaskContext implements AutoCloseable {
 
   /** What was kept for this very owner, or else a new one. The caller reserves its memory. */
   public <T> T takeSpare(Object owner, Class<T> type, Supplier<T> maker) {
+    return Objects.requireNonNullElseGet(takeSpare(owner, type), maker);
+  }
+
+  /** The same, or else null. */
+  public <T> @Nullable T takeSpare(Object owner, Class<T> type) {
     Object value = spares.take(owner, type);
-    value = value == null ? pool.spares.take(owner, type) : value;
-    return value == null ? maker.get() : type.cast(value);
+    return type.cast(value == null ? pool.spares.take(owner, type) : value);
   }
 
   /** Leaves the spares of a task that has succeeded to the next tasks of its stage. */
-  public void passSparesOn() {
-    spares.passOn(pool.spares);
+  public void passSparesOn(String job) {
+    spares.passOn(pool.spares, job);
   }
 
   /** May be shared with other tasks, and is made when the first file is spilled. */

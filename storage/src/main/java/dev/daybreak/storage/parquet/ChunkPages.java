@@ -22,7 +22,7 @@ final class ChunkPages {
   private final TaskContext task;
   private final Windows windows;
   private final Buffer window;
-  private final Buffer decompressed;
+  final Buffer decompressed;
   private final Buffer transcoded;
   private final Buffer dictionaryText;
 

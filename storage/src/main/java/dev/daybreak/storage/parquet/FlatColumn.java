@@ -46,6 +46,7 @@ final class FlatColumn implements ScannedColumn {
     this.symbol = symbol;
     this.scan = scan;
     pages = new ChunkPages(scan);
+    pages.decompressed.takeOver(symbol, scan.task());
     absent = new Literal.Null(symbol.type());
   }
 
@@ -125,6 +126,11 @@ final class FlatColumn implements ScannedColumn {
     return conversion.misfit() != null && IntStream.range(0, count).allMatch(values::isNull)
         ? constant()
         : conversion.apply(values, count);
+  }
+
+  /** Leaves its pages' array to the stage's next scan, since clearing a new one takes long. */
+  void close() {
+    pages.decompressed.leaveTo(symbol, scan.task());
   }
 
   private Column constant() {

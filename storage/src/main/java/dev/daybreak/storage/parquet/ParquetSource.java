@@ -239,5 +239,6 @@ public final class ParquetSource implements RowSource {
   public void close() {
     buffers.close();
     chunks.close();
+    flat.forEach(FlatColumn::close);
   }
 }

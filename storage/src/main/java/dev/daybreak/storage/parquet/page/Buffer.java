@@ -2,6 +2,7 @@ package dev.daybreak.storage.parquet.page;
 
 import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.engine.memory.Reservation;
+import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.source.ReadLimits;
@@ -13,6 +14,8 @@ public final class Buffer {
 
   /** The largest page, before or after decoding. */
   static final int MAX_BYTES = ReadLimits.PAGE_BYTES;
+
+  private static final int MIN_SPARE_BYTES = 256 << 10;
 
   private final Reservation memory;
   private final boolean reused;
@@ -32,6 +35,23 @@ public final class Buffer {
   /** A buffer that gives a new array each time, and counts the last that it gave. */
   public static Buffer neverOverwritten(Reservation memory) {
     return new Buffer(memory, false);
+  }
+
+  /** Takes over the array that a buffer of this owner {@linkplain #leaveTo left}, if it fits. */
+  public void takeOver(Object owner, TaskContext task) {
+    byte[] spare = task.takeSpare(owner, byte[].class, () -> bytes);
+    if (spare.length > bytes.length
+        && memory.tryResize(memory.bytes() + spare.length - bytes.length)) {
+      bytes = spare;
+    }
+  }
+
+  /** Leaves its array to the owner's next buffer. No page of it is read any more. */
+  public void leaveTo(Object owner, TaskContext task) {
+    if (bytes.length >= MIN_SPARE_BYTES) {
+      task.keepSpare(owner, bytes, bytes.length);
+      bytes = new byte[PADDING];
+    }
   }
 
   /** Counts what is about to be decoded from a page, in place of what was from the last. */
