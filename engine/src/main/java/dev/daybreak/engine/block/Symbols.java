@@ -195,7 +195,7 @@ final class Symbols implements TextEncoder {
   private static int nextEscape(byte[] codes, int from, int to) {
     for (int at = from; at < to; at += Long.BYTES) {
       long eight = Bytes.getLong(codes, at);
-      long escapes = (~eight - ONES) & eight & 0x80 * ONES;
+      long escapes = (~eight - ONES) & eight & (ONES << 7);
       if (escapes != 0) {
         return Math.min(to, at + Long.numberOfTrailingZeros(escapes) / Byte.SIZE);
       }

@@ -60,20 +60,8 @@ final class TextPages {
 
   /** Appends the text of rows {@code from..to} to their buckets. */
   void add(StringColumn source, int[] buckets, int from, int to) {
-    byte[] text = source.bytes();
-    int[] starts = source.starts();
-    int[] lengths = source.lengths();
-    for (int row = from; row < to; row++) {
-      int bucket = buckets[row];
-      int length = lengths[row];
-      int at = cursor[bucket];
-      if (length <= limit[bucket] - at - Bytes.COPY_SLACK) {
-        Bytes.copy(text, starts[row], slab[bucket], at, length);
-        cursor[bucket] = at + length;
-        bytes[bucket] += length;
-      } else {
-        addAcrossPages(bucket, text, starts[row], length);
-      }
+    for (int row = from; (row = addWithinPages(source, buckets, row, to)) < to; row++) {
+      addAcrossPages(buckets[row], source.bytes(), source.starts()[row], source.lengths()[row]);
     }
   }
 
@@ -114,6 +102,25 @@ final class TextPages {
     Arrays.fill(limit, 0);
   }
 
+  /** Returns the first row that its bucket's page has no room for, or else the end. */
+  private int addWithinPages(StringColumn source, int[] buckets, int from, int to) {
+    byte[] text = source.bytes();
+    int[] starts = source.starts();
+    int[] lengths = source.lengths();
+    for (int row = from; row < to; row++) {
+      int bucket = buckets[row];
+      int length = lengths[row];
+      int at = cursor[bucket];
+      if (length > limit[bucket] - at - Bytes.COPY_SLACK) {
+        return row;
+      }
+      cursor[bucket] = at + length;
+      bytes[bucket] += length;
+      Bytes.copy(text, starts[row], slab[bucket], at, length);
+    }
+    return to;
+  }
+
   private void addAcrossPages(int bucket, byte[] text, int start, int length) {
     for (int done = 0; done < length; ) {
       if (cursor[bucket] == limit[bucket]) {
@@ -142,8 +149,6 @@ final class TextPages {
     slab[bucket] = slabOfPage.get(page);
     cursor[bucket] = startOfPage[page];
     limit[bucket] = startOfPage[page] + pageBytes;
-    // This fetches the page's lines at the speed of a stream. Strings would miss them one by one.
-    Arrays.fill(slab[bucket], cursor[bucket], limit[bucket], (byte) 0);
   }
 
   /** Doubles the pages, until a whole slab is less than that. */

@@ -44,6 +44,13 @@ class DenseBlocksTest {
   }
 
   @Test
+  void aHotKeyTakesNoBitsOfItsOwnBucket() {
+    IntToLongFunction key = _ -> random.nextBoolean() ? 1L << 39 : random.nextLong(1L << 40);
+    double bits = bitsPerRow(256, 1 << 18, List.of(key));
+    assertTrue(bits < (40 - 8) / 2.0, bits + " bits");
+  }
+
+  @Test
   void anyNumbersComeBack() {
     for (int round = 0; round < 150; round++) {
       var columns = IntStream.rangeClosed(0, random.nextInt(5)).mapToObj(_ -> anyColumn()).toList();

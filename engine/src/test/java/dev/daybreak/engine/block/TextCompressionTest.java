@@ -10,6 +10,7 @@ import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.engine.column.StringColumn;
 import dev.daybreak.engine.memory.MemoryPool;
 import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -32,6 +33,12 @@ class TextCompressionTest {
   @TempDir Path folder;
   private final Random random = new Random(1);
 
+  /** A test's writers are those of one stage, and so pass their symbols on. */
+  private final MemoryPool pool = new MemoryPool(1 << 26, 1);
+
+  private final List<Symbol> layout =
+      List.of(new Symbol(0, "a", Type.VARCHAR), new Symbol(1, "b", Type.VARCHAR));
+
   @Test
   void identifiersKeepOnlyTheBitsThatVary() {
     assertShare(0.47, 20_000, _ -> uuid());
@@ -49,6 +56,17 @@ class TextCompressionTest {
   @Test
   void theChoiceFollowsTheText() {
     assertShare(0.55, 120_000, row -> row < 30_000 ? uuid() : url());
+  }
+
+  @Test
+  void anEarlierTasksSymbolsServeOnlyTextLikeItsOwnAndEndWithTheJob() {
+    assertShare(0.4, 30_000, _ -> url());
+    assertShare(0.4, 30_000, _ -> url());
+    assertShare(0.4, 30_000, _ -> new StringBuilder(url()).reverse().toString());
+    pool.dropSpares("another");
+    assertTrue(pool.cachedBytes() > 0);
+    pool.dropSpares("job");
+    assertEquals(0, pool.cachedBytes());
   }
 
   @Test
@@ -140,10 +158,11 @@ class TextCompressionTest {
           StringColumn column = (StringColumn) decoder.decode(ByteBuffer.wrap(block)).column(0);
           IntStream.range(0, count).forEach(row -> read.get(bucket).add(value(column, row)));
         };
-    try (TaskContext task = new MemoryPool(1 << 26, 1).openTask(folder);
+    try (TaskContext task = pool.openTask(folder);
         var writer =
             new BlockWriter(
                 List.of(Type.VARCHAR, Type.VARCHAR), 2, sink, task, Shipping.inOrder(byteNanos))) {
+      writer.takeOver(layout, task);
       for (int from = 0; from < rows; from += Batch.MAX_ROWS) {
         int count = Math.min(Batch.MAX_ROWS, rows - from);
         StringColumn column = column(from, count, values);
@@ -153,6 +172,8 @@ class TextCompressionTest {
         writer.write(new Batch(count, new Column[] {column, column}), buckets);
       }
       writer.flush();
+      writer.leaveTo(layout, task);
+      task.passSparesOn("job");
     }
     assertEquals(written, read);
     return (double) blockBytes[0] / (double) textBytes;

@@ -1,10 +1,13 @@
 package dev.daybreak.storage.parquet.page;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.storage.source.MalformedException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -51,6 +54,23 @@ public class SnappyDecoderTest {
             Snappy.isValidCompressedBuffer(compressed) ? Snappy.uncompress(compressed) : null;
         assertThat(Arrays.equals(decode(compressed, original.length), expected)).isTrue();
       }
+    }
+  }
+
+  @Test
+  void readsColumnsThatChangeFromOneKindToAnother() throws IOException {
+    Random random = new Random(2);
+    for (int trial = 0; trial < 60; trial++) {
+      ByteBuffer page = ByteBuffer.allocate(random.nextInt(1 << 19)).order(LITTLE_ENDIAN);
+      for (long sorted = 0; page.remaining() >= 2 * Long.BYTES; ) {
+        switch ((trial + page.position() / 100_000) % 3) {
+          case 0 -> page.putLong(random.nextInt(1 << 20));
+          case 1 -> page.putLong(sorted += random.nextInt(5) / 4);
+          default -> page.put((Math.powExact(7L, random.nextInt(16)) + " ").getBytes(US_ASCII));
+        }
+      }
+      assertThat(Arrays.equals(decode(Snappy.compress(page.array()), page.limit()), page.array()))
+          .isTrue();
     }
   }
 
