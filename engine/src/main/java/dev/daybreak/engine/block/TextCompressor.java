@@ -117,6 +117,9 @@ final class TextCompressor {
     surpriseNanos = 0;
     tryOut(patterns, text, bytes, lengths, rows, out);
     if (seenBytes < LEAST_BYTES_TO_LEARN) {
+      if (learned != null) {
+        tryOut(learned.symbols, text, bytes, lengths, rows, out);
+      }
       nextTrialBytes = writtenBytes + LEAST_BYTES_TO_LEARN / 8;
       return;
     }

@@ -60,9 +60,10 @@ class TextCompressionTest {
 
   @Test
   void anEarlierTasksSymbolsServeOnlyTextLikeItsOwnAndEndWithTheJob() {
-    assertShare(0.4, 30_000, _ -> url());
-    assertShare(0.4, 30_000, _ -> url());
-    assertShare(0.4, 30_000, _ -> new StringBuilder(url()).reverse().toString());
+    assertShare(0.4, 60_000, _ -> url());
+    // These are too few to learn from.
+    assertShare(0.4, 3000, _ -> url());
+    assertShare(0.4, 60_000, _ -> new StringBuilder(url()).reverse().toString());
     pool.dropSpares("another");
     assertTrue(pool.cachedBytes() > 0);
     pool.dropSpares("job");
