@@ -90,3 +90,8 @@ Silent sockets were closed after 10 s on the binary port and 30 s over HTTP, and
 
 Five columns, 53 MB as CSV, through Hive's JDBC driver took 2.8 to 2.9 s once warm, of which the job took 0.75 s.
 We had no Thrift server of Spark's. Spark 4.1.4's `collect()` of the same Iceberg table, which that server does before it sends a row, took 0.95 s on the same cores.
+
+So the goal of twice Spark's speed is almost surely missed: the job alone, which sorts every result, takes most of that time. With `fetchSize=10000` the rows took 1.9 to 3.0 s, as the machine's load varied.
+The gateway takes about 2 s of CPU, the leader 0.9 s for Base64 and JSON, and the driver 0.1 s.
+We tried writing Thrift's columns straight from the CSV bytes, with no boxed values. On a new pool, its third to sixth runs took 2.8 to 2.3 s. That could not be told from the noise, and it is not kept.
+Fetching several pieces at once, or as raw bytes, was not tried.
