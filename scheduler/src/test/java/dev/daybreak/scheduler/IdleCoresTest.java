@@ -47,6 +47,58 @@ class IdleCoresTest {
         .containsExactlyInAnyOrder("w0", "w1");
   }
 
+  @Test
+  void aShortJobReachesOwnersWhoseQueuesAreFullOfTasksThatWaitForPeers() {
+    Rig rig = new Rig(2, 1);
+    Stage stored = Rig.scan(0, 8);
+    rig.submit("inPlace", stored);
+    rig.submit("fetching", stored);
+    rig.finishAll();
+    rig.submit("long", Rig.scan(0, 10_000));
+    List.of("w0", "w1").forEach(worker -> rig.begin(rig.on(worker).getFirst()));
+    rig.tell(Rig.stages("fetching", Rig.shuffle(1, 4, stored)));
+    rig.pass(SECOND / 5);
+    Stage reader = Rig.stage(1, 8, i -> List.of(new Slice(0, 0, 0, 1, i, i + 1, false, 1 << 30)));
+    rig.tell(Rig.stages("inPlace", reader));
+    assertThat(rig.tasks).map(Held::job).doesNotContain("inPlace");
+
+    rig.pass(SECOND / 10);
+
+    assertThat(rig.tasks).filteredOn(task -> task.job().equals("inPlace")).hasSize(2);
+  }
+
+  @Test
+  void aSlowWorkerHelpsWithALongStageButNotWithAShortOne() {
+    assertThat(tasksOfSlowWorker(100, 0)).isNotEmpty();
+    assertThat(tasksOfSlowWorker(6, 0)).isEmpty();
+  }
+
+  @Test
+  void aSlowWorkerIsTimedAgainAfterAWhile() {
+    assertThat(tasksOfSlowWorker(6, 6 * SECOND)).isNotEmpty();
+  }
+
+  /** It has taken eight times as long as the other five over the splits of an earlier job. */
+  private static List<Held> tasksOfSlowWorker(int splits, long afterMicros) {
+    Rig rig = new Rig(6, 1);
+    rig.submit("earlier", Rig.scan(0, 400));
+    while (!rig.tasks.isEmpty()) {
+      for (int i = 0; i < 40; i++) {
+        rig.tasks.stream()
+            .filter(task -> !task.worker().equals("w5"))
+            .findFirst()
+            .ifPresent(rig::finish);
+      }
+      for (Held task : rig.on("w5")) {
+        rig.tasks.remove(task);
+        rig.say("w5", new ToLeader.TaskFinished(task.order().task(), 8 * SECOND, 0, 1));
+      }
+    }
+    rig.pass(afterMicros);
+    rig.submit("job", Rig.scan(0, splits));
+    return rig.on("w5");
+  }
+
   /** The stage's work pays for ten workers of two slots. */
   private static long workersUsed(int cores) {
     Rig rig = new Rig(60, 2);

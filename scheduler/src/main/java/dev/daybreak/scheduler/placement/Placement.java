@@ -103,6 +103,11 @@ public final class Placement {
    */
   public void fillStalledSlots() {
     taskSize.survey();
+    state.jobs.runnable.stream()
+        .takeWhile(job -> job.standing.tier.goesAhead())
+        .limit(Tuning.JOBS_SURVEYED)
+        .toList()
+        .forEach(this::reachOwners);
     for (Worker worker : List.copyOf(state.pool.usable)) {
       int stalled = worker.queue.stalledSlots(state.now);
       for (Iterator<Job> jobs = state.jobs.runnable.iterator(); stalled > 0 && jobs.hasNext(); ) {
@@ -113,6 +118,19 @@ public final class Placement {
           stalled--;
         }
       }
+    }
+  }
+
+  /** An owner's queue may be full of other urgent tasks, which all wait for their peers. */
+  private void reachOwners(Job job) {
+    for (StageState stage : List.copyOf(job.runnable)) {
+      deal(
+          job,
+          stage.affinity.awaitedOwners(state.pool),
+          owner ->
+              owner.queue.wouldStart(job.standing.priority, state.now)
+                  && startsAtOnce(stage, owner),
+          stage::equals);
     }
   }
 
@@ -246,7 +264,8 @@ public final class Placement {
   }
 
   private boolean admits(StageState stage, Worker worker) {
-    return hasOwners(stage) || StageWidth.admits(stage, worker);
+    return hasOwners(stage)
+        || (StageWidth.admits(stage, worker) && !SlowWorkers.wouldEndLast(stage, worker, state));
   }
 
   private void overtake(Job job) {
@@ -373,7 +392,12 @@ public final class Placement {
       return failed;
     }
     int split = hasOwners(stage) ? owners.next(stage, worker, idle) : inSplitOrder(stage, worker);
-    return split != Splits.NONE && suits(stage, split, worker) ? split : Splits.NONE;
+    return split != Splits.NONE
+            && suits(stage, split, worker)
+            && (stage.affinity.owner(split) == worker
+                || !SlowWorkers.wouldEndLast(stage, worker, state))
+        ? split
+        : Splits.NONE;
   }
 
   private int inSplitOrder(StageState stage, Worker worker) {

@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.ToDoubleFunction;
@@ -89,6 +90,15 @@ public final class SplitAffinity {
     }
     refresh(pool);
     return next(worker) != Splits.NONE;
+  }
+
+  /** The workers that have pending splits. */
+  List<Worker> awaitedOwners(Pool pool) {
+    if (!applies()) {
+      return List.of();
+    }
+    refresh(pool);
+    return owned.keySet().stream().filter(owner -> next(owner) != Splits.NONE).toList();
   }
 
   /** A split that is nobody's, or {@link Splits#NONE}. */

@@ -71,6 +71,27 @@ public final class WorkerQueue {
     return before < worker.slots + ahead();
   }
 
+  /**
+   * Whether a task of this priority that needs no peer would get a slot at once. A queued one that
+   * could have had such a slot for some time is waiting for its input.
+   */
+  boolean wouldStart(int priority, long now) {
+    int taken = 0;
+    for (Attempt attempt : worker.attempts) {
+      if (attempt.started
+          ? !Priorities.displaces(priority, attempt.priority)
+          : attempt.priority <= priority && isAboutToStart(attempt, now)) {
+        taken += attempt.slots;
+      }
+    }
+    return taken < worker.slots && worker.usable() && worker.alone == 0 && !isFull();
+  }
+
+  private static boolean isAboutToStart(Attempt attempt, long now) {
+    return attempt.queued()
+        && (attempt.stage.inputs.isEmpty() || now - attempt.sinceMicros < Tuning.TICK_MICROS / 2);
+  }
+
   /** Whether it takes no further task, however urgent. */
   boolean isFull() {
     return worker.active >= 3 * (worker.slots + ahead());
@@ -82,9 +103,7 @@ public final class WorkerQueue {
       return 0;
     }
     for (Attempt attempt : worker.attempts) {
-      if (attempt.queued()
-          && (attempt.stage.inputs.isEmpty()
-              || now - attempt.sinceMicros < Tuning.TICK_MICROS / 2)) {
+      if (isAboutToStart(attempt, now)) {
         return 0;
       }
     }
