@@ -6,6 +6,7 @@ import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamWriteConstraints;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.dataformat.smile.SmileFactory;
 import tools.jackson.dataformat.smile.SmileMapper;
 import tools.jackson.dataformat.smile.SmileWriteFeature;
@@ -35,6 +36,7 @@ public final class Codec {
                   .streamWriteConstraints(
                       StreamWriteConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
                   .build())
+          .addModule(new SimpleModule().setValueInstantiators(new RecordConstructors()))
           .enable(SmileWriteFeature.CHECK_SHARED_STRING_VALUES)
           .disable(SmileWriteFeature.ENCODE_BINARY_AS_7BIT)
           // A message that was cut short can end in half a surrogate pair. Failing to encode that

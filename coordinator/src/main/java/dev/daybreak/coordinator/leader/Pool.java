@@ -57,6 +57,9 @@ final class Pool {
   /** Kept until the next step, since it takes a look at every worker. */
   private @Nullable PoolShape shape;
 
+  /** The same, for a look at every task. */
+  private @Nullable PoolView view;
+
   private boolean tallyOwed;
   private long movedBytes;
   private double shownIdleS;
@@ -105,6 +108,7 @@ final class Pool {
     told.clear();
     heard.clear();
     shape = null;
+    view = null;
     return scheduler.step(now.micros(), events);
   }
 
@@ -130,9 +134,13 @@ final class Pool {
   }
 
   PoolView view() {
-    return scheduler == null
-        ? new PoolView(SlotTime.NONE, Use.NONE, 0, 0, 0, null, List.of(), List.of())
-        : scheduler.pool();
+    if (view == null) {
+      view =
+          scheduler == null
+              ? new PoolView(SlotTime.NONE, Use.NONE, 0, 0, 0, null, List.of(), List.of())
+              : scheduler.pool();
+    }
+    return view;
   }
 
   /** Adds a notice to the pool's history, and gives the event if it is worth one. */

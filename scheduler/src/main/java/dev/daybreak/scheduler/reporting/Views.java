@@ -17,6 +17,7 @@ import dev.daybreak.scheduler.membership.Worker;
 import dev.daybreak.scheduler.sharing.Team;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -53,7 +54,9 @@ public final class Views {
                 .flatMap(stage -> Stream.ofNullable(stage.waitingFor()))
                 .findFirst()
                 .orElse(null);
-    Long forecast = hasForecast(job) && Waits.storeTrouble(job) == null ? forecast(job) : null;
+    long overdue = overdueMicros(job);
+    Long forecast =
+        hasForecast(job) && Waits.storeTrouble(job) == null ? forecast(job, overdue) : null;
     double done = 0;
     for (StageState stage : job.stages.values()) {
       done += stage.micros(stage.splits.totalCost() - stage.splits.missingCost());
@@ -63,7 +66,7 @@ public final class Views {
         job.stats.startedMicros,
         forecast,
         state.pool.usable.isEmpty() || Waits.storeTrouble(job) != null,
-        left(job),
+        left(job, overdue),
         job.estimate.guessed || Forecast.isGuessed(job),
         overrun != null,
         adoption.holdsBack(job) ? 0 : done / Math.max(1, done + job.estimate.remainingMicros),
@@ -88,16 +91,16 @@ public final class Views {
   }
 
   /** More slots do not shorten a task that is overdue. */
-  private long forecast(Job job) {
-    return Math.max(job.estimate.forecastMicros, state.now + overdueMicros(job));
+  private long forecast(Job job, long overdueMicros) {
+    return Math.max(job.estimate.forecastMicros, state.now + overdueMicros);
   }
 
-  private JobView.Left left(Job job) {
+  private JobView.Left left(Job job, long overdueMicros) {
     JobView.Left left = job.estimate.left;
     return new JobView.Left(
         left.workMicros(),
         left.timedMicros(),
-        Math.max(left.leastMicros(), (double) overdueMicros(job)));
+        Math.max(left.leastMicros(), (double) overdueMicros));
   }
 
   private long overdueMicros(Job job) {
@@ -224,18 +227,20 @@ public final class Views {
                 last.live ? reasonOf(last) : null));
       }
     }
+    Map<Job, Long> overdue = new LinkedHashMap<>();
+    state.jobs.all().forEach(job -> overdue.put(job, overdueMicros(job)));
     return new PoolView(
         accounts.poolTime.used(),
         accounts.poolUse(),
         accounts.poolTime.idleMicros(),
         accounts.starvedMicros(),
-        state.jobs.all().stream()
-            .map(this::left)
+        overdue.entrySet().stream()
+            .map(job -> left(job.getKey(), job.getValue()))
             .mapToDouble(left -> left.workMicros() / (left.leastMicros() + 1))
             .sum(),
-        state.jobs.all().stream()
-            .filter(this::hasForecast)
-            .map(this::forecast)
+        overdue.entrySet().stream()
+            .filter(job -> hasForecast(job.getKey()))
+            .map(job -> forecast(job.getKey(), job.getValue()))
             .max(Long::compare)
             .orElse(null),
         workers,

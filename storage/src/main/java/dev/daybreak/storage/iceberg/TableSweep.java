@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * the word of the job's ending alone. The table is asked too, and in doubt the files stay.
  */
 public final class TableSweep {
+  private static final Pattern COMMIT_ID =
+      Pattern.compile("^.*-(\\p{XDigit}{8}-[-\\p{XDigit}]{27})(-m0)?\\.avro$");
+
   private final StoreIo io;
   private final boolean inCatalog;
   private final String root;
@@ -56,12 +60,27 @@ public final class TableSweep {
   /** For a job that has committed: deletes the manifests of its lost tries. */
   public void tidy() {
     List<String> written = metadataFiles();
-    io.briefly(root, () -> unused(withoutList(written))).forEach(io::deleteFile);
+    List<String> manifests = withoutList(written);
+    if (!areOfOneTry(manifests)) {
+      io.briefly(root, () -> unused(manifests)).forEach(io::deleteFile);
+    }
     written.stream().filter(sentCommits.url()::equals).forEach(io::deleteFile);
     dropTemporaryNames();
     if (inCatalog) {
       dropStrays();
     }
+  }
+
+  /**
+   * The library puts a commit's id in its files' names. Of several manifests, it may have merged
+   * some.
+   */
+  private static boolean areOfOneTry(List<String> manifests) {
+    return manifests.stream()
+            .map(url -> COMMIT_ID.matcher(url).replaceFirst("$1"))
+            .distinct()
+            .count()
+        < 2;
   }
 
   private List<String> unused(List<String> manifests) {

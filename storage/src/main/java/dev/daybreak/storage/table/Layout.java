@@ -2,6 +2,8 @@ package dev.daybreak.storage.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Interrupts;
 import dev.daybreak.plan.Literal;
@@ -13,6 +15,7 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +36,18 @@ final class Layout {
   private static final int HAS_MAX = 2;
   private static final int MAY_HAVE_NULLS = 4;
   private static final int MAY_HAVE_VALUES = 8;
+
+  /** About what each character of a layout takes in the heap, once it is unpacked. */
+  private static final int UNPACKED_BYTES = 48;
+
+  /** Each estimate of a scan needs them, in each step of each job that shares the pinned table. */
+  private static final Cache<PinnedTable, Map<Integer, List<Group>>> UNPACKED =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .weakKeys()
+          .maximumWeight(Runtime.getRuntime().maxMemory() / 32 / UNPACKED_BYTES)
+          .weigher((PinnedTable table, Map<Integer, List<Group>> _) -> table.layout().length() + 1)
+          .build();
 
   /** A row group, with bounds by column name. */
   record Group(long offset, long rows, Map<String, Bounds> bounds) {
@@ -89,6 +104,15 @@ final class Layout {
 
   /** The groups of each file that has any recorded, by the file's position. */
   static Map<Integer, List<Group>> unpack(PinnedTable table) {
+    Map<Integer, List<Group>> files = UNPACKED.getIfPresent(table);
+    if (files == null) {
+      files = Collections.unmodifiableMap(readAll(table));
+      UNPACKED.put(table, files);
+    }
+    return files;
+  }
+
+  private static Map<Integer, List<Group>> readAll(PinnedTable table) {
     Map<Integer, List<Group>> files = new HashMap<>();
     ByteBuffer in = ByteBuffer.wrap(Base64.getDecoder().decode(table.layout()));
     if (!in.hasRemaining()) {
