@@ -22,6 +22,14 @@ import java.util.regex.Pattern;
  */
 final class MemoryWatch implements AutoCloseable {
   private static final Duration LOOK_EVERY = Duration.ofMillis(10);
+
+  /**
+   * Far more than a worker grows by in that time. One that is further from its limit looks less
+   * often.
+   */
+  private static final long MOST_GROWTH_BYTES =
+      (64L << 20) * Runtime.getRuntime().availableProcessors();
+
   private static final int PARTS_OF_LIMIT_ALLOWED = 20;
   private static final Path STATUS = Path.of("/proc/self/status");
   private static final Pattern ANONYMOUS_KIB = Pattern.compile("RssAnon:\\s*(\\d+)");
@@ -72,7 +80,7 @@ final class MemoryWatch implements AutoCloseable {
         LockSupport.park();
       }
       try {
-        Thread.sleep(LOOK_EVERY);
+        Thread.sleep(LOOK_EVERY.multipliedBy(Math.clamp(-excess / MOST_GROWTH_BYTES, 1, 10)));
       } catch (InterruptedException _) {
         return;
       }

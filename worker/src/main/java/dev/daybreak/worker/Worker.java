@@ -159,6 +159,11 @@ public final class Worker implements AutoCloseable {
     return address;
   }
 
+  /** Whether it is running a task. */
+  public boolean isBusy() {
+    return slots.isBusy();
+  }
+
   /** Waits until it is closed, or throws if it has stopped because of a fault of its own. */
   public void awaitClosed() {
     ended.join();

@@ -1,6 +1,6 @@
 package dev.daybreak.bench.workload;
 
-import com.google.common.base.Splitter;
+import dev.daybreak.cli.node.Practice;
 import dev.daybreak.testkit.DuckDb;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,8 +16,7 @@ public final class Shop {
   public static Workload create(Path folder, DuckDb duckDb) throws IOException {
     List<Workload.Job> jobs = new ArrayList<>();
     for (int round = 0; round < ROUNDS; round++) {
-      for (String sql :
-          Splitter.on(";\n").omitEmptyStrings().split(Workload.resource("shop-jobs.sql"))) {
+      for (String sql : Practice.queries()) {
         jobs.add(new Workload.Job("job" + jobs.size(), "team" + round, sql, 0));
       }
     }

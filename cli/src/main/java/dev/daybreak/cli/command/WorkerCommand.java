@@ -35,6 +35,6 @@ public final class WorkerCommand implements Callable<Integer> {
     var settings = NodeJvm.fit(asked.on(rack, spot), 1);
     boolean preTouch = NodeJvm.affordsPreTouch(settings, 1);
     return NodeOptions.become(
-        NodeJvm.worker(node.config(), node.name(), node.dir(), host, settings, preTouch));
+        NodeJvm.worker(node.config(), node.name(), node.dir(), host, settings, preTouch, true));
   }
 }

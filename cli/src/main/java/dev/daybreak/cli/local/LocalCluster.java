@@ -174,7 +174,7 @@ public final class LocalCluster {
         switch (node.role()) {
           case COORDINATOR -> NodeJvm.coordinator(poolFile(), node.name(), home);
           case WORKER ->
-              NodeJvm.worker(poolFile(), node.name(), home, HOST, pool.workers(), preTouch);
+              NodeJvm.worker(poolFile(), node.name(), home, HOST, pool.workers(), preTouch, false);
         };
     // nohup becomes the JVM, under the same pid, and lets it outlive this terminal.
     Process process =

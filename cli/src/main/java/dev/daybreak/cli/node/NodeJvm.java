@@ -43,6 +43,8 @@ public final class NodeJvm {
           "-XX:CompileCommand=quiet",
           "-XX:CompileCommand=inline,jdk.internal.misc.Unsafe::convEndian",
           "-XX:CompileCommand=inline,dev.daybreak.engine.column.Bytes::*Long",
+          "-XX:CompileCommand=inline,dev.daybreak.engine.column.Bytes::copy",
+          "-XX:CompileCommand=inline,dev.daybreak.storage.source.LittleEndian::*",
           "-XX:CompileCommand=inline,dev.daybreak.engine.block.Cells::*Each",
           // The JDK's cipher, which reads a store over HTTPS, is 30 times slower until optimised.
           "-XX:CompileCommand=CompileThresholdScaling,com.sun.crypto.provider.*::*,0.01",
@@ -73,6 +75,7 @@ public final class NodeJvm {
    *
    * @param preTouch whether it takes its memory from the system before it joins, which can take
    *     seconds, rather than page by page in its first tasks. A small one never does
+   * @param alone whether it has its cores to itself, and so may warm up on them while it is idle
    */
   public static List<String> worker(
       Path config,
@@ -80,14 +83,16 @@ public final class NodeJvm {
       Path dir,
       String host,
       PoolConfig.Workers settings,
-      boolean preTouch) {
+      boolean preTouch,
+      boolean alone) {
     WorkerMemory memory = new WorkerMemory(settings.memory());
+    // Several workers may share a machine. Collectors that outnumber the cores spin for each other.
+    int cores = Math.min(settings.slots(), Runtime.getRuntime().availableProcessors());
     List<String> options =
         List.of(
             "-XX:+UseParallelGC",
-            // Sized by slots, not by the machine: several workers may share its cores.
-            "-XX:ParallelGCThreads=" + settings.slots(),
-            "-XX:CICompilerCount=" + Math.clamp(settings.slots() / 2, 2, 4),
+            "-XX:ParallelGCThreads=" + cores,
+            "-XX:CICompilerCount=" + Math.clamp(cores / 2, 2, 4),
             "-Xms" + (memory.heapBytes() >> 20) + "m",
             "-Xmx" + (memory.heapBytes() >> 20) + "m",
             "-Xmn" + (memory.youngBytes() >> 20) + "m",
@@ -102,6 +107,7 @@ public final class NodeJvm {
             // Moving the cache of classes would make a private copy of all of it.
             "-XX:ArchiveRelocationMode=0",
             "-D" + ZstdWindows.PROPERTY + "=" + memory.zstdBytes(),
+            "-D" + Practice.PROPERTY + "=" + (alone && memory.affordsPractice()),
             "-XX:MetaspaceSize=128m",
             "-Dio.netty.leakDetection.level=disabled",
             "-XX:TrimNativeHeapInterval=1000");

@@ -76,6 +76,9 @@ public final class NodeMain {
         Worker worker = Worker.start(config, ObjectStores.forWorker());
         Runtime.getRuntime().addShutdownHook(new Thread(() -> drain(worker, settings.grace())));
         Terminal.note(started);
+        if (Boolean.getBoolean(Practice.PROPERTY)) {
+          Practice.inBackground(dir.toAbsolutePath().resolve("practice"), worker::isBusy);
+        }
         try {
           worker.awaitClosed();
         } catch (CompletionException bug) {

@@ -49,6 +49,10 @@ record WorkerMemory(Size total) {
     return jvmBytes() == AMPLE_JVM_BYTES;
   }
 
+  boolean affordsPractice() {
+    return oldBytes() - poolBytes() >= 2 * Practice.MEMORY_BYTES;
+  }
+
   private long jvmBytes() {
     return Math.clamp(total.bytes() / 5, LEAST_JVM_BYTES, AMPLE_JVM_BYTES);
   }
