@@ -1,6 +1,7 @@
 package dev.daybreak.scheduler.sharing;
 
 import dev.daybreak.protocol.Priorities;
+import dev.daybreak.scheduler.Tuning;
 import dev.daybreak.scheduler.lineage.Job;
 
 /** Why a job goes before others, the first tier first. */
@@ -33,9 +34,9 @@ public enum Tier {
 
   /**
    * Repairs go before every tier, since the rest of their job waits for them. They and the first
-   * two tiers are below zero, so running tasks give way to them.
+   * three tiers are below zero, so running tasks give way to them.
    */
-  public static final int REPAIR_PRIORITY = -2 * PRIORITIES - 1;
+  public static final int REPAIR_PRIORITY = -3 * PRIORITIES - 1;
 
   /** Whether it passes even the teams that are owed time. */
   public boolean goesAhead() {
@@ -56,6 +57,10 @@ public enum Tier {
   public int priority(Job job) {
     if (this == HOGGING) {
       return Priorities.BACKGROUND;
+    }
+    if (this == OWED && job.estimate.remainingMicros <= Tuning.NEGLIGIBLE * job.sizeMicros()) {
+      // A last stage of milliseconds would otherwise wait seconds for a running task.
+      return firstPriority() - 1;
     }
     int sizeClass = halvings(job.sizeMicros()) / 2;
     return firstPriority()
