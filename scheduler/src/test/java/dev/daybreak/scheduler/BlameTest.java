@@ -429,9 +429,22 @@ class BlameTest {
     Held consumer = rig.tasks.getFirst();
     Held producer = remoteProducer(rig, consumer);
     rig.complain(consumer, 0, producer.range());
+    rig.pass(Tuning.PING_MICROS);
     rig.complain(consumer, 0, producer.range());
 
     assertThat(rig.tasks).anyMatch(task -> task.order().run().equals(producer.order().run()));
+  }
+
+  @Test
+  void aComplaintThatCrossesWithItsAnswerCostsNoRun() {
+    Rig rig = withOneConsumer();
+    Held consumer = rig.tasks.getFirst();
+    Held producer = remoteProducer(rig, consumer);
+    rig.complain(consumer, 0, producer.range());
+    rig.complain(consumer, 0, producer.range());
+    rig.pass(2 * SECOND);
+
+    assertThat(rig.disks.get(producer.worker())).contains(producer.order().run());
   }
 
   @Test

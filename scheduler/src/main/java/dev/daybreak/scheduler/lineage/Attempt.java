@@ -56,8 +56,8 @@ public final class Attempt {
   public boolean cancelled;
   public long cancelledMicros;
 
-  /** The version of each input at which it was last told to ask the holders again. */
-  final Map<StageState, Integer> askedAgainAt = new HashMap<>();
+  /** For each input, when it was first told to ask its present holders again. */
+  final Map<StageState, MissingInputs.Answer> askedAgain = new HashMap<>();
 
   /** It is not counted on: its splits may be handed out again while it goes on. */
   public boolean writtenOff;

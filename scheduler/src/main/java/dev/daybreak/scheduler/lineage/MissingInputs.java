@@ -32,9 +32,24 @@ public final class MissingInputs {
    *
    * @param version the stage's when it came
    * @param ping the last one sent when it came; an answer to a later one shows that a holder lives
+   * @param pingRead the last one that its worker had answered
    */
   private record Complaint(
-      Attempt attempt, List<Range> ranges, List<String> unreachable, int version, long ping) {}
+      Attempt attempt,
+      List<Range> ranges,
+      List<String> unreachable,
+      int version,
+      long ping,
+      long pingRead) {}
+
+  /**
+   * The naming of holders to a task.
+   *
+   * @param version the stage's
+   * @param ping the last one sent before; an answer to a later one shows that the worker has read
+   *     it
+   */
+  record Answer(int version, long ping) {}
 
   /** The unanswered complaints about one stage. */
   static final class Complaints {
@@ -78,7 +93,13 @@ public final class MissingInputs {
     }
     stage.complaints.open.put(
         attempt,
-        new Complaint(attempt, report.ranges(), report.unreachable(), stage.version, state.ping));
+        new Complaint(
+            attempt,
+            report.ranges(),
+            report.unreachable(),
+            stage.version,
+            state.ping,
+            attempt.worker.lastPingAnswered));
     attempt.lacking.add(stage);
     attempts.setBlocked(attempt, true);
     state.jobs.touch(stage.job);
@@ -105,11 +126,15 @@ public final class MissingInputs {
       Attempt attempt = complaint.attempt;
       if (attempt.started || attempt.cancelled || !attempt.stage.attempts.contains(attempt)) {
         complaints.open.remove(attempt);
-      } else if (!stage.job.lineageStale && !awaitsSignOfLife(stage, complaint)) {
+      } else if (!stage.job.lineageStale
+          && !awaitsSignOfLife(stage, complaint)
+          && !awaitsReading(stage, attempt)) {
         Lacked lacked = known.computeIfAbsent(complaint.ranges, ranges -> lacked(stage, ranges));
         if (!tryRemoveCause(stage, complaint, lacked)) {
           complaints.open.remove(attempt);
-          attempt.askedAgainAt.put(stage, stage.version);
+          if (presentAnswer(stage, attempt) == null) {
+            attempt.askedAgain.put(stage, new Answer(stage.version, state.ping));
+          }
           attempt.lacking.remove(stage);
           attempts.setBlocked(attempt, !attempt.lacking.isEmpty());
           toAskAgain
@@ -153,6 +178,20 @@ public final class MissingInputs {
     return false;
   }
 
+  /**
+   * Any news of the stage makes a task complain again, and that may cross with its answer. It says
+   * nothing of the holders which that answer names, such as the heirs of a drained worker.
+   */
+  private static boolean awaitsReading(StageState stage, Attempt attempt) {
+    return presentAnswer(stage, attempt) instanceof Answer answer
+        && attempt.worker.lastPingAnswered <= answer.ping;
+  }
+
+  private static @Nullable Answer presentAnswer(StageState stage, Attempt attempt) {
+    Answer answer = attempt.askedAgain.get(stage);
+    return answer != null && answer.version == stage.version ? answer : null;
+  }
+
   private static Lacked lacked(StageState stage, List<Range> ranges) {
     List<Run> found =
         ranges.stream().flatMap(range -> stage.runsOverlapping(range).stream()).distinct().toList();
@@ -178,7 +217,8 @@ public final class MissingInputs {
       }
       return !judged.isEmpty();
     }
-    if (complaint.attempt.askedAgainAt.getOrDefault(stage, -1) == stage.version) {
+    if (presentAnswer(stage, complaint.attempt) instanceof Answer answer
+        && complaint.pingRead > answer.ping) {
       lacked.holders.forEach(holder -> dropFrom(holder, lacked.runs));
       return true;
     }
