@@ -75,6 +75,29 @@ def test_one_long_task_is_late_on_any_pool_and_its_page_says_why(night: Night, t
     assert "One task of stage" in night.pool.command("status", first)
 
 
+def test_an_ended_job_says_that_it_waited_for_a_slot(night: Night, tab: Tab) -> None:
+    for worker in WORKERS:
+        night.pool.api(f"/v1/nodes/{worker}/drain", "PUT", {})
+    job = night.submit("patient")
+    until(lambda: night.pool.api(f"/v1/jobs/{job}/detail")["time"]["slot_wait_s"] > 2)
+    for worker in WORKERS:
+        night.pool.api(f"/v1/nodes/{worker}/drain", "DELETE")
+    tab.open(f"#/job/{job}")
+    tab.sees("patient: succeeded", "s for a free slot.")
+
+
+def test_a_worker_that_stays_draining_names_the_job_that_holds_it(night: Night, tab: Tab) -> None:
+    job = night.submit("holder", ENDLESS)
+    until(lambda: used(night.job(job)) > 1)
+    busy = until(lambda: next((worker for worker in WORKERS if night.pool.node(worker)["slots_in_use"]), None))
+    night.pool.api(f"/v1/nodes/{busy}/drain", "PUT", {})
+    try:
+        tab.follow("Pool")
+        tab.sees(f"It is running a task of job {job}.")
+    finally:
+        night.pool.api(f"/v1/nodes/{busy}/drain", "DELETE")
+
+
 def test_a_waiting_job_is_forecast_by_the_input_that_is_already_there(night: Night, tab: Tab) -> None:
     usual, grown = table(night, [4000]), table(night, [4000] * 39)
     due = soon(seconds=slot_seconds(night, "first", usual) + 6 * slot_seconds(night, "grows", usual))
