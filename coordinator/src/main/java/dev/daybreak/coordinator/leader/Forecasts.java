@@ -275,7 +275,8 @@ final class Forecasts {
         (run, rerun) -> {
           double unplacedS =
               run.staging() == null ? JobFigures.slotS(log.ledger().stagesOf(run.id())).used() : 0;
-          if (rerun.last().left(factor * rerun.growth(), rerun.today(), unplacedS, readers)
+          LastRun last = rerun.last().atPace(factor, rerun.growth());
+          if (last.left(factor * rerun.growth(), rerun.today(), unplacedS, readers)
               instanceof Demand left) {
             demands.put(run.id(), left);
           }

@@ -84,6 +84,17 @@ record LastRun(List<Stage> stages, Ending.Conditions conditions) {
     return byKey;
   }
 
+  /**
+   * The same run with the overhead that it would have at this pace. Quicker tasks shorten no
+   * barrier and no fetch, so slots stand empty for as long as last time unless the input has
+   * shrunk.
+   */
+  LastRun atPace(double pace, double growth) {
+    double emptiness = (conditions.overhead() - 1) / Math.min(1, pace * Math.max(1, growth));
+    return new LastRun(
+        stages, new Ending.Conditions(conditions.slots(), 1 + emptiness, conditions.tableBytes()));
+  }
+
   double slotS() {
     return stages.stream().mapToDouble(Stage::slotS).sum();
   }
