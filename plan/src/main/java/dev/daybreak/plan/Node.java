@@ -64,6 +64,10 @@ public sealed interface Node {
       return new Read(id, stage, whole, outputs, only, List.copyOf(leftOut));
     }
 
+    public int bucketsLeftOut() {
+      return except.stream().mapToInt(out -> out.to - out.from).sum();
+    }
+
     /** The parts of a range of buckets that it does not leave out. */
     public List<Buckets> keptOf(int from, int to) {
       List<Buckets> kept = new ArrayList<>();

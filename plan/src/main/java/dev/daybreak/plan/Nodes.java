@@ -136,7 +136,23 @@ public final class Nodes {
       case Node.Project n ->
           isUnique(n.input(), Exprs.substitute(List.copyOf(values), n.outputs(), n.exprs()));
       case Node.Filter n -> isUnique(n.input(), values);
+      case Node.Union n ->
+          isParted(n) && n.inputs().stream().allMatch(branch -> isUnique(branch, values));
       default -> false;
     };
+  }
+
+  /**
+   * Whether each branch groups other buckets of rows that lie by one key, so no group is in two.
+   */
+  public static boolean isParted(Node.Union union) {
+    return union.inputs().stream()
+        .map(Nodes::spreadReads)
+        .allMatch(reads -> reads.size() == 1 && !reads.getFirst().except().isEmpty());
+  }
+
+  /** The reads in a tree, but for those that every split reads whole. */
+  public static List<Node.Read> spreadReads(Node rows) {
+    return find(rows, Node.Read.class).stream().filter(read -> !read.whole()).toList();
   }
 }

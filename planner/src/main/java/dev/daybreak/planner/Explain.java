@@ -80,11 +80,7 @@ public final class Explain {
               + (n.only() == null
                   ? ""
                   : ", buckets " + n.only().from() + " to " + (n.only().to() - 1))
-              + (n.except().isEmpty()
-                  ? ""
-                  : ", less "
-                      + n.except().stream().mapToInt(out -> out.to() - out.from()).sum()
-                      + " buckets");
+              + (n.except().isEmpty() ? "" : ", less " + n.bucketsLeftOut() + " buckets");
       case Node.Values n -> "Values, " + n.rows().size() + " rows";
       case Node.Filter n -> "Filter" + clause(" ", n.conjuncts());
       case Node.Project n -> "Project " + list(n.exprs());

@@ -155,6 +155,19 @@ class HotBucketsTest {
   }
 
   @Test
+  void theCombinedBucketsShowHowManyGroupsThereWillBe() throws IOException {
+    List<Stage> stages =
+        run(
+            """
+            SELECT k AS id, rank() OVER (PARTITION BY total % 500 ORDER BY k) AS x
+            FROM (SELECT k, sum(v) AS total FROM hot WHERE k * k % 31 < 2 GROUP BY k, id // 1000000)""",
+            SHARED);
+
+    // About 600 groups. No footer tells how few values the second key has.
+    assertThat(stages.get(3).outputBytes()).isLessThan(5000 * 16);
+  }
+
+  @Test
   void evenKeysAreGroupedInOneStage() throws IOException {
     assertThat(run("SELECT k AS id, sum(v) AS x FROM even GROUP BY k", SHARED))
         .map(Stage::label)

@@ -179,12 +179,7 @@ public final class Estimator {
                   .map(exprs -> project(of(n.input()), n.outputs(), exprs))
                   .toList());
       case Node.Unnest n -> unnested(n);
-      case Node.Union n ->
-          concatenated(
-              n.outputs(),
-              n.inputs().stream()
-                  .map(input -> project(of(input), n.outputs(), input.outputs()))
-                  .toList());
+      case Node.Union n -> union(n);
       case Node.Aggregate n -> of(n.input()).withRows(of(n.input()).groups(n.keys()));
       case Node.TopPerGroup n ->
           of(n.input())
@@ -198,6 +193,26 @@ public final class Estimator {
       case Node.WindowPiece n -> of(n.input());
       case Node.Shared n -> project(of(n.input()), n.outputs(), n.input().outputs());
     };
+  }
+
+  private Estimate union(Node.Union node) {
+    Estimate all =
+        concatenated(
+            node.outputs(),
+            node.inputs().stream()
+                .map(input -> project(of(input), node.outputs(), input.outputs()))
+                .toList());
+    if (!Nodes.isParted(node)) {
+      return all;
+    }
+    Node.Read combined = Nodes.spreadReads(node.inputs().getLast()).getFirst();
+    if (!(summaries.get(combined.stage()) instanceof StageSummary summary)) {
+      return all;
+    }
+    // The buckets that were combined first are a sample of the groups.
+    double buckets = summary.bucketRows().length;
+    double sampled = buckets - combined.bucketsLeftOut();
+    return all.withRows(Math.min(all.rows(), (double) summary.rows() * buckets / sampled));
   }
 
   private Estimate unnested(Node.Unnest node) {

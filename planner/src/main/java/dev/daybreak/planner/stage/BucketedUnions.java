@@ -57,7 +57,7 @@ final class BucketedUnions {
     return flowOf(
         union,
         branches,
-        CutBuckets.isParted(union) ? branches.getFirst() : passedOn(union.inputs().getFirst()));
+        Nodes.isParted(union) ? branches.getFirst() : passedOn(union.inputs().getFirst()));
   }
 
   private static @Nullable Flow flowOf(Node.Union union, List<Flow> branches, Flow ofFirst) {

@@ -1,7 +1,5 @@
 package dev.daybreak.planner.stage;
 
-import static java.util.function.Predicate.not;
-
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Node.Read.Buckets;
 import dev.daybreak.plan.Nodes;
@@ -47,7 +45,7 @@ final class CutBuckets {
 
   /** Null unless the rows all come from one exchange, of which some buckets are cut. */
   static @Nullable CutBuckets of(Cutter cutter, Node rows) {
-    List<Node.Read> reads = spreadReads(rows);
+    List<Node.Read> reads = Nodes.spreadReads(rows);
     if (reads.size() != 1
         || !reads.getFirst().except().isEmpty()
         || !(cutter.input(reads.getFirst()).sink() instanceof Sink.Refine sink)) {
@@ -55,13 +53,6 @@ final class CutBuckets {
     }
     var buckets = new CutBuckets(cutter, reads.getFirst(), sink);
     return buckets.cut.isEmpty() || buckets.uncut.isEmpty() ? null : buckets;
-  }
-
-  /** Whether it is such a union. Each bucket is then read by exactly one branch. */
-  static boolean isParted(Node.Union union) {
-    return union.inputs().stream()
-        .map(CutBuckets::spreadReads)
-        .allMatch(reads -> reads.size() == 1 && !reads.getFirst().except().isEmpty());
   }
 
   /**
@@ -84,10 +75,10 @@ final class CutBuckets {
    */
   static Node.Union unlessStillHot(Cutter cutter, Node.Union union) {
     Node merged = union.inputs().getLast();
-    if (!isParted(union) || !spreadReads(union).stream().allMatch(cutter::isComplete)) {
+    if (!Nodes.isParted(union) || !Nodes.spreadReads(union).stream().allMatch(cutter::isComplete)) {
       return union;
     }
-    Node.Read pieces = spreadReads(merged).getFirst();
+    Node.Read pieces = Nodes.spreadReads(merged).getFirst();
     double hotRows = SplitLayout.hotRows(cutter, union);
     for (long rows : cutter.summary(pieces).bucketRows()) {
       if ((double) rows > hotRows) {
@@ -132,9 +123,5 @@ final class CutBuckets {
 
   private static Node over(Node.Read leaf, Node rows) {
     return Nodes.rewrite(rows, each -> each instanceof Node.Read old && !old.whole() ? leaf : each);
-  }
-
-  private static List<Node.Read> spreadReads(Node rows) {
-    return Nodes.find(rows, Node.Read.class).stream().filter(not(Node.Read::whole)).toList();
   }
 }

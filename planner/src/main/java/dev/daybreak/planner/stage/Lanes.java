@@ -103,7 +103,7 @@ final class Lanes {
               start -> seams.set((int) ((long) (start - range.from()) * count / buckets(largest))));
     }
     Nodes.find(node, Node.Union.class).stream()
-        .filter(CutBuckets::isParted)
+        .filter(Nodes::isParted)
         .flatMap(union -> Nodes.find(union, Node.Read.class).stream())
         .forEach(this::part);
     if (reads.size() == 1 && scans.isEmpty()) {

@@ -153,7 +153,7 @@ final class SplitLayout {
   private List<Share> shares(Node node, boolean rowWise, double targetRows) {
     return switch (node) {
       case Node.Scan scan when rowWise -> scanShares(scan, targetRows);
-      case Node.Union union when rowWise && !CutBuckets.isParted(union) ->
+      case Node.Union union when rowWise && !Nodes.isParted(union) ->
           union.inputs().stream()
               .flatMap(branch -> shares(branch, rowWise, targetRows).stream())
               .toList();
