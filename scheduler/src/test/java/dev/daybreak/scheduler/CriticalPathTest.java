@@ -3,6 +3,7 @@ package dev.daybreak.scheduler;
 import static dev.daybreak.scheduler.core.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.daybreak.protocol.Priorities;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +19,7 @@ class CriticalPathTest {
   @Test
   void aStageThatIsLittleOfItsOwnJobGoesFirst() {
     assertThat(firstOf(job("long", 100, 200), job("brief", 12, 150))).isEqualTo("brief");
+    assertThat(rig.tasks).allMatch(task -> Priorities.isUrgent(task.order().priority()));
   }
 
   @Test

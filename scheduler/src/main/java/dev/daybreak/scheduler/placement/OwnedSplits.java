@@ -103,8 +103,10 @@ final class OwnedSplits {
         && stage.inputs.stream().anyMatch(input -> input.plan.program().folds())) {
       return false;
     }
+    // Sharing a core slows sending as much as it slows the task.
     return stage.inputs.isEmpty()
-        || stage.micros(stage.splits.cost(split)) >= Tuning.FAR * moveMicros(stage, split);
+        || stage.micros(stage.splits.cost(split)) / Math.max(1, stage.crowding.rate(1, 1))
+            >= Tuning.FAR * moveMicros(stage, split);
   }
 
   /** A gather with no intake fetches as much anywhere, so it waits only as long as it would run. */

@@ -104,6 +104,11 @@ public final class Placement {
   public void fillStalledSlots() {
     taskSize.survey();
     state.jobs.runnable.stream()
+        .limit(Tuning.JOBS_SURVEYED)
+        .flatMap(job -> job.runnable.stream())
+        .filter(this::hasOwners)
+        .forEach(stage -> stage.affinity.refresh(state.pool));
+    state.jobs.runnable.stream()
         .takeWhile(job -> job.standing.tier.goesAhead())
         .limit(Tuning.JOBS_SURVEYED)
         .toList()
@@ -126,7 +131,7 @@ public final class Placement {
     for (StageState stage : List.copyOf(job.runnable)) {
       deal(
           job,
-          stage.affinity.awaitedOwners(state.pool),
+          stage.affinity.awaitedOwners(),
           owner ->
               owner.queue.wouldStart(job.standing.priority, state.now)
                   && startsAtOnce(stage, owner),
@@ -135,8 +140,7 @@ public final class Placement {
   }
 
   private boolean startsAtOnce(StageState stage, Worker worker) {
-    return stage.inputs.isEmpty()
-        || (!worker.queue.isFull() && stage.affinity.hasInputOn(worker, state.pool));
+    return stage.inputs.isEmpty() || (!worker.queue.isFull() && stage.affinity.hasInputOn(worker));
   }
 
   private void byRank(Set<Worker> open, Consumer<Job> action) {

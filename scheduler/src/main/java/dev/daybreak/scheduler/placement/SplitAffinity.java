@@ -83,21 +83,16 @@ public final class SplitAffinity {
     return own == null ? Splits.NONE : pending(own, true);
   }
 
-  /** Whether the worker holds most of the input of a pending split. */
-  boolean hasInputOn(Worker worker, Pool pool) {
-    if (ownership != Ownership.BY_HOLDER || !applies()) {
-      return false;
-    }
-    refresh(pool);
-    return next(worker) != Splits.NONE;
+  /** Whether the worker held most of the input of a pending split, at the last {@link #refresh}. */
+  boolean hasInputOn(Worker worker) {
+    return ownership == Ownership.BY_HOLDER
+        && applies()
+        && owned.get(worker) instanceof Deque<Integer> own
+        && own.stream().anyMatch(stage.splits::pending);
   }
 
   /** The workers that have pending splits. */
-  List<Worker> awaitedOwners(Pool pool) {
-    if (!applies()) {
-      return List.of();
-    }
-    refresh(pool);
+  List<Worker> awaitedOwners() {
     return owned.keySet().stream().filter(owner -> next(owner) != Splits.NONE).toList();
   }
 
