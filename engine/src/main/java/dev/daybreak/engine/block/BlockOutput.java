@@ -20,9 +20,8 @@ final class BlockOutput {
   }
 
   void putUnsigned(long value, int width) {
-    bytes = Bytes.withRoom(bytes, size);
-    Bytes.putLong(bytes, size, value);
-    size += width;
+    int at = extend(width);
+    Bytes.putLong(bytes, at, value);
   }
 
   /** Seven bits a byte, lowest first, with the top bit set on all but the last. */
@@ -35,14 +34,15 @@ final class BlockOutput {
   }
 
   void putBytes(byte[] source, int from, int length) {
-    bytes = Bytes.withRoom(bytes, (long) size + length);
-    Bytes.copy(source, from, bytes, size, length);
-    size += length;
+    int at = extend(length);
+    Bytes.copy(source, from, bytes, at, length);
   }
 
   /** Adds bytes for the caller to fill, with a word to spare, and returns where they start. */
   int extend(int length) {
-    bytes = Bytes.withRoom(bytes, (long) size + length);
+    if (length > bytes.length - Bytes.COPY_SLACK - size) {
+      bytes = Bytes.withRoom(bytes, (long) size + length);
+    }
     size += length;
     return size - length;
   }

@@ -20,7 +20,7 @@ final class Symbols implements TextEncoder {
   static final double NANOS_PER_BYTE = 2.2;
 
   /** Finding a symbol waits for the one before, so a core works on this many streams at once. */
-  private static final int STREAMS = 8;
+  private static final int STREAMS = 16;
 
   /** So many symbols of each stream are found in one loop, also by a stream that ends sooner. */
   private static final int ROUND_STEPS = TextEncoder.SLACK_BYTES / Long.BYTES - 1;

@@ -3,7 +3,7 @@ package dev.daybreak.engine.block;
 /** One way to write the text that a column has in a block. */
 interface TextEncoder {
   /** How far past its text an encoder may read. */
-  int SLACK_BYTES = 2048;
+  int SLACK_BYTES = 1024;
 
   /** What {@link BlockFormat} calls it. */
   int method();

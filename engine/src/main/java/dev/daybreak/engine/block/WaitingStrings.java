@@ -61,9 +61,16 @@ final class WaitingStrings {
     if (!(strings instanceof DictionaryColumn) && merged.size() == 0) {
       return false;
     }
+    boolean mayOverflow =
+        merged.size() == 0
+            && ((DictionaryColumn) strings).dictionary().size() > StringTable.MAX_DICTIONARY_SIZE;
     codes = codes.length < rows ? new int[Batch.capacity(rows)] : codes;
     coder.code(strings, rows, codes);
     fields.setInts(column, codes, strings.nulls(), rows);
+    if (mayOverflow && merged.size() > StringTable.MAX_DICTIONARY_SIZE / 4) {
+      // Giving up a few batches later would end a tiny block in every bucket.
+      return false;
+    }
     return merged.fitsDictionary() && merged.retainedBytes() <= maxDictionaryBytes;
   }
 

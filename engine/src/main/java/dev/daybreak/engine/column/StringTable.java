@@ -20,6 +20,12 @@ public final class StringTable {
   public static final int MAX_DICTIONARY_SIZE = 2048;
 
   private static final int MAX_DICTIONARY_BYTES = 1 << 18;
+
+  /** One operator may show the next a larger dictionary, since that copies nothing. */
+  public static final int MAX_SHOWN_SIZE = 1 << 14;
+
+  private static final int MAX_SHOWN_BYTES = 1 << 19;
+
   private static final int MAX_FORESEEN_BYTES = 1 << 26;
   private static final int CACHED_BYTES = 1 << 18;
 
@@ -71,6 +77,10 @@ public final class StringTable {
 
   public boolean fitsDictionary() {
     return size <= MAX_DICTIONARY_SIZE && usedBytes <= MAX_DICTIONARY_BYTES;
+  }
+
+  public boolean fitsShownDictionary() {
+    return size <= MAX_SHOWN_SIZE && usedBytes <= MAX_SHOWN_BYTES;
   }
 
   /** The strings of a table that is not empty: the same object until one is added. */

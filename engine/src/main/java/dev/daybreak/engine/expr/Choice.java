@@ -50,7 +50,7 @@ final class Choice implements Evaluator {
     }
     Column column = Constants.column(call.type(), literals);
     return column instanceof StringColumn text
-        ? PerEntry.asDictionary(text, literals.size())
+        ? DictionaryColumn.of(text, literals.size())
         : column;
   }
 

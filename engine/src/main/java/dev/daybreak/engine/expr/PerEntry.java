@@ -2,14 +2,12 @@ package dev.daybreak.engine.expr;
 
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Column;
-import dev.daybreak.engine.column.Dictionary;
 import dev.daybreak.engine.column.DictionaryColumn;
 import dev.daybreak.engine.column.Gatherer;
 import dev.daybreak.engine.column.StringColumn;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Type;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,15 +108,7 @@ final class PerEntry implements Evaluator {
     }
     Column results = result.finish();
     return results instanceof StringColumn text && type.equals(Type.VARCHAR)
-        ? asDictionary(text, size)
+        ? DictionaryColumn.of(text, size)
         : results;
-  }
-
-  /** Strings as codes into themselves, so that rows picked from them stay encoded. */
-  static DictionaryColumn asDictionary(StringColumn text, int size) {
-    int[] codes = new int[size];
-    Arrays.setAll(codes, code -> code);
-    StringColumn values = new StringColumn(text.bytes(), text.starts(), text.lengths(), null);
-    return new DictionaryColumn(new Dictionary(values, size), codes, text.nulls());
   }
 }

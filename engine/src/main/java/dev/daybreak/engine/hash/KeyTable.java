@@ -89,7 +89,7 @@ public final class KeyTable {
     for (int column = 0; column < strings.length; column++) {
       StringTable table = strings[column];
       // A few strings are kept, so that their dictionary stays the same object.
-      if (table != null && (soleStrings != null || !table.fitsDictionary())) {
+      if (table != null && (soleStrings != null || !table.fitsShownDictionary())) {
         table.clear();
         incoming.coder(column).forgetIds();
       }
@@ -227,7 +227,7 @@ public final class KeyTable {
 
   private Column strings(int column, int[] ids, boolean @Nullable [] nulls, int count) {
     StringTable table = Objects.requireNonNull(strings[column]);
-    if (table.fitsDictionary()) {
+    if (soleStrings == null ? table.fitsShownDictionary() : table.fitsDictionary()) {
       return new DictionaryColumn(table.dictionary(), ids, nulls);
     }
     Dictionary borrowed = new Dictionary(table.strings(), table.size());

@@ -5,7 +5,10 @@ import dev.daybreak.engine.column.BatchGatherer;
 import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Columns;
+import dev.daybreak.engine.column.DictionaryColumn;
 import dev.daybreak.engine.column.RowBuffer;
+import dev.daybreak.engine.column.StringColumn;
+import dev.daybreak.engine.column.StringTable;
 import dev.daybreak.engine.hash.Clusters;
 import dev.daybreak.engine.hash.KeyTable;
 import dev.daybreak.engine.memory.Effort;
@@ -36,7 +39,7 @@ public final class JoinTable {
 
   final @Nullable RangeIndex ranges;
 
-  private final long retainedBytes;
+  private long retainedBytes;
 
   private JoinTable(Node.Join join, RowBuffer rows, KeyTable keys) {
     int[] keyPositions = Columns.positions(join.rightKeys(), join.right().outputs());
@@ -68,10 +71,23 @@ public final class JoinTable {
       Node.Join join, BatchStream right, Reservation memory) {
     RowBuffer rows = newBuffer(join);
     if (fill(rows, right, memory)) {
-      return of(join, rows, memory);
+      JoinTable table = of(join, rows, memory);
+      table.showTextAsDictionaries();
+      memory.resize(table.retainedBytes);
+      return table;
     }
     memory.close();
     return null;
+  }
+
+  /** Later operators then work on each string once, however many rows it is joined to. */
+  private void showTextAsDictionaries() {
+    for (int i = 0; i < columns.length && rowCount <= StringTable.MAX_SHOWN_SIZE; i++) {
+      if (rowCount > 0 && columns[i] instanceof StringColumn text) {
+        columns[i] = DictionaryColumn.of(text, rowCount);
+        retainedBytes += (long) Integer.BYTES * rowCount;
+      }
+    }
   }
 
   public long retainedBytes() {

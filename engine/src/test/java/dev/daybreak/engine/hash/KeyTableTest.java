@@ -73,6 +73,26 @@ class KeyTableTest {
   }
 
   @Test
+  void stringsThatOutliveAClearingChangeNoKey() {
+    List<Type> types = List.of(Type.VARCHAR, Type.BIGINT);
+    RandomRows data = new RandomRows(1);
+    KeyTable table = new KeyTable(types);
+    for (int round = 0; round < 25; round++) {
+      List<List<Object>> rows =
+          IntStream.range(1000 * round, 1000 * round + 2000)
+              .mapToObj(i -> List.<Object>of("hub " + i, BigInteger.ONE))
+              .toList();
+      table.clear();
+      assertEquals(
+          IntStream.range(0, rows.size()).boxed().toList(),
+          ids(data.stream(types, rows), table::insert));
+      RowBuffer keys = new RowBuffer(types);
+      keys.append(new Batch(rows.size(), table.keys(0, rows.size())));
+      assertEquals(rows, RandomRows.collect(types, keys.stream()));
+    }
+  }
+
+  @Test
   void findsNothingInAnEmptyTable() {
     List<Type> types = List.of(Type.BIGINT);
     List<List<Object>> zero = List.of(List.of(BigInteger.ZERO));

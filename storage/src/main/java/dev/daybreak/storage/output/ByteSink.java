@@ -1,5 +1,6 @@
 package dev.daybreak.storage.output;
 
+import dev.daybreak.engine.column.Bytes;
 import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.storage.source.LittleEndian;
 import java.io.OutputStream;
@@ -26,9 +27,9 @@ final class ByteSink extends OutputStream {
     return Heap.copyOf(bytes, size);
   }
 
-  /** Makes room for so many more bytes, and a word beyond them. */
+  /** Makes room for so many more bytes, and a few words beyond them. */
   void reserve(int more) {
-    int needed = Math.addExact(size + Long.BYTES, more);
+    int needed = Math.addExact(size + Bytes.COPY_SLACK, more);
     if (needed > bytes.length) {
       bytes = Heap.copyOf(bytes, Math.max(needed, bytes.length * 2));
     }
@@ -43,7 +44,7 @@ final class ByteSink extends OutputStream {
   @Override
   public void write(byte[] source, int start, int length) {
     reserve(length);
-    System.arraycopy(source, start, bytes, size, length);
+    Bytes.copy(source, start, bytes, size, length);
     size += length;
   }
 

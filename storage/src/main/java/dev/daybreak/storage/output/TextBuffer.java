@@ -199,6 +199,20 @@ final class TextBuffer implements ValueBuffer {
   }
 
   private int compare(int a, int b) {
+    long first = firstWord(a);
+    long second = firstWord(b);
+    return first != second ? Long.compareUnsigned(first, second) : compareWhole(a, b);
+  }
+
+  /** A string's first bytes from the top down, and then zeros. */
+  private long firstWord(int string) {
+    int start = starts[string];
+    int length = starts[string + 1] - start;
+    long word = LittleEndian.getLong(text.bytes(), start);
+    return Long.reverseBytes(length < Long.BYTES ? word & ~(-1L << length * Byte.SIZE) : word);
+  }
+
+  private int compareWhole(int a, int b) {
     int shared = sharedBytes(a, b);
     return shared == Math.min(lengthOf(a), lengthOf(b))
         ? lengthOf(a) - lengthOf(b)
