@@ -19,6 +19,16 @@ So a drop commits a tombstone as the next version, which races with writers as a
 snapshots name, and deletes the tombstone last. The next table starts above the mark, so no name is used twice. Orphans stay.
 A creation that comes late lands at or below the mark, and is known by `daybreak.created-by`. Another engine's table lacks that, and counts from any number.
 
+## Renaming in a warehouse
+
+It stays refused, as in Hadoop's own catalog, since a name is a folder.
+
+| Option | Why not |
+|---|---|
+| A pointer from the new name to the old folder | Spark would read the table under its old name, and a new table of that name would have no folder |
+| New metadata over the old data files | Grants are of folders, and Spark's drop of a later table of the old name would delete those files |
+| Copy the files | It takes as long as `CREATE TABLE AS`, and then still needs two commits, with a protocol for the time between |
+
 ## Altering a table in a REST catalog
 
 A commit can require the table's UUID, schema, partitioning and snapshots, but not its version. So a late change of properties would be applied again, and would set the receipts back.

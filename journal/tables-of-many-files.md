@@ -31,4 +31,13 @@ A small manifest also takes one call in place of two, and the checks use their p
 | Before, s | 9.3 | 5.1, 4.6 | 7.4 |
 | After, s | 8.6 | 1.1, 1.1 | 2.3 |
 
-The aim of 2 s is still missed by the first query of each version. Keeping each manifest's entries, or planning first and skipping manifests by their partitions' ranges, would be next.
+What was left of a warm leader's time was mostly one thread's cache misses, in three maps by URL and a sort. Large tables now skip those maps, and build and sort their entries on eight threads.
+That gained little. These are two runs of each build with the near store, at a load of about 50 on 32 cores.
+
+| | The leader's first large table | A new version of it | The same version again |
+|---|--:|--:|--:|
+| Before, s (the first run under a profiler) | 6.1, 5.4 | 2.5, 2.4, 1.8, 2.2 | 1.1, 0.8 |
+| After, s | 5.1, 5.1 | 1.9, 1.7, 1.7, 1.4 | 0.8, 0.9 |
+
+The aim of 2 s is still missed by a fresh leader. It uses 14 s of CPU where a later version takes 3 to 4: the code is not compiled yet, and it reads 1,000 manifests, which the first append merges.
+Skipping manifests by their partitions' ranges would help partitioned tables, but this one has none.

@@ -10,6 +10,8 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.script.CatalogChanges;
 import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.script.Resources;
+import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.iceberg.CatalogSettings;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
 import java.lang.reflect.InvocationTargetException;
@@ -307,5 +309,33 @@ class CatalogFaultsTest {
     assertThat(rig.run("SHOW TABLES IN lake")).containsExactly("lake,t,false", "lake,v,false");
     assertThat(rig.run("SELECT * FROM lake.t UNION ALL SELECT * FROM lake.v"))
         .containsExactly("7", "8", "9");
+  }
+
+  @Test
+  void aTokenIsRenewedBeforeItExpires() throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
+      var token = new AtomicInteger();
+      rig.proxy.follow(
+          request -> {
+            if (request.target().endsWith("/oauth/tokens")) {
+              return request.reply(
+                  200,
+                  "{\"access_token\": \"t%s\", \"token_type\": \"bearer\", \"expires_in\": 0}"
+                      .formatted(token));
+            }
+            return request.header("Authorization").orElse("").equals("Bearer t" + token)
+                ? request.pass()
+                : request.reply(501, "Expired");
+          });
+      Path secret = Files.writeString(scratch.resolve("secret"), "id:secret");
+      var catalog =
+          new Catalog(
+              new CatalogSettings(
+                  rig.proxy.endpoint().toString(), null, null, secret.toString(), null, null));
+
+      String url = catalog.locate("lake.t");
+      token.incrementAndGet();
+      assertThat(catalog.locate("lake.t")).isEqualTo(url);
+    }
   }
 }

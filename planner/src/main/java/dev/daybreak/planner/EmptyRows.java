@@ -137,6 +137,7 @@ final class EmptyRows {
   private static boolean isDoubtful(PinnedTable table) {
     TableSchema schema = table.schema();
     return schema.text().options().emptyRows() == null
+        && schema.format() != TableFormat.PARQUET
         && table.files().stream()
             .anyMatch(file -> FileKind.of(file.url(), schema.format()).format() == TableFormat.CSV);
   }

@@ -162,6 +162,16 @@ class RowChangesTest {
   }
 
   @Test
+  void aDeleteThatIsKnownToChangeNothingCommitsNothing() {
+    create(1000, "day");
+    long first = snapshot();
+    run("DELETE FROM t WHERE day = 5");
+    assertThat(snapshot()).isEqualTo(first);
+    run("INSERT OVERWRITE t FROM t WHERE false");
+    expectAfter("DELETE FROM t");
+  }
+
+  @Test
   void wholeFilesGoUnread() {
     create(1000, "day");
     List<FilePiece> read = new ArrayList<>();

@@ -60,13 +60,20 @@ final class CatalogClient {
   private static final Pattern LACKS = Pattern.compile("(?i).*(table|view|namespace|entity).*");
 
   private static final int MAX_MESSAGE_LENGTH = 500;
+  private static final int UNSTATED_LIFE_SECONDS = Integer.MAX_VALUE;
   private static final Duration PAUSE = Duration.ofMillis(250);
+
+  /**
+   * Some catalogs answer an expired token with another status than 401, so it is renewed before.
+   */
+  private record Token(@Nullable String text, Duration life) {}
 
   private record Session(
       Map<String, String> headers,
       ResourcePaths paths,
       Map<String, String> config,
-      boolean hasViews) {}
+      boolean hasViews,
+      long renewalNanos) {}
 
   /** A reply that is no success. */
   @SuppressWarnings("serial")
@@ -277,7 +284,7 @@ final class CatalogClient {
   private <T> T call(Kind unanswered, Function<Session, T> request) {
     Kind unknown = unanswered;
     try {
-      if (session instanceof Session earlier) {
+      if (session instanceof Session earlier && System.nanoTime() - earlier.renewalNanos < 0) {
         try {
           return request.apply(earlier);
         } catch (Failure e) {
@@ -302,7 +309,9 @@ final class CatalogClient {
 
   /** Reads the secret afresh, so that one which has been replaced needs no restart. */
   private Session signIn() {
-    Map<String, String> headers = OAuth2Util.authHeaders(token());
+    long startNanos = System.nanoTime();
+    Token token = token();
+    Map<String, String> headers = OAuth2Util.authHeaders(token.text);
     Map<String, String> own =
         settings.warehouse() == null
             ? Map.of()
@@ -314,24 +323,28 @@ final class CatalogClient {
         headers,
         ResourcePaths.forCatalogProperties(merged),
         merged,
-        config.endpoints().contains(Endpoint.V1_LOAD_VIEW));
+        config.endpoints().contains(Endpoint.V1_LOAD_VIEW),
+        startNanos + token.life.minus(token.life.dividedBy(10)).toNanos());
   }
 
-  private @Nullable String token() {
+  private Token token() {
     if (settings.credentialFile() == null) {
-      return settings.tokenFile() == null ? null : secretIn(settings.tokenFile());
+      return new Token(
+          settings.tokenFile() == null ? null : secretIn(settings.tokenFile()),
+          Duration.ofSeconds(UNSTATED_LIFE_SECONDS));
     }
-    String token =
+    var reply =
         OAuth2Util.fetchToken(
-                http,
-                Map.of(),
-                secretIn(settings.credentialFile()),
-                requireNonNullElse(settings.scope(), OAuth2Properties.CATALOG_SCOPE),
-                requireNonNullElse(settings.oauthUri(), ResourcePaths.tokens()),
-                Map.of())
-            .token();
-    secrets.add(token);
-    return token;
+            http,
+            Map.of(),
+            secretIn(settings.credentialFile()),
+            requireNonNullElse(settings.scope(), OAuth2Properties.CATALOG_SCOPE),
+            requireNonNullElse(settings.oauthUri(), ResourcePaths.tokens()),
+            Map.of());
+    secrets.add(reply.token());
+    return new Token(
+        reply.token(),
+        Duration.ofSeconds(requireNonNullElse(reply.expiresInSeconds(), UNSTATED_LIFE_SECONDS)));
   }
 
   private String secretIn(String file) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds the ETags of a snapshot's files, which manifests do not hold. */
 public final class FilePins {
   /** The files of a larger table get their ETags once it is known which of them a query reads. */
-  private static final int MAX_FILES_AT_ONCE = 1000;
+  static final int MAX_FILES_AT_ONCE = 1000;
 
   private static final int HEADS_IN_FLIGHT = 48;
 
@@ -30,14 +30,11 @@ public final class FilePins {
 
   private FilePins() {}
 
-  /** The files of a table that is being pinned. If they are many, they have no version yet. */
+  /** The files of a table that is being pinned. It gives none if they are many. */
   static Map<String, PinnedFile> ofTable(ObjectStore store, String root, Map<String, Long> sizes) {
-    if (sizes.size() <= MAX_FILES_AT_ONCE) {
-      return of(store, root + DATA, sizes, sizes.size());
-    }
-    Map<String, PinnedFile> files = new HashMap<>();
-    sizes.forEach((url, size) -> files.put(url, new PinnedFile(url, size, "")));
-    return files;
+    return sizes.size() <= MAX_FILES_AT_ONCE
+        ? of(store, root + DATA, sizes, sizes.size())
+        : Map.of();
   }
 
   /** Gives versions to some data files of a table that has so many, and to their delete files. */

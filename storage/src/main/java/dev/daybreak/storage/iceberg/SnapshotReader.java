@@ -28,11 +28,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
@@ -60,6 +62,7 @@ public final class SnapshotReader {
 
   /** A live file, with the metrics of the measured columns only. */
   private record Listed(
+      String url,
       DataFile data,
       List<DeleteFile> deletes,
       Map<String, Literal> partition,
@@ -70,8 +73,11 @@ public final class SnapshotReader {
   private final TableSchema schema;
   private final FieldHistory history;
   private final FileBounds fileBounds;
+
+  /** It stops growing once the files are too many to get their versions at once. */
   private final Map<String, Long> sizes = new HashMap<>();
-  private final Map<String, String> urls = new HashMap<>();
+
+  private final Map<String, String> deleteUrls = new HashMap<>();
 
   private SnapshotReader(StoreIo io, TableMetadata table, String url) {
     this.io = io;
@@ -183,17 +189,19 @@ public final class SnapshotReader {
             .planFiles()) {
       for (FileScanTask task : planned) {
         io.visit().room.take(heapBytesOf(task));
-        admit(task.file());
-        task.deletes().forEach(this::admit);
+        String url = admit(task.file());
+        task.deletes()
+            .forEach(file -> deleteUrls.computeIfAbsent(file.location(), _ -> admit(file)));
         files.add(
             history.hasImports()
                 ? new Listed(
+                    url,
                     task.file().copyWithStats(ids),
                     task.deletes(),
                     fileBounds.partitionOf(task.file()),
                     history.importOf(task.file()))
                 : new Listed(
-                    task.file(), task.deletes(), fileBounds.partitionOf(task.file()), null));
+                    url, task.file(), task.deletes(), fileBounds.partitionOf(task.file()), null));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -203,14 +211,35 @@ public final class SnapshotReader {
     return new LiveFiles(
         schema,
         measured,
-        files.stream()
-            .filter(file -> file.data.recordCount() > 0)
-            .map(file -> entryOf(file, measured, pinned))
-            .sorted(Comparator.comparing(entry -> entry.file().url()))
-            .toList(),
+        entriesOf(files, measured, pinned),
         AsOf.in(schema.url()) == null
             ? new TableRead(schema.url(), version.uuid(), version.snapshot())
             : null);
+  }
+
+  /** By URL. Each thread sorts its own share, so the last sort only merges those. */
+  private List<LiveFiles.Entry> entriesOf(
+      List<Listed> files, List<Field> measured, Map<String, PinnedFile> pinned) {
+    Function<List<Listed>, List<LiveFiles.Entry>> work =
+        share ->
+            share.stream()
+                .filter(file -> file.data.recordCount() > 0)
+                .sorted(Comparator.comparing(Listed::url))
+                .map(file -> entryOf(file, measured, pinned))
+                .toList();
+    if (files.size() <= FilePins.MAX_FILES_AT_ONCE) {
+      return work.apply(files);
+    }
+    List<CompletableFuture<List<LiveFiles.Entry>>> shares =
+        files.stream()
+            .gather(Gatherers.windowFixed(Math.ceilDiv(files.size(), Visit.THREADS)))
+            .map(
+                share -> CompletableFuture.supplyAsync(() -> work.apply(share), io.visit().threads))
+            .toList();
+    return shares.stream()
+        .flatMap(share -> share.join().stream())
+        .sorted(Comparator.comparing(entry -> entry.file().url()))
+        .toList();
   }
 
   /** A plan names each delete file again for each data file that it may apply to. */
@@ -234,7 +263,8 @@ public final class SnapshotReader {
         .toList();
   }
 
-  private void admit(ContentFile<?> file) {
+  /** Gives the file's URL, unless it cannot or may not be read. */
+  private String admit(ContentFile<?> file) {
 
     boolean vector =
         file.content() == FileContent.POSITION_DELETES && file.format() == FileFormat.PUFFIN;
@@ -247,7 +277,11 @@ public final class SnapshotReader {
     if (file.keyMetadata() != null) {
       throw unsupported("encrypted files", file);
     }
-    sizes.put(urls.computeIfAbsent(file.location(), io::urlOf), file.fileSizeInBytes());
+    String url = io.urlOf(file.location());
+    if (sizes.size() <= FilePins.MAX_FILES_AT_ONCE) {
+      sizes.put(url, file.fileSizeInBytes());
+    }
+    return url;
   }
 
   private JobException unsupported(String what, ContentFile<?> file) {
@@ -280,9 +314,12 @@ public final class SnapshotReader {
             .sorted(Comparator.comparing(DeleteFile::location))
             .map(
                 file ->
-                    new SnapshotEntry.Deletes(pinOf(file, pinned), vectorOf(file), keysOf(file)))
+                    new SnapshotEntry.Deletes(
+                        pinOf(requireNonNull(deleteUrls.get(file.location())), file, pinned),
+                        vectorOf(file),
+                        keysOf(file)))
             .toList();
-    PinnedFile file = pinOf(data, pinned);
+    PinnedFile file = pinOf(listed.url, data, pinned);
     var entry =
         partition.isEmpty() && deletes.isEmpty() && listed.imported == null
             ? null
@@ -299,8 +336,10 @@ public final class SnapshotReader {
         bytes);
   }
 
-  private PinnedFile pinOf(ContentFile<?> file, Map<String, PinnedFile> pinned) {
-    return requireNonNull(pinned.get(urls.get(file.location())));
+  private static PinnedFile pinOf(String url, ContentFile<?> file, Map<String, PinnedFile> pinned) {
+    return pinned.isEmpty()
+        ? new PinnedFile(url, file.fileSizeInBytes(), "")
+        : requireNonNull(pinned.get(url));
   }
 
   private List<String> keysOf(DeleteFile file) {
