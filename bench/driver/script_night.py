@@ -177,7 +177,7 @@ class Comet:
         return list(self.ask(request))
 
 
-def turn(engine: Engine, scripts: list[Script]) -> Iterator[Json]:
+def turn(engine: Engine, scripts: list[Script], alone: bool) -> Iterator[Json]:
     def timed(what: str, together: list[Script]) -> Json:
         before = cpu_s(engine.pids)
         return {"what": what, "s": round(max(engine.run(together)), 2), "cpu_s": round(cpu_s(engine.pids) - before, 2)}
@@ -185,9 +185,10 @@ def turn(engine: Engine, scripts: list[Script]) -> Iterator[Json]:
     for night in NIGHTS:
         engine.clear()
         yield timed(night, scripts)
-    engine.clear()
-    for script in scripts:
-        yield timed(script.file.stem, [script])
+    if alone:
+        engine.clear()
+        for script in scripts:
+            yield timed(script.file.stem, [script])
 
 
 def print_table(runs: list[Json]) -> None:
@@ -217,6 +218,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="bench/compare-scripts", description=__doc__)
     parser.add_argument("--only", choices=["daybreak", "comet"], help="run one engine, and compare nothing")
     parser.add_argument("--scripts", default="", help="a regular expression that picks scripts by name")
+    parser.add_argument("--nights-only", action="store_true", help="run no script alone")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--scale", type=float, default=1, help="1 is 20 million rows")
     parser.add_argument("--seed", type=int, default=1)
@@ -237,7 +239,7 @@ def main() -> None:
     for _ in range(options.rounds):
         for name in [options.only] if options.only else ["daybreak", "comet"]:
             with (Daybreak if name == "daybreak" else Comet)(options).running() as engine:
-                for run in turn(engine, scripts):
+                for run in turn(engine, scripts, not options.nights_only):
                     runs.append({"engine": name} | run)
                     print(json.dumps(runs[-1]), flush=True)
     if not options.only:

@@ -1,5 +1,7 @@
 package dev.daybreak.script;
 
+import dev.daybreak.sql.scalar.spark.VariantFunctions;
+
 import com.google.common.collect.Maps;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.Select;
@@ -37,7 +39,8 @@ public final class QueryPlans {
     Map<String, PinnedTable> pinned =
         SqlCompiler.withJsonAsUsed(script, listed, FileKind::areAllJson, environment, misfits);
     Select select = SqlCompiler.compile(script, schemasOf(pinned), environment, misfits);
-    Map<String, PinnedTable> guarded = PartialStars.guard(script, pinned, environment);
+    VariantFunctions.requireNone(select.fields());
+Map<String, PinnedTable> guarded = PartialStars.guard(script, pinned, environment);
     Query query = finish.apply(select, OrderedShapes.guard(select, guarded));
     return query.output() instanceof TableOutput output
         ? new Query(query.select(), query.tables(), query.format(), output.having(listed.values()))

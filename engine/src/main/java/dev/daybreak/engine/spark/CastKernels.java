@@ -1,5 +1,7 @@
 package dev.daybreak.engine.spark;
 
+import java.time.ZoneId;
+
 import dev.daybreak.plan.Type;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -42,14 +44,16 @@ final class CastKernels {
 
   /** Of the text, whether an integer may have a fraction, and the zone. */
   private static Object parse(Args args) {
-    String text = trimmed(args.text(0));
-    return switch (args.resultType().kind()) {
+    return parse(args.text(0), args.resultType(), args.flag(1), args.zone(2));
+  }
+
+  static Object parse(String written, Type type, boolean cutsFraction, ZoneId zone) { String text = trimmed(written); return switch (type.kind()) {
       case BOOLEAN -> truth(text);
-      case FLOAT, DOUBLE -> real(text, args.resultType());
+      case FLOAT, DOUBLE -> real(text, type);
       case DECIMAL -> decimal(text);
       case DATE -> SparkTimes.parseDate(text);
-      case TIMESTAMP -> SparkTimes.parseTimestamp(text, args.zone(2), args.resultType().zoned());
-      default -> whole(text, args.flag(1));
+      case TIMESTAMP -> SparkTimes.parseTimestamp(text, zone, type.zoned());
+      default -> whole(text, cutsFraction);
     };
   }
 

@@ -227,6 +227,7 @@ suffix
   : '::' type                                                                             # castSuffix
   | '[' (lower=expr (':' upper=expr?)? | ':' upper=expr?) ']'                             # subscript
   | '.' ('*' | anyName (callArguments callOptions)?)                                      # member
+  | SPARK_COLON (anyName | '[' literal ']')                                               # jsonPath
   | AT TIME ZONE primary                                                                  # atTimeZone
   ;
 primary
@@ -288,7 +289,7 @@ baseType
   ;
 timeZone : (WITH LOCAL? | WITHOUT) TIME ZONE ;
 fields : field (',' field)* ;
-field : anyName ':'? type (NOT NULL)? comment? ;
+field : anyName (':' | SPARK_COLON)? type (NOT NULL)? comment? ;
 
 // Names. Each rule below takes more keywords than the one before.
 
@@ -342,6 +343,7 @@ OPEN_BRACE : '{' ;
 CLOSE_BRACE : '}' ;
 SEMICOLON : ';' ;
 COMMA : ',' ;
+SPARK_COLON : [:] {spark}? ;
 COLON : ':' ;
 DASH : '-' ;
 EQ : '=' ;

@@ -86,7 +86,7 @@ final class ExecuteImmediate {
     int copied = 0;
     for (int i = 0; i < tokens.size() - 1; i++) {
       Token marker = tokens.get(i);
-      boolean named = marker.getType() == SqlParser.COLON;
+      boolean named = marker.getType() == SqlParser.SPARK_COLON;
       ItemContext value =
           named
               ? byName.get(tokens.get(i + 1).getText())

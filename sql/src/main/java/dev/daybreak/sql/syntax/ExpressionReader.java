@@ -19,6 +19,7 @@ import dev.daybreak.sql.grammar.SqlParser.FunctionContext;
 import dev.daybreak.sql.grammar.SqlParser.GroupContext;
 import dev.daybreak.sql.grammar.SqlParser.GroupValueContext;
 import dev.daybreak.sql.grammar.SqlParser.IntervalContext;
+import dev.daybreak.sql.grammar.SqlParser.JsonPathContext;
 import dev.daybreak.sql.grammar.SqlParser.ListContext;
 import dev.daybreak.sql.grammar.SqlParser.ListValueContext;
 import dev.daybreak.sql.grammar.SqlParser.MemberContext;
@@ -221,7 +222,8 @@ final class ExpressionReader {
   private Expression suffixed(Position at, Expression value, SuffixContext suffix) {
     return switch (suffix) {
       case CastSuffixContext rule -> new Cast(at, value, types.type(rule.type()), false, false);
-      case AtTimeZoneContext rule ->
+      case JsonPathContext rule -> rule.literal() == null ? new Member(at, value, terminals.word(rule.anyName())) : Invocation.operator(at, Operators.SUBSCRIPT, List.of(value, terminals.literal(rule.literal())));
+case AtTimeZoneContext rule ->
           Invocation.operator(at, Operators.AT_TIME_ZONE, List.of(value, primary(rule.primary())));
       case SubscriptContext rule when rule.COLON() == null ->
           Invocation.operator(at, Operators.SUBSCRIPT, List.of(value, expr(rule.lower)));

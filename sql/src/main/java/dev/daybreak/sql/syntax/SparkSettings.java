@@ -1,5 +1,7 @@
 package dev.daybreak.sql.syntax;
 
+import dev.daybreak.engine.spark.SparkTimes;
+
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.time.DateTimeException;
@@ -56,6 +58,11 @@ public record SparkSettings(boolean ansi, ZoneId zone, boolean lastKeyWins) {
     this(ansi, zone, false);
   }
 
+  /** Refuses a name that is no zone's. */
+  public static ZoneId zoneNamed(String name) {
+    try { return SparkTimes.zone(name); } catch (DateTimeException _) { throw new JobException(ErrorCode.INVALID_ARGUMENT, "There is no time zone \"%s\".".formatted(name)); }
+  }
+
   /** Refuses a setting that could change an answer, and is not followed. */
   public SparkSettings with(String name, String value) {
     if (name.equals(ANSI)) {
@@ -68,13 +75,7 @@ public record SparkSettings(boolean ansi, ZoneId zone, boolean lastKeyWins) {
       return new SparkSettings(ansi, zone, value.matches("(?i)LAST_WIN"));
     }
     if (name.equals(ZONE)) {
-      try {
-        return new SparkSettings(
-            ansi, ZoneId.of(value, ZoneId.SHORT_IDS).normalized(), lastKeyWins);
-      } catch (DateTimeException _) {
-        throw new JobException(
-            ErrorCode.INVALID_ARGUMENT, "There is no time zone \"%s\".".formatted(value));
-      }
+      return new SparkSettings(ansi, zoneNamed(value), lastKeyWins);
     }
     if (name.equals(WriteSettings.OVERWRITE_MODE) || name.equals(WriteSettings.ASSIGNMENT)) {
       var _ = WriteSettings.of(asked -> Optional.of(value).filter(_ -> asked.equals(name)));

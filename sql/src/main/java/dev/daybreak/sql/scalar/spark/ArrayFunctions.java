@@ -208,6 +208,7 @@ final class ArrayFunctions {
   }
 
   private static Expr subscript(SparkCall c) {
+ if (VariantFunctions.isOne(c.type(0))) { return VariantFunctions.part(c.get(0), c.get(1), c.session()); }
     if (c.type(0).kind() == Type.Kind.MAP) {
       return StructureFunctions.value(c);
     }

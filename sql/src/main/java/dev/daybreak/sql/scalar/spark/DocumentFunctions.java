@@ -1,5 +1,7 @@
 package dev.daybreak.sql.scalar.spark;
 
+import dev.daybreak.sql.syntax.SparkSettings;
+
 import static dev.daybreak.sql.scalar.spark.SparkCall.kernel;
 
 import dev.daybreak.engine.spark.DocumentOptions;
@@ -74,6 +76,7 @@ final class DocumentFunctions {
   }
 
   private static Expr toJson(SparkCall c) {
+ if (VariantFunctions.isOne(c.type(0))) { return VariantFunctions.toJson(c.get(0)); }
     requireJson(c, c.type(0), key -> key.equals(Type.VARCHAR) || key.integral());
     Map<String, String> options = options(c, 1, "ignoreNullFields");
     return kernel(
@@ -149,7 +152,7 @@ final class DocumentFunctions {
 
   private static Literal zone(SparkCall c, Map<String, String> options) {
     return options.get("timezone") instanceof String zone
-        ? Literal.of(SparkTimes.zone(zone).getId())
+        ? Literal.of(SparkSettings.zoneNamed(zone).getId())
         : c.session().zoneName();
   }
 
@@ -158,7 +161,7 @@ final class DocumentFunctions {
   }
 
   private static Type requireRow(SparkCall c, Type type) {
-    if (type.kind() != Type.Kind.STRUCT
+    if (type.kind() != Type.Kind.STRUCT || VariantFunctions.isOne(type)
         || type.children().stream()
             .map(Field::type)
             .anyMatch(
@@ -178,7 +181,7 @@ final class DocumentFunctions {
             type,
             part ->
                 part.interval()
-                    || part.equals(Type.TIME)
+                    || part.equals(Type.TIME) || VariantFunctions.isOne(part)
                     || (part.kind() == Type.Kind.MAP
                         && !isKey.test(part.key())
                         && !part.key().equals(Type.UNTYPED)))) {

@@ -42,8 +42,10 @@ record SparkCasts(Mode mode, SparkDialect session) {
     if (from.equals(to)) {
       return value;
     }
-    Expr cast =
-        NestedExprs.alike(from, to)
+    if (VariantFunctions.isOne(from)) {
+      return VariantFunctions.cast(mode != Mode.TRY, value, to, session);
+    }
+    Expr cast = NestedExprs.alike(from, to)
             ? NestedExprs.convert(value, to, this::cast)
             : to.equals(Type.VARCHAR)
                 ? print(value)
@@ -79,7 +81,7 @@ record SparkCasts(Mode mode, SparkDialect session) {
       return Call.of(Function.CAST, Type.VARCHAR, value);
     }
     return SparkTypes.holds(
-            from, type -> type.equals(Type.TIME) || (type.interval() && !hasKnownFields(type)))
+            from, type -> type.equals(Type.TIME) || VariantFunctions.isOne(type) || (type.interval() && !hasKnownFields(type)))
         ? null
         : SparkCall.kernel(
             false,
