@@ -1,7 +1,5 @@
 package dev.daybreak.script;
 
-import dev.daybreak.sql.scalar.spark.VariantFunctions;
-
 import com.google.common.collect.Maps;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.Select;
@@ -13,6 +11,7 @@ import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.OrderedShapes;
 import dev.daybreak.sql.PartialStars;
 import dev.daybreak.sql.SqlCompiler;
+import dev.daybreak.sql.scalar.spark.VariantFunctions;
 import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.storage.source.FileKind;
 import java.util.Map;
@@ -40,7 +39,7 @@ public final class QueryPlans {
         SqlCompiler.withJsonAsUsed(script, listed, FileKind::areAllJson, environment, misfits);
     Select select = SqlCompiler.compile(script, schemasOf(pinned), environment, misfits);
     VariantFunctions.requireNone(select.fields());
-Map<String, PinnedTable> guarded = PartialStars.guard(script, pinned, environment);
+    Map<String, PinnedTable> guarded = PartialStars.guard(script, pinned, environment);
     Query query = finish.apply(select, OrderedShapes.guard(select, guarded));
     return query.output() instanceof TableOutput output
         ? new Query(query.select(), query.tables(), query.format(), output.having(listed.values()))

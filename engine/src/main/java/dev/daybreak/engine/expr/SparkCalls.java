@@ -7,20 +7,29 @@ import dev.daybreak.engine.nested.NestedReader;
 import dev.daybreak.engine.nested.NestedWriter;
 import dev.daybreak.engine.spark.Args;
 import dev.daybreak.engine.spark.JavaValues;
+import dev.daybreak.engine.spark.Span;
 import dev.daybreak.engine.spark.SparkKernels;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one of {@link SparkKernels} for each row. */
 final class SparkCalls implements Args {
+  private static final int MOST_REMEMBERED = 128;
+  private static final int MOST_REMEMBERED_CHARS = 64;
+
+  private final Map<Map.Entry<Integer, String>, Object> remembered = new HashMap<>();
   private final Call call;
   private final SparkKernels.Body body;
   private final Bounds bounds;
@@ -30,6 +39,7 @@ final class SparkCalls implements Args {
   private final Effort effort = new Effort();
   private final byte[][] compiledFrom;
   private final @Nullable Object[] compiled;
+  private final @Nullable String[] constants;
   private Row row;
 
   private SparkCalls(Call call, SparkKernels.Body body) {
@@ -37,6 +47,13 @@ final class SparkCalls implements Args {
     this.body = body;
     bounds = Bounds.of(call.type());
     row = new Row(call);
+    constants = new String[call.args().size()];
+    Arrays.setAll(
+        constants,
+        i ->
+            call.args().get(i) instanceof Literal.Text text && text.type().equals(Type.VARCHAR)
+                ? text.value()
+                : null);
     compiledFrom = new byte[call.args().size()][0];
     compiled = new Object[call.args().size()];
   }
@@ -44,7 +61,8 @@ final class SparkCalls implements Args {
   static Kernel kernel(Call call) {
     String name = Constants.textArgument(call, 0);
     SparkCalls calls = new SparkCalls(call, SparkKernels.named(name));
-    return new RowWise(call, SparkKernels.takesNulls(name), calls::compute);
+    return DistinctRows.around(
+        new RowWise(call, SparkKernels.takesNulls(name), calls::compute), call);
   }
 
   private void compute(Row current, Result out) {
@@ -81,6 +99,9 @@ final class SparkCalls implements Args {
       out.setNull();
     } else if (value instanceof String text) {
       out.beginText().append(text);
+      out.endText();
+    } else if (value instanceof Span span) {
+      span.writeTo(out.beginText());
       out.endText();
     } else if (value instanceof byte[] bytes) {
       out.set(bytes);
@@ -135,7 +156,13 @@ final class SparkCalls implements Args {
 
   @Override
   public String text(int arg) {
-    return row.text(arg + 1).toString();
+    return constants[arg + 1] instanceof String constant ? constant : row.text(arg + 1).toString();
+  }
+
+  @Override
+  public Span span(int arg) {
+    Text text = row.text(arg + 1);
+    return new Span(text.bytes(), text.start(), text.end());
   }
 
   @Override
@@ -162,11 +189,24 @@ final class SparkCalls implements Args {
   @SuppressWarnings("unchecked") // A kernel compiles each argument in one way.
   public <T> T compiled(int arg, java.util.function.Function<String, T> compiler) {
     Object known = compiled[arg];
-    if (known == null || !row.text(arg + 1).sameAs(compiledFrom[arg])) {
-      known = compiler.apply(text(arg));
+    if (known == null
+        || (constants[arg + 1] == null && !row.text(arg + 1).sameAs(compiledFrom[arg]))) {
+      known = compile(arg, compiler);
       compiled[arg] = known;
       compiledFrom[arg] = bytes(arg);
     }
     return (T) known;
+  }
+
+  /** A column of zones or patterns has few values, in any order. */
+  private Object compile(int arg, java.util.function.Function<String, ?> compiler) {
+    String text = text(arg);
+    if (text.length() > MOST_REMEMBERED_CHARS) {
+      return compiler.apply(text);
+    }
+    if (remembered.size() == MOST_REMEMBERED) {
+      remembered.clear();
+    }
+    return remembered.computeIfAbsent(Map.entry(arg, text), _ -> compiler.apply(text));
   }
 }

@@ -95,20 +95,26 @@ public sealed class NestedWriter permits NestedBuilder {
 
   /** A column's value of any type, or its null. */
   public final void add(Type type, Column column, int row) {
-    if (column.isNull(row)) {
-      addNull();
-    } else if (column instanceof LongColumn longs) {
-      if (type.floating()) {
+    // The class is tested first, since a call of isNull through the interface costs more than the
+    // rest.
+    if (column instanceof LongColumn longs) {
+      if (longs.isNull(row)) {
+        addNull();
+      } else if (type.floating()) {
         addReal(Reals.value(longs.values()[row]));
       } else {
         addLong(longs.values()[row]);
       }
     } else if (column instanceof StringColumn text) {
-      if (type.nested()) {
+      if (text.isNull(row)) {
+        addNull();
+      } else if (type.nested()) {
         out.append(text.bytes(), text.starts()[row], text.lengths()[row]);
       } else {
         addBytes(text.bytes(), text.starts()[row], text.lengths()[row]);
       }
+    } else if (column.isNull(row)) {
+      addNull();
     } else if (column instanceof DictionaryColumn coded) {
       add(type, coded.dictionary().values(), coded.codes()[row]);
     } else {

@@ -29,6 +29,8 @@ public interface Args {
 
   byte[] bytes(int arg);
 
+  Span span(int arg);
+
   NestedReader nested(int arg);
 
   /** What is made of a text such as a pattern. It is made again only when the text changes. */

@@ -1,10 +1,9 @@
 package dev.daybreak.engine.spark;
 
-import java.time.ZoneId;
-
 import dev.daybreak.plan.Type;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.ZoneId;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -47,7 +46,9 @@ final class CastKernels {
     return parse(args.text(0), args.resultType(), args.flag(1), args.zone(2));
   }
 
-  static Object parse(String written, Type type, boolean cutsFraction, ZoneId zone) { String text = trimmed(written); return switch (type.kind()) {
+  static Object parse(String written, Type type, boolean cutsFraction, ZoneId zone) {
+    String text = trimmed(written);
+    return switch (type.kind()) {
       case BOOLEAN -> truth(text);
       case FLOAT, DOUBLE -> real(text, type);
       case DECIMAL -> decimal(text);

@@ -55,13 +55,16 @@ final class PatternKernels {
   static void define(SparkKernels kernels) {
     define(kernels, "rlike", (_, _, matcher) -> matcher.find());
     define(kernels, "regexp_count", (_, _, matcher) -> matcher.results().count());
-    define(kernels, "regexp_instr", (_, _, matcher) -> matcher.find() ? matcher.start() + 1 : 0);
+    define(
+        kernels,
+        "regexp_instr",
+        (_, text, matcher) -> matcher.find() ? text.codePointCount(0, matcher.start()) + 1 : 0);
     define(
         kernels,
         "regexp_extract",
         (args, _, matcher) -> matcher.find() ? group(args, matcher) : "");
     define(kernels, "regexp_extract_all", (args, _, matcher) -> extractAll(args, matcher));
-    define(kernels, "regexp_replace", (args, _, matcher) -> replace(args, matcher));
+    define(kernels, "regexp_replace", PatternKernels::replace);
     define(kernels, "split", PatternKernels::split);
   }
 
@@ -76,7 +79,8 @@ final class PatternKernels {
               return search.apply(
                   args,
                   text,
-                  args.compiled(1, Pattern::compile).matcher(new Counted(text, effort)));
+                  args.compiled(1, pattern -> Pattern.compile(pattern).matcher(""))
+                      .reset(new Counted(text, effort)));
             } catch (StackOverflowError _) {
               throw new JobException(
                   ErrorCode.LIMIT_EXCEEDED,
@@ -103,14 +107,14 @@ final class PatternKernels {
   }
 
   /** The fourth argument is where to start, from 1. */
-  private static String replace(Args args, Matcher matcher) {
+  private static String replace(Args args, String text, Matcher matcher) {
     Rejected.unless(args.whole(3) > 0, "the position must be positive");
-    if (args.whole(3) > Math.max(1, matcher.regionEnd())) {
-      return args.text(0);
+    if (args.whole(3) > Math.max(1, text.codePointCount(0, text.length()))) {
+      return text;
     }
-    String replacement = args.compiled(2, written -> written);
+    String replacement = args.text(2);
     StringBuilder out = new StringBuilder();
-    for (matcher.region(args.integer(3) - 1, matcher.regionEnd());
+    for (matcher.region(text.offsetByCodePoints(0, args.integer(3) - 1), matcher.regionEnd());
         matcher.find();
         args.requireRoom(out.length())) {
       try {

@@ -36,7 +36,7 @@ public final class SparkKernels {
     Urls.define(this);
     JsonQueries.define(this);
     CsvRows.define(this);
-VariantKernels.define(this);
+    VariantKernels.define(this);
     define("schema_of_json", JsonSchemas::of);
     defineWithState("hash", () -> new Hashes(false));
     defineWithState("xxhash64", () -> new Hashes(true));

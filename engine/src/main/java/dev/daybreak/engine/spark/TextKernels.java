@@ -48,10 +48,18 @@ final class TextKernels {
       words.add(
           word.isEmpty()
               ? word
-              : Character.toString(Character.toTitleCase(word.codePointAt(0)))
-                  + word.substring(word.offsetByCodePoints(0, 1)));
+              : asTitle(word.codePointAt(0)) + word.substring(word.offsetByCodePoints(0, 1)));
     }
     return words.toString();
+  }
+
+  /** A letter such as ß has no capital of its own, and becomes Ss. */
+  private static String asTitle(int letter) {
+    int title = Character.toTitleCase(letter);
+    String upper = title == letter ? Character.toString(letter).toUpperCase(Locale.ROOT) : "";
+    return upper.length() > Character.charCount(letter)
+        ? upper.charAt(0) + upper.substring(1).toLowerCase(Locale.ROOT)
+        : Character.toString(title);
   }
 
   /** Of a text, a language and a country. Each sentence is a list of its words. */

@@ -7,6 +7,7 @@ import java.net.URLEncoder;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Spark's functions of the text of URLs. */
@@ -18,44 +19,38 @@ final class Urls {
     kernels.define("url_decode", args -> URLDecoder.decode(args.text(0), UTF_8));
     kernels.define(
         "parse_url",
-        args -> args.size() == 2 ? part(UrlParts.of(args.text(0)), args.text(1)) : parameter(args));
+        args -> {
+          UrlParts.Part part = args.compiled(1, Urls::partNamed);
+          return args.size() == 2
+              ? UrlParts.of(args.span(0), part)
+              : part == UrlParts.Part.QUERY && UrlParts.of(args.span(0), part) instanceof Span query
+                  ? parameter(query, args)
+                  : null;
+        });
   }
 
-  private static @Nullable String part(UrlParts url, String name) {
-    return switch (name) {
-      case "HOST" -> url.host();
-      case "PATH" -> url.path();
-      case "QUERY" -> url.query();
-      case "REF" -> url.fragment();
-      case "PROTOCOL" -> url.scheme();
-      case "FILE" -> url.query() == null ? url.path() : url.path() + "?" + url.query();
-      case "AUTHORITY" -> url.authority();
-      case "USERINFO" -> url.user();
-      default -> null;
-    };
+  private static UrlParts.Part partNamed(String name) {
+    return Stream.of(UrlParts.Part.values())
+        .filter(part -> part.name().equals(name))
+        .findAny()
+        .orElse(UrlParts.Part.NONE);
   }
 
   /** Spark takes the key for a pattern, so a dot in it matches any character. */
-  private static @Nullable String parameter(Args args) {
-    String query = args.text(1).equals("QUERY") ? UrlParts.of(args.text(0)).query() : null;
-    if (query == null) {
-      return null;
+  private static @Nullable Object parameter(Span query, Args args) {
+    Optional<Span> word =
+        args.compiled(2, key -> Optional.of(Span.of(key + "=")).filter(_ -> key.matches("\\w+")));
+    if (word.isEmpty()) {
+      Matcher found =
+          Pattern.compile("(&|^)" + args.text(2) + "=([^&]*)")
+              .matcher(PatternKernels.interruptible(query.toString()));
+      return found.find() ? found.group(2) : null;
     }
-    Optional<String> word =
-        args.compiled(2, key -> Optional.of(key + "=").filter(_ -> key.matches("\\w+")));
-    if (word.isPresent()) {
-      int at = query.indexOf(word.get());
-      while (at > 0 && query.charAt(at - 1) != '&') {
-        at = query.indexOf(word.get(), at + 1);
+    for (int at = 0; at < query.length(); at = query.find('&', at) + 1) {
+      if (query.hasAt(at, word.get())) {
+        return query.cut(at + word.get().length(), query.find('&', at));
       }
-      int end = query.indexOf('&', at);
-      return at < 0
-          ? null
-          : query.substring(at + word.get().length(), end < 0 ? query.length() : end);
     }
-    Matcher found =
-        Pattern.compile("(&|^)" + args.text(2) + "=([^&]*)")
-            .matcher(PatternKernels.interruptible(query));
-    return found.find() ? found.group(2) : null;
+    return null;
   }
 }

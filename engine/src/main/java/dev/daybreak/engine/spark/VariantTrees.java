@@ -1,19 +1,17 @@
 package dev.daybreak.engine.spark;
 
-import java.util.ArrayList;
+import dev.daybreak.plan.Type;
 import java.math.BigDecimal;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.JsonParser;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import tools.jackson.core.ObjectReadContext;
 import java.util.TreeMap;
-import dev.daybreak.plan.Type;
-
-
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.json.JsonFactory;
 
 /**
  * A VARIANT is held as its JSON text. While it is looked at, it is a tree of Map, List, String,
@@ -65,7 +63,7 @@ final class VariantTrees {
   }
 
   private static Number number(String text) {
-    
+
     if (!text.contains("e") && !text.contains("E")) {
       var decimal = new BigDecimal(text);
       if (Math.max(decimal.precision(), decimal.scale()) <= Type.MAX_PRECISION) {
@@ -98,8 +96,10 @@ final class VariantTrees {
         out.writeEndArray();
       }
       case String text -> out.writeString(text);
-      case BigDecimal decimal -> out.writeNumber((held ? decimal : decimal.stripTrailingZeros()).toPlainString());
-      case Double real when held && !real.toString().contains("E") -> out.writeNumber(real.isInfinite() ? Math.signum(real) + "E999" : real + "E0");
+      case BigDecimal decimal ->
+          out.writeNumber((held ? decimal : decimal.stripTrailingZeros()).toPlainString());
+      case Double real when held && !real.toString().contains("E") ->
+          out.writeNumber(real.isInfinite() ? Math.signum(real) + "E999" : real + "E0");
       default -> out.writeRawValue(tree.toString());
     }
   }

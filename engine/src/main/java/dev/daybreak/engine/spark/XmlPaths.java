@@ -4,10 +4,10 @@ import dev.daybreak.plan.Type;
 import java.io.IOException;
 import java.io.StringReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import javax.xml.XMLConstants;
 import javax.xml.parsers.DocumentBuilder;
 import javax.xml.parsers.DocumentBuilderFactory;
@@ -20,7 +20,6 @@ import javax.xml.xpath.XPathFactory;
 import javax.xml.xpath.XPathFactoryConfigurationException;
 import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Document;
-import org.w3c.dom.Node;
 import org.w3c.dom.NodeList;
 import org.xml.sax.InputSource;
 import org.xml.sax.SAXException;
@@ -65,11 +64,16 @@ final class XmlPaths implements SparkKernels.Body {
     args.requireRoom((long) BYTES_PER_CHAR * xml.length());
     try {
       Path path = args.compiled(1, text -> new Path(compile(text), PlainXmlPath.of(text)));
-      Document document = parser.parse(new InputSource(new StringReader(xml)));
       Type type = args.resultType();
-      return type.bytes() && path.plain.isPresent() && PlainXmlPath.suits(xml)
-          ? valueOf(path.plain.get().find(document), type)
-          : evaluate(path.general, document, type);
+      if (type.bytes()
+          && path.plain.orElse(null) instanceof PlainXmlPath plain
+          && plain.find(xml) instanceof List<String> texts) {
+        // In a list, Spark gives null for an element.
+        return type.string()
+            ? (texts.isEmpty() ? "" : texts.getFirst())
+            : plain.takesElements() ? Arrays.asList(new String[texts.size()]) : texts;
+      }
+      return evaluate(path.general, parser.parse(new InputSource(new StringReader(xml))), type);
     } catch (SAXException | IOException | XPathExpressionException e) {
       throw new Rejected(String.valueOf(e.getMessage()));
     }
@@ -79,11 +83,11 @@ final class XmlPaths implements SparkKernels.Body {
       throws XPathExpressionException {
     if (type.nested()) {
       NodeList nodes = (NodeList) path.evaluate(document, XPathConstants.NODESET);
-      return valueOf(
-          IntStream.range(0, nodes.getLength())
-              .mapToObj(i -> Objects.requireNonNull(nodes.item(i)))
-              .toList(),
-          type);
+      List<@Nullable String> values = new ArrayList<>();
+      for (int i = 0; i < nodes.getLength(); i++) {
+        values.add(Objects.requireNonNull(nodes.item(i)).getNodeValue());
+      }
+      return values;
     }
     return path.evaluate(
         document,
@@ -98,16 +102,5 @@ final class XmlPaths implements SparkKernels.Body {
     } catch (XPathExpressionException _) {
       throw new Rejected("the path is malformed");
     }
-  }
-
-  private static Object valueOf(List<Node> nodes, Type type) {
-    if (type.string()) {
-      return nodes.isEmpty()
-          ? ""
-          : Objects.requireNonNullElse(nodes.getFirst().getTextContent(), "");
-    }
-    List<@Nullable String> values = new ArrayList<>();
-    nodes.forEach(node -> values.add(node.getNodeValue()));
-    return values;
   }
 }

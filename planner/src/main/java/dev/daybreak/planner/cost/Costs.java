@@ -1,8 +1,13 @@
 package dev.daybreak.planner.cost;
 
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
 import dev.daybreak.plan.stage.Sink;
+import java.util.List;
 
 /** Estimates slot time. The rates are rough: they size splits and rank jobs. */
 public final class Costs {
@@ -16,6 +21,11 @@ public final class Costs {
   private static final double ENCODE_NANOS_PER_VALUE = 20;
   private static final double PAIR_NANOS = 3;
 
+  /**
+   * Of a kernel over Java's objects, such as a regular expression, or of a lambda over an array.
+   */
+  private static final double SLOW_CALL_NANOS = 100;
+
   private final Estimator estimator;
 
   public Costs(Estimator estimator) {
@@ -24,7 +34,8 @@ public final class Costs {
 
   /** Of running the tree. */
   public double micros(Node node) {
-    return ownNanos(node) / 1000 + Nodes.inputs(node).stream().mapToDouble(this::micros).sum();
+    return (ownNanos(node) + callNanos(node)) / 1000
+        + Nodes.inputs(node).stream().mapToDouble(this::micros).sum();
   }
 
   /** Of running the tree and writing its rows to a sink. */
@@ -38,7 +49,10 @@ public final class Costs {
   private double ownNanos(Node node) {
     return switch (node) {
       case Node.Scan n ->
-          estimator.rowsRead(n) * Math.max(1, n.columns().size()) * SCAN_NANOS_PER_VALUE
+          estimator.rowsRead(n)
+                  * Math.max(
+                      1, n.columns().stream().map(Symbol::type).mapToInt(Costs::valuesIn).sum())
+                  * SCAN_NANOS_PER_VALUE
               + estimator.read(n).files() * OPEN_NANOS_PER_FILE;
       case Node.Read n -> values(n) * MOVE_NANOS_PER_VALUE;
       case Node.Aggregate n -> estimator.rows(n.input()) * HASH_NANOS_PER_ROW;
@@ -54,6 +68,40 @@ public final class Costs {
           (estimator.rows(n.left()) + estimator.rows(n.right())) * HASH_NANOS_PER_ROW + values(n);
       default -> values(node) / 2;
     };
+  }
+
+  /** Vectorised kernels cost too little to count. */
+  private double callNanos(Node node) {
+    return SLOW_CALL_NANOS
+        * switch (node) {
+          case Node.Scan n -> slowCalls(n.filters()) * estimator.rowsRead(n);
+          case Node.Filter n -> slowCalls(n.conjuncts()) * estimator.rows(n.input());
+          case Node.Project n -> slowCalls(n.exprs()) * estimator.rows(n);
+          default -> 0;
+        };
+  }
+
+  /**
+   * Each part of a nested value is put together a row at a time, which costs as much as four flat
+   * values.
+   */
+  private static int valuesIn(Type type) {
+    return 1 + type.children().stream().mapToInt(child -> 3 + valuesIn(child.type())).sum();
+  }
+
+  private static int slowCalls(List<Expr> exprs) {
+    int count = 0;
+    for (Expr expr : exprs) {
+      if (expr instanceof Call call) {
+        count +=
+            slowCalls(call.args())
+                + switch (call.function()) {
+                  case SPARK, TRY_SPARK, TRANSFORM, FILTER, REDUCE, SORT_WITH -> 1;
+                  default -> 0;
+                };
+      }
+    }
+    return count;
   }
 
   private double values(Node node) {

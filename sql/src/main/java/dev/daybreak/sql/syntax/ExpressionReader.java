@@ -222,8 +222,12 @@ final class ExpressionReader {
   private Expression suffixed(Position at, Expression value, SuffixContext suffix) {
     return switch (suffix) {
       case CastSuffixContext rule -> new Cast(at, value, types.type(rule.type()), false, false);
-      case JsonPathContext rule -> rule.literal() == null ? new Member(at, value, terminals.word(rule.anyName())) : Invocation.operator(at, Operators.SUBSCRIPT, List.of(value, terminals.literal(rule.literal())));
-case AtTimeZoneContext rule ->
+      case JsonPathContext rule ->
+          rule.literal() == null
+              ? new Member(at, value, terminals.word(rule.anyName()))
+              : Invocation.operator(
+                  at, Operators.SUBSCRIPT, List.of(value, terminals.literal(rule.literal())));
+      case AtTimeZoneContext rule ->
           Invocation.operator(at, Operators.AT_TIME_ZONE, List.of(value, primary(rule.primary())));
       case SubscriptContext rule when rule.COLON() == null ->
           Invocation.operator(at, Operators.SUBSCRIPT, List.of(value, expr(rule.lower)));

@@ -1,7 +1,6 @@
 package dev.daybreak.sql.syntax;
 
 import dev.daybreak.engine.spark.SparkTimes;
-
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.time.DateTimeException;
@@ -60,7 +59,12 @@ public record SparkSettings(boolean ansi, ZoneId zone, boolean lastKeyWins) {
 
   /** Refuses a name that is no zone's. */
   public static ZoneId zoneNamed(String name) {
-    try { return SparkTimes.zone(name); } catch (DateTimeException _) { throw new JobException(ErrorCode.INVALID_ARGUMENT, "There is no time zone \"%s\".".formatted(name)); }
+    try {
+      return SparkTimes.zone(name);
+    } catch (DateTimeException _) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT, "There is no time zone \"%s\".".formatted(name));
+    }
   }
 
   /** Refuses a setting that could change an answer, and is not followed. */

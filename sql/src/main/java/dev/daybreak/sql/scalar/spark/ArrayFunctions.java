@@ -208,7 +208,9 @@ final class ArrayFunctions {
   }
 
   private static Expr subscript(SparkCall c) {
- if (VariantFunctions.isOne(c.type(0))) { return VariantFunctions.part(c.get(0), c.get(1), c.session()); }
+    if (VariantFunctions.isOne(c.type(0))) {
+      return VariantFunctions.part(c.get(0), c.get(1), c.session());
+    }
     if (c.type(0).kind() == Type.Kind.MAP) {
       return StructureFunctions.value(c);
     }

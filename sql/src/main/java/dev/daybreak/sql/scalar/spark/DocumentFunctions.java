@@ -1,11 +1,8 @@
 package dev.daybreak.sql.scalar.spark;
 
-import dev.daybreak.sql.syntax.SparkSettings;
-
 import static dev.daybreak.sql.scalar.spark.SparkCall.kernel;
 
 import dev.daybreak.engine.spark.DocumentOptions;
-import dev.daybreak.engine.spark.SparkTimes;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Literal;
@@ -15,6 +12,7 @@ import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.Parser;
+import dev.daybreak.sql.syntax.SparkSettings;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -76,7 +74,9 @@ final class DocumentFunctions {
   }
 
   private static Expr toJson(SparkCall c) {
- if (VariantFunctions.isOne(c.type(0))) { return VariantFunctions.toJson(c.get(0)); }
+    if (VariantFunctions.isOne(c.type(0))) {
+      return VariantFunctions.toJson(c.get(0));
+    }
     requireJson(c, c.type(0), key -> key.equals(Type.VARCHAR) || key.integral());
     Map<String, String> options = options(c, 1, "ignoreNullFields");
     return kernel(
@@ -161,7 +161,8 @@ final class DocumentFunctions {
   }
 
   private static Type requireRow(SparkCall c, Type type) {
-    if (type.kind() != Type.Kind.STRUCT || VariantFunctions.isOne(type)
+    if (type.kind() != Type.Kind.STRUCT
+        || VariantFunctions.isOne(type)
         || type.children().stream()
             .map(Field::type)
             .anyMatch(
@@ -181,7 +182,8 @@ final class DocumentFunctions {
             type,
             part ->
                 part.interval()
-                    || part.equals(Type.TIME) || VariantFunctions.isOne(part)
+                    || part.equals(Type.TIME)
+                    || VariantFunctions.isOne(part)
                     || (part.kind() == Type.Kind.MAP
                         && !isKey.test(part.key())
                         && !part.key().equals(Type.UNTYPED)))) {

@@ -67,9 +67,7 @@ final class Sequences {
   private static Expr times(SparkCall c, Expr start, Expr stop, Expr step, Expr steps) {
     Expr spare =
         Build.ifElse(c.call("=", start, stop), steps, Arithmetic.add(steps, Build.bigint(1)));
-    Expr candidates =
-        NestedExprs.transform(
-            positions(spare), i -> c.call("+", start, Arithmetic.multiply(step, i)));
+    Expr candidates = NestedExprs.transform(positions(spare), i -> after(c, start, step, i));
     return c.to(
         Type.array(start.type()),
         NestedExprs.filter(
@@ -80,6 +78,25 @@ final class Sequences {
                     time,
                     c.call("least", start, stop),
                     c.call("greatest", start, stop))));
+  }
+
+  /**
+   * Only a step's own days follow the clock. Its hours are elapsed time, even once they add up to a
+   * day.
+   */
+  private static Expr after(SparkCall c, Expr start, Expr step, Expr count) {
+    if (step.type().equals(Type.DAY_INTERVAL)) {
+      return c.call("+", start, Arithmetic.multiply(step, count));
+    }
+    Expr hours =
+        Call.of(
+            Function.MODULO,
+            Type.INTERVAL,
+            TimeArithmetic.micros(Intervals.withoutMonths(step)),
+            Build.bigint(Civil.MICROS_PER_DAY));
+    return Arithmetic.add(
+        c.call("+", start, Arithmetic.multiply(Arithmetic.subtract(step, hours), count)),
+        Arithmetic.multiply(hours, count));
   }
 
   private static Expr positions(Expr steps) {

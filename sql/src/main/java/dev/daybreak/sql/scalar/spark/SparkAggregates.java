@@ -257,7 +257,10 @@ final class SparkAggregates {
 
   private static Expr extreme(AggregateFunction end, SparkCall c, Rows rows) {
     SparkTypes.requireOrder(c.type(0));
-    return rows.group.aggregate(end, List.of(rows.counted(c.get(0))));
+    Expr found = rows.group.aggregate(end, List.of(rows.counted(c.get(0))));
+    return c.get(0) instanceof Literal && Literals.isUntypedNull(c.get(0))
+        ? Call.of(Function.REINTERPRET, Type.UNTYPED, found)
+        : found;
   }
 
   /**

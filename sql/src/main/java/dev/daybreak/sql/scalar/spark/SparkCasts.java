@@ -45,7 +45,8 @@ record SparkCasts(Mode mode, SparkDialect session) {
     if (VariantFunctions.isOne(from)) {
       return VariantFunctions.cast(mode != Mode.TRY, value, to, session);
     }
-    Expr cast = NestedExprs.alike(from, to)
+    Expr cast =
+        NestedExprs.alike(from, to)
             ? NestedExprs.convert(value, to, this::cast)
             : to.equals(Type.VARCHAR)
                 ? print(value)
@@ -81,7 +82,11 @@ record SparkCasts(Mode mode, SparkDialect session) {
       return Call.of(Function.CAST, Type.VARCHAR, value);
     }
     return SparkTypes.holds(
-            from, type -> type.equals(Type.TIME) || VariantFunctions.isOne(type) || (type.interval() && !hasKnownFields(type)))
+            from,
+            type ->
+                type.equals(Type.TIME)
+                    || VariantFunctions.isOne(type)
+                    || (type.interval() && !hasKnownFields(type)))
         ? null
         : SparkCall.kernel(
             false,

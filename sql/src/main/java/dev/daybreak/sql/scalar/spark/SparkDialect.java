@@ -66,7 +66,10 @@ public record SparkDialect(boolean ansi, ZoneId zone, boolean lastKeyWins) imple
     return switch (value.type().kind()) {
       case MAP -> call("element_at", value, Literal.of(name));
       case ARRAY -> NestedExprs.transform(value, struct -> Nested.field(struct, name));
-      default -> VariantFunctions.isOne(value.type()) ? VariantFunctions.part(value, Literal.of(name), this) : Nested.field(value, name);
+      default ->
+          VariantFunctions.isOne(value.type())
+              ? VariantFunctions.part(value, Literal.of(name), this)
+              : Nested.field(value, name);
     };
   }
 

@@ -52,7 +52,7 @@ final class SparkFunctions {
     ConversionFunctions.define(this);
     BitmapFunctions.define(this);
     CipherFunctions.define(this);
-VariantFunctions.define(this);
+    VariantFunctions.define(this);
     DocumentFunctions.define(this);
     DateFunctions.define(this);
     TimeArithmetic.define(this);

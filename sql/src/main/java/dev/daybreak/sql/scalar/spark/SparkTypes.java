@@ -57,9 +57,12 @@ public final class SparkTypes {
       case INTERVAL -> type.equals(Type.DAY_INTERVAL) ? "interval day" : "interval day to second";
       case ARRAY -> "array<" + name(type.element()) + ">";
       case MAP -> "map<" + name(type.key()) + "," + name(type.value()) + ">";
-      case STRUCT -> VariantFunctions.isOne(type) ? "variant" : type.children().stream()
-              .map(field -> field.name() + ":" + name(field.type()))
-              .collect(Collectors.joining(",", "struct<", ">"));
+      case STRUCT ->
+          VariantFunctions.isOne(type)
+              ? "variant"
+              : type.children().stream()
+                  .map(field -> field.name() + ":" + name(field.type()))
+                  .collect(Collectors.joining(",", "struct<", ">"));
       default -> type.kind().name().toLowerCase(Locale.ROOT);
     };
   }
@@ -162,7 +165,10 @@ public final class SparkTypes {
 
   /** Spark neither compares nor sorts maps. */
   static void requireOrder(Type type) {
- if (holds(type, VariantFunctions::isOne)) { throw new JobException(ErrorCode.TYPE_MISMATCH, "A VARIANT cannot be compared or hashed. Cast it."); }
+    if (holds(type, VariantFunctions::isOne)) {
+      throw new JobException(
+          ErrorCode.TYPE_MISMATCH, "A VARIANT cannot be compared or hashed. Cast it.");
+    }
     if (holds(type, part -> part.kind() == Type.Kind.MAP)) {
       throw new JobException(
           ErrorCode.TYPE_MISMATCH, "Maps have no order. Compare their sorted map_entries.");

@@ -20,6 +20,7 @@ import dev.daybreak.sql.scalar.Nested;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /** Spark's functions of strings, bytes and patterns. */
 final class StringFunctions {
@@ -27,6 +28,12 @@ final class StringFunctions {
   private static final Type TEXTS = Type.array(TEXT);
   private static final Literal EMPTY = Literal.of("");
   private static final Literal SPACE = Literal.of(" ");
+
+  /**
+   * A character that stands for itself in a pattern, as in {@code a}, {@code \.} or {@code [.]}.
+   */
+  private static final Pattern PLAIN_CHARACTER =
+      Pattern.compile("\\G(?:([\\w\\s,;:/=&@#<>~!%-])|\\\\(\\p{Punct})|\\[([.|,;*+?$])])");
 
   private StringFunctions() {}
 
@@ -267,10 +274,22 @@ final class StringFunctions {
         "regexp_replace",
         "string string string int?",
         c -> kernel(true, c.name(), TEXT, c.get(0), c.get(1), c.get(2), c.or(3, ONE)));
-    functions.define(
-        "split",
-        "string string int?",
-        c -> kernel(true, c.name(), TEXTS, c.get(0), c.get(1), c.or(2, ZERO)));
+    functions.define("split", "string string int?", StringFunctions::split);
+  }
+
+  /** Most patterns are a plain separator, which needs no regular expression. */
+  private static Expr split(SparkCall c) {
+    if (c.size() == 2
+        && c.get(1) instanceof Literal.Text pattern
+        && !pattern.value().isEmpty()
+        && PLAIN_CHARACTER.matcher(pattern.value()).replaceAll("").isEmpty()) {
+      return Call.of(
+          Function.SPLIT,
+          TEXTS,
+          c.get(0),
+          Literal.of(PLAIN_CHARACTER.matcher(pattern.value()).replaceAll("$1$2$3")));
+    }
+    return kernel(true, c.name(), TEXTS, c.get(0), c.get(1), c.or(2, ZERO));
   }
 
   private static void defineBytes(SparkFunctions functions) {

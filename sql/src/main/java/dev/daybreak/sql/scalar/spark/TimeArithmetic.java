@@ -297,8 +297,12 @@ final class TimeArithmetic {
         units.contains(" TO ")
             ? ofFields(c.args().constantText(0).strip(), units)
             : Functions.call("$interval", c.all());
+    boolean namesTime =
+        units.contains(" TO ")
+            || (c.get(0) instanceof Literal.Text words
+                && words.value().matches("(?is).*(hour|minute|second).*"));
     if (Intervals.hasMonths(interval)
-        || (interval.type().equals(Type.DAY_INTERVAL) && !units.contains(" TO "))) {
+        || (interval.type().equals(Type.DAY_INTERVAL) && !namesTime)) {
       return interval;
     }
     return Call.of(

@@ -1,17 +1,17 @@
 package dev.daybreak.sql.scalar.spark;
 
+import static dev.daybreak.engine.spark.VariantKernels.VARIANT;
+
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
-import dev.daybreak.sql.syntax.Language;
-import java.util.List;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NestedExprs;
-import dev.daybreak.sql.syntax.Parser;
 import dev.daybreak.plan.Type;
-
-import static dev.daybreak.engine.spark.VariantKernels.VARIANT;
+import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.sql.syntax.Parser;
+import java.util.List;
 
 /** Spark's VARIANT, as a way to look into JSON. It lives within a query, and cannot be stored. */
 public final class VariantFunctions {
@@ -20,13 +20,25 @@ public final class VariantFunctions {
   private VariantFunctions() {}
 
   static void define(SparkFunctions functions) {
-    functions.define("parse_json,try_parse_json", "string", c -> SparkCall.kernel(!c.name().startsWith("try_"), "parse_json", VARIANT, c.get(0)));
-    functions.define("is_variant_null", "any", c -> c.call("<=>", textOf(c.get(0)), Literal.of("null")));
-    functions.define("variant_get,try_variant_get", "any string string?",
+    functions.define(
+        "parse_json,try_parse_json",
+        "string",
+        c -> SparkCall.kernel(!c.name().startsWith("try_"), "parse_json", VARIANT, c.get(0)));
+    functions.define(
+        "is_variant_null", "any", c -> c.call("<=>", textOf(c.get(0)), Literal.of("null")));
+    functions.define(
+        "variant_get,try_variant_get",
+        "any string string?",
         c -> {
           String type = c.size() == 2 ? "variant" : c.args().constantText(2);
-          return get(!c.name().startsWith("try_"), c.get(0), c.get(1),
-              type.matches("(?i)variant") ? VARIANT : c.session().type(Parser.type(type, Language.SPARK)), c.session());
+          return get(
+              !c.name().startsWith("try_"),
+              c.get(0),
+              c.get(1),
+              type.matches("(?i)variant")
+                  ? VARIANT
+                  : c.session().type(Parser.type(type, Language.SPARK)),
+              c.session());
         });
   }
 
@@ -34,7 +46,10 @@ public final class VariantFunctions {
   public static void requireNone(List<Field> columns) {
     for (Field column : columns) {
       if (SparkTypes.holds(column.type(), VARIANT::equals)) {
-        throw new JobException(ErrorCode.NOT_SUPPORTED, "%s holds a VARIANT, which cannot be stored. Cast it, or use to_json.".formatted(column.name()));
+        throw new JobException(
+            ErrorCode.NOT_SUPPORTED,
+            "%s holds a VARIANT, which cannot be stored. Cast it, or use to_json."
+                .formatted(column.name()));
       }
     }
   }
@@ -50,7 +65,13 @@ public final class VariantFunctions {
   /** One step of {@code v:items[0].name}: a key or a position. */
   static Expr part(Expr variant, Expr step, SparkDialect session) {
     boolean isKey = step.type().string();
-    return get(true, variant, session.call("concat", Literal.of(isKey ? "$['" : "$["), step, Literal.of(isKey ? "']" : "]")), VARIANT, session);
+    return get(
+        true,
+        variant,
+        session.call(
+            "concat", Literal.of(isKey ? "$['" : "$["), step, Literal.of(isKey ? "']" : "]")),
+        VARIANT,
+        session);
   }
 
   static Expr toJson(Expr variant) {
@@ -58,10 +79,15 @@ public final class VariantFunctions {
   }
 
   private static Expr get(boolean fails, Expr variant, Expr path, Type type, SparkDialect session) {
-    if (SparkTypes.holds(type, part -> part.interval() || (part.kind() == Type.Kind.MAP && !part.key().equals(Type.VARCHAR)))) {
+    if (SparkTypes.holds(
+        type,
+        part ->
+            part.interval()
+                || (part.kind() == Type.Kind.MAP && !part.key().equals(Type.VARCHAR)))) {
       throw SparkTypes.mismatch(VARIANT, type);
     }
-    return SparkCall.kernel(fails, "variant_get", type, textOf(variant), path, session.zoneName());
+    return SparkCall.kernel(
+        fails, "variant_get", type, textOf(variant), path, session.zoneName(), Literal.of(fails));
   }
 
   private static Expr textOf(Expr variant) {
