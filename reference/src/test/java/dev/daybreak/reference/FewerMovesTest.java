@@ -101,6 +101,23 @@ class FewerMovesTest extends StagedQueries {
         .hasSize(filters);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2000, true", "30000, false"})
+  void aLargerSideThatIsLittleWorkDoesNotWaitForTheSmallerOne(int rows, boolean ahead) {
+    table(
+        "names" + rows,
+        "SELECT i %% 1500 AS v, 'name ' || i AS name FROM range(%d) t(i)".formatted(rows));
+    table("sales" + rows, "SELECT i % 1500 AS v, i AS amount FROM range(500000) t(i)");
+    String sql =
+        """
+        SELECT name, total FROM (SELECT v, max(amount) AS total FROM sales%d GROUP BY v)
+        JOIN names%d USING (v)"""
+            .formatted(rows, rows);
+    Run run = runRecorded(sql, SMALL, 8, false);
+
+    assertThat(run.firstStep().contains(run.labelled("scan names").getFirst())).isEqualTo(ahead);
+  }
+
   /** No lane has enough rows for many of its groups to repeat. */
   @Test
   void groupsBelowASmallJoinAreCombinedAcrossLanes() {

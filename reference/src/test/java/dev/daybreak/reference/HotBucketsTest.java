@@ -2,16 +2,21 @@ package dev.daybreak.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.HashCode;
+import com.google.common.io.MoreFiles;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.planner.stage.Sizing;
 import dev.daybreak.testkit.DuckDb;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -165,6 +170,24 @@ class HotBucketsTest {
 
     // About 600 groups. No footer tells how few values the second key has.
     assertThat(stages.get(3).outputBytes()).isLessThan(5000 * 16);
+  }
+
+  @Test
+  void aTableOfSuchGroupsHasTheSameFiles() throws IOException {
+    List<Set<HashCode>> files = new ArrayList<>();
+    for (Reference.Options shape : List.of(Warehouse.PLAIN, SHARED)) {
+      Path table = scratch.resolve("table" + files.size());
+      warehouse.write(
+          "SELECT k, sum(v) AS v FROM hot GROUP BY k", IcebergUrl.of(table.toString()), shape);
+      files.add(new HashSet<>());
+      for (Path file : MoreFiles.fileTraverser().breadthFirst(table)) {
+        if (file.toString().endsWith(".parquet")) {
+          files.getLast().add(Warehouse.digest(file));
+        }
+      }
+    }
+
+    assertThat(files.getLast()).isNotEmpty().isEqualTo(files.getFirst());
   }
 
   @Test

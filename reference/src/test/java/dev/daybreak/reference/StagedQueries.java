@@ -96,7 +96,7 @@ abstract class StagedQueries {
   }
 
   /** A query's stages, and the summaries of all but the last. */
-  record Run(List<Stage> stages, Map<Integer, StageSummary> summaries) {
+  record Run(List<Stage> stages, List<Stage> firstStep, Map<Integer, StageSummary> summaries) {
     List<Stage> labelled(String word) {
       return stages.stream().filter(stage -> stage.label().contains(word)).toList();
     }
@@ -108,7 +108,7 @@ abstract class StagedQueries {
 
   /** Runs a query and checks its answer, with every scan shared or with none. */
   static Run runRecorded(String sql, Sizing sizing, int workers, boolean shared) {
-    var run = new Run(new ArrayList<>(), new HashMap<>());
+    var run = new Run(new ArrayList<>(), new ArrayList<>(), new HashMap<>());
     Stager real =
         shared ? new SharingStager(new AdaptiveStager(sizing)) : new AdaptiveStager(sizing);
     Stager recording =
@@ -122,7 +122,11 @@ abstract class StagedQueries {
           public Step advance(
               Query query, Remainder rest, Map<Integer, StageSummary> complete, PoolShape pool) {
             run.summaries.putAll(complete);
-            return real.advance(query, rest, complete, pool);
+            Step step = real.advance(query, rest, complete, pool);
+            if (rest.nextStage() == 0) {
+              run.firstStep.addAll(step.stages());
+            }
+            return step;
           }
         };
     Path output = dir.resolve("output" + outputs++ + ".parquet");

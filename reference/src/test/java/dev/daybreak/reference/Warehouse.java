@@ -104,11 +104,15 @@ final class Warehouse implements AutoCloseable {
   }
 
   void write(String sql, Path output, Reference.Options options) {
+    write(sql, output.toString(), options);
+  }
+
+  void write(String sql, String output, Reference.Options options) {
     Stager stager = new AdaptiveStager(options.sizing());
     Reference.run(
         sql,
         tables,
-        output.toString(),
+        output,
         stores,
         options,
         options.sizing().equals(SHARING.sizing()) ? new SharingStager(stager) : stager);

@@ -34,6 +34,9 @@ final class JoinStaging {
 
   private static final double MAX_INDEXED_RANGE_PER_ROW = 8;
 
+  /** The most that may be moved in vain, as a part of the other side's work. */
+  private static final double MAX_WORK_AHEAD = 0.05;
+
   /** A worker joins a crew for about this many lanes of rows. */
   private static final int LANES_PER_WORKER = 64;
 
@@ -105,7 +108,12 @@ final class JoinStaging {
 
   private Flow proceed(Node.Join join, Flow large, Flow small) {
     if (small.isWaiting()) {
-      return waiting(join, large.node(), small.node());
+      return waiting(
+          join,
+          goesAhead(join, large)
+              ? storeRight(Joins.flipped(join), large, everyKey(join))
+              : large.node(),
+          small.node());
     }
     if (large.isWaiting()) {
       boolean keep =
@@ -116,6 +124,21 @@ final class JoinStaging {
           join, large.node(), keep ? small.node() : storeRight(join, small, likelyKeys(join)));
     }
     return meet(withSides(join, large.node(), small.node()), large, small);
+  }
+
+  /**
+   * Whether the larger side is stored before the other's size is known, to spare the job a barrier
+   * later. It must be likely to move in any case, and cheap enough to move in vain.
+   */
+  private boolean goesAhead(Node.Join join, Flow large) {
+    return !large.isWaiting()
+        && large.stored() == null
+        && large.hashedOn().isEmpty()
+        && !cutter.isSmall(large.node())
+        && join.keys().size() == 1
+        && !copies(join, Flow.waiting(join.right()))
+        && cutter.costs().micros(large.node())
+            <= MAX_WORK_AHEAD * cutter.costs().micros(join.right());
   }
 
   /**
