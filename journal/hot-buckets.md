@@ -36,6 +36,26 @@ two slots, with every table shared that asks to be. They ran in one process, and
 Up to and including its window, `hub_dwell_month` went from 14.1 million rows and 149,000 asks to 1.3 million and 925. The rest is
 the aggregate above the window, whose groups do not shrink with the data.
 
+## Combining only the cut buckets
+
+The first of an aggregate's two stages stored every bucket's groups, for the sake of the tenth of the rows that were cut. On 220 workers those stages took
+495 slot-seconds in the month's four aggregates, and one wrote 6.7 GB. Each also ended with its slowest owner, up to 5 s after the rest.
+
+Now only the cut pieces are combined first (`CutBuckets`). A union had been turned down because it is spread by nothing, and has a branch for each stretch between hot buckets.
+A read can now leave buckets out, so there are two branches. They are read side by side in the same lanes, and so still lie by the key.
+
+| One night each, on 8 workers that share four cores | Tasks' CPU, s | After | Runs, MB | After |
+|---|--:|--:|--:|--:|
+| `customer_margin_month` | 6.1 | 4.4 | 267 | 124 |
+| `hub_traffic_week`, two jobs | 4.9 | 1.4 | 125 | 6 |
+| `customer_revenue_month` | 1.6 | 1.2 | 39 | 22 |
+| `billing_gap_month` | 4.8 | 4.7 | 211 | 193 |
+
+The second night also had faster kernels for text, and which of the week's jobs share differs between first nights. So the month's bytes are the firm figures.
+
+We had not seen that the stored groups also told the planner how many there are. Without them one job kept a worse order of joins. The combined buckets are a sample by hash, so they now give that number.
+An aggregate over a join of two spread sides still stores all its groups.
+
 ## Options that were not built, and a wrong guess
 
 | Option | Why not |
@@ -43,7 +63,6 @@ the aggregate above the window, whose groups do not shrink with the data.
 | Exchange the hot buckets, and sample them on the way | The cutting stages could not tell which producers have their key, so most of their splits would be empty and one would have it all |
 | One cutting stage for all hot keys | Every piece would ask every key's cutters |
 | Sample in the gather, which saves a barrier | It is shared, and does not know its readers' filters or orders |
-| An aggregate as a union of cold and hot buckets, in one stage | A union is spread by nothing, so the next join would move both sides |
 
 The first version sampled and then cut nothing. A partition was hot at 2.5 splits, and splits are sized as if each asked the whole pool, which on
 220 workers made that more than two slots' shares. Rows that are read in place ask nobody, so there a slot's share is the limit.

@@ -95,6 +95,33 @@ Three small changes followed from that trace, and have not been timed.
 - The leader took 1.6 s to plan from 56,000 samples. Rows that are known to be hot now give an eighth as many.
 - Workers with room each went through all owners for a split to take, which was 15% of the leader's loop. A pass now looks once.
 
+## The tails of stages
+
+Two further nights on 220 machines took 45.5 and 44.9 s, and the second recorded each stage's last tasks. Its workers used 6,021 core-seconds, which is 33 s of the pool.
+So waits cost 12 s, nearly all after the month's gather.
+
+| In the trace | Change |
+|---|---|
+| Late stages of 64 to 158 splits took two to three times their CPU in slot time, on a pool that was half idle. Width counted slots, and a worker was filled before the next was asked | Whole cores are handed out first, the fastest first, and width counts cores |
+| A stage of 1.2 slot-seconds took 3.7 s, though no task of it waited long on a worker. Its job's 22 such stages together were near the limit for a brief one | A stage of under a tenth of its job's rest is brief too, and brief tasks pause others |
+| Tasks waited 12,400 s for input in all, and held their places in the queues meanwhile. Short jobs' splits were handed to their owners up to 3.6 s late | A slot that is empty, or that an urgent task could take, gets a split whose input is there |
+| Four workers were about four times as slow as the rest, and ran the last task of many stages | They get none of a stage's last splits but their own (`SlowWorkers`) |
+| Readers fetched 24 GB of gathered rows, a fifth of all bytes between peers, and stolen splits often ended last. Sharing a core had made each look worth moving | A split's time is taken as on a core of its own |
+| A small table's scan waited for the size of the other side, at the end of the longest chain | It goes ahead if it is under 5% of that side's work |
+
+None of these has been timed alone. Tests count where the tasks go.
+
+We first blamed one night's late month scan on jobs that started over. But their abandoned stages had never begun: the jobs reached the scheduler late, and in the next night the scan began at 2.2 s.
+We also misread the bytes in a gather's account as a second move of its input. They are its readers' fetches.
+
+| Not built | Why |
+|---|---|
+| Earlier twins of late tasks | Most late tasks waited for a slow holder, which a twin would ask again |
+| More splits in late stages | Each asks every holder, and they were not short of splits but of cores |
+| A window's cold buckets before its hot ones are cut | Other jobs have enough work for that time |
+
+With private tables the pool is saturated from 8 s to 58 of 65, so its order has little to give. There the week's key filters drop nothing, since both tables are cut by the same dates. No footer shows that.
+
 ## The leader
 
 One coordinator took in the night's 80 jobs over 1,268 files in MinIO, with its worker drained and a profiler on. Cold, and built without its caches, it used 26 core-seconds, and 11 for the same again.

@@ -7,6 +7,7 @@
  *   <li>{@code StageWidth}: on how many workers a stage runs.
  *   <li>{@code CrewSizes}: how many are in a job's {@code Crew}. {@code Crowd} and {@code
  *       SingleWorkerJobs} narrow that, to move fewer bytes.
+ *   <li>{@code SlowWorkers}: which are spared a stage's last splits.
  *   <li>{@code SplitOrder}: which split is next.
  *   <li>{@code Ownership}: on which worker a split belongs. {@code GatherShares} says so for a
  *       shared exchange, {@code SplitAffinity} keeps the result, and {@code OwnedSplits} says when
