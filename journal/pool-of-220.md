@@ -118,3 +118,8 @@ Its wipes came at 14, 20 and 23 s, and at 28, 39 and 45 s with private tables. T
 
 That stages wait for slow owners is so far a guess from their times. A stage now records its last tasks, and what each waited for.
 **On 220 workers, which tasks end a stage, and are they slow because of their machine, their share or the network?** One machine has neither unequal hosts nor lost packets.
+
+## The rules for tails
+
+**Do the rules that were made for those tails shorten the night and totals on 220 workers, and are they right under faults?** They act on unequal machines, which one machine only imitates.
+The 30 workers then give the efficiency, and the 48 two-core machines the ratio to Comet after the changes to strings and scans.
