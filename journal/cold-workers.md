@@ -56,7 +56,7 @@ clean night:
   cache, and 16.1, 17.1 and 16.5 s without. So the cache is kept for the replacements, and costs 20 s in each build.
 
 The compilers still take about an eighth of a ten-second night. A worker could run queries of its own while idle. We did
-not build that, since it would only move the cost out of the benchmark's sight.
+not build that then, since it only moves the cost. [It came later](#the-first-night).
 
 Before and after (`be10f5e`, and `4c5f3bf`, which has other changes too), alternating on the quiet machine:
 
@@ -85,3 +85,35 @@ starts anyway, so the work at risk fell only from 6.5% to 5.8%.
 
 Lanes of 65,536 rows, for a processor with half the cache, made no difference either: 18.6, 17.3 and 15.6 s against
 19.0, 15.1 and 16.3 s.
+
+## The first night
+
+On 220 one-core machines the first night took 66 s and the second 45. Each worker's JVM used 13.7 s more CPU in the first.
+One worker on one core shows the same, and nearly all of the difference is the compilers' own time: the slots are soon as fast as they will be.
+Each row is one run of a warm-up and a night at scale 0.2, on a machine at a load of 25 to 40, where the slots' time moves by a quarter.
+
+| CPU, s | Optimising compiler | First compiler | Slots |
+|---|--:|--:|--:|
+| As it was | 6.9 | 2.2 | 20.3 |
+| Without the cache's profiles | 6.3 | 2.3 | 22.4 |
+| Less inlining, and no on-stack replacement | 4.3 | 1.9 | 30.2 |
+| No optimising of the SDK, Jackson, streams and class generation | 7.8 | 2.9 | 25.0 |
+| `AOTCompileEagerly` | 8.4 | 7.1 | 24.3 |
+
+None gains. Fewer loop optimisations saved the compiler 1.7 s and cost the slots 2.8. With only the first compiler, a leader's second night took 13.6 s against 14.0, and with `AOTCompileEagerly` 50.
+
+So the cost is moved to where it is free. A worker that has a machine to itself runs the training night's queries on made-up rows while it is idle (`Practice`).
+**That saves no CPU:** three rounds took about 20 s of it, and there are five. It helps a pool that is started before its night, and not a replacement, which has tasks at once. A first night's time must be read with that in mind.
+
+| Side by side, with no warm-up jobs; CPU, s | Compilers in the first night | The whole worker | In the second night |
+|---|--:|--:|--:|
+| Without | 9.9 | 39.9 | 29.6 |
+| After three rounds | 4.7 | 33.7 | 26.0 |
+
+What is left is the store's client, the links, and kernels that small rows do not reach.
+
+A worker with most of its machine's memory never touched its heap first, so its collector did, with all threads stopped. The kernel now fills the heap in the background (`HeapPages`).
+That was not timed by itself, since this machine's pages are long since backed. Nor does a worker start more collector threads than it has cores: eight on one core, over untouched pages, are our guess at
+the one worker that went silent among 30. Three such workers then ran a cold night with no silence, but the old code was not run that way.
+
+For replacements, a log of classes showed Netty loading 700 of BouncyCastle's, from a signed jar that no cache can hold, only to read the node's key: 1.4 s of a start of 5 s on the busy machine. The JDK reads it now.

@@ -80,3 +80,16 @@ writing each query as text, whose estimates go through every row group. The text
 
 On 220 machines the loop was about 45% busy, and a sixth of that went on each idle worker looking for a stage's busiest owner, in every pass. The answer now stands for the pass.
 In the model's replay of that night the scheduler took 2.2 and 1.6 s against 2.7 and 2.0 on 220 workers, and 2.3 and 1.7 against 2.6 and 2.1 on 600, with the same makespans.
+
+## Decoding, and looks at every task
+
+With 2,000 light workers and 460,000 splits, a new leader spent 5.6 s loading plans. Of that, 46% was Jackson's `invokeWithArguments`, which builds a method type for each object. Constructors are now called
+by reflection (`RecordConstructors`), for messages too. Decoding those splits in a new JVM took 2.3 s against 3.4. Lower compiler thresholds and a larger heap gained nothing.
+A ninth of the loop went on describing the pool, several times in a step, and is now done once.
+
+| Four busy cores for all processes | Before (two runs) | After (one) |
+|---|--:|--:|
+| From the kill until work flows, s | 9.6, 10.9 | 6.2 |
+| The loop in its worst five seconds | 48%, 50% | 48% |
+
+The second of the old runs had a profiler. Loading is still 3.2 s, and the election about 2.

@@ -76,3 +76,12 @@ The JDK's AES-GCM uses the processor's instructions only in optimised code, and 
 optimised for a gigabyte. Decrypting 512 MiB in records of 16 KiB, in a new JVM with a worker's compiler options, took 14.0, 13.7 and
 12.9 s of CPU on a busy machine. With a hundredth of the thresholds for `com.sun.crypto.provider` it took 0.50, 0.45 and 0.47 s,
 so nodes now have that option. Peers use BoringSSL, and were not affected.
+
+That trial had no other work for the compiler, and misled us. In a real cold night the threads that read the store took 6.2 s over HTTPS, and 0.8 s in the next. `PrintCompilation` showed why:
+while the optimising compiler has a queue, methods wait in tier 2, and the two that hold the cipher's intrinsics waited there for 26 s. They are now compiled at once, with their caller waiting.
+Side by side, one cold worker on one core of a busy machine, at scale 0.2, one run each:
+
+| CPU, s | Reading the store | The whole worker |
+|---|--:|--:|
+| Before | 10.5 | 52.7 |
+| After | 2.4 | 42.9 |

@@ -57,10 +57,17 @@ public final class Training {
     }
     try (RealCluster cluster = new RealCluster(dir, environment)) {
       cluster.up("--workers", 2, "--slots", 2, "--memory", "1g", "--state", BUCKET + "/state");
-      cluster
-          .run("night", night.nightFile(), "--data", BUCKET + "/data", "--output", BUCKET + "/out")
-          .orThrow();
-      // A commit and a pin load some 700 of Iceberg's classes.
+      for (String format : List.of("parquet", "iceberg")) {
+        cluster
+            .run(
+                "night",
+                night.nightFile(),
+                "--data=" + BUCKET + "/data",
+                "--output=" + BUCKET + "/" + format,
+                "--format=" + format)
+            .orThrow();
+      }
+      // Partitions, and a pin, load more of Iceberg's classes.
       Path sql = dir.resolve("table.sql");
       String table = IcebergUrl.of(BUCKET + "/table");
       for (String source : List.of("(SELECT range % 2 AS p, range AS k FROM range(10))", "t")) {

@@ -26,9 +26,10 @@ import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocalThread;
-import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -264,16 +265,16 @@ public final class Transport implements AutoCloseable {
   }
 
   private static SslContext tlsContext(TlsFiles files, boolean server) {
-    File certificate = files.certificate().toFile();
-    File key = files.key().toFile();
     try {
+      X509Certificate certificate = files.readCertificate();
+      PrivateKey key = files.readKey();
       // The authority signed one certificate, so a host name would tell nothing more, and workers
       // can be added without new credentials.
       SslContextBuilder builder =
           server
-              ? SslContextBuilder.forServer(certificate, key).clientAuth(ClientAuth.REQUIRE)
+              ? SslContextBuilder.forServer(key, certificate).clientAuth(ClientAuth.REQUIRE)
               : SslContextBuilder.forClient()
-                  .keyManager(certificate, key)
+                  .keyManager(key, certificate)
                   .endpointIdentificationAlgorithm(null);
       // BoringSSL is much cheaper than the JDK's TLS, but not every machine can load it.
       return builder

@@ -9,7 +9,7 @@ import java.util.List;
 
 /** A few seconds of ordinary SQL that shares no table or query with any benchmark. */
 public final class Shop {
-  private static final int ROUNDS = 3;
+  private static final int ROUNDS = 2;
 
   private Shop() {}
 

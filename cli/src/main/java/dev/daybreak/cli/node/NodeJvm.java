@@ -48,6 +48,11 @@ public final class NodeJvm {
           "-XX:CompileCommand=inline,dev.daybreak.engine.block.Cells::*Each",
           // The JDK's cipher, which reads a store over HTTPS, is 30 times slower until optimised.
           "-XX:CompileCommand=CompileThresholdScaling,com.sun.crypto.provider.*::*,0.01",
+          // Only their optimised code has the processor's instructions, so they pass the queue.
+          "-XX:CompileCommand=CompileThresholdScaling,com.sun.crypto.provider.GHASH::update,0.00001",
+          "-XX:CompileCommand=CompileThresholdScaling,com.sun.crypto.provider.CounterMode::crypt,0.00001",
+          "-XX:CompileCommand=BackgroundCompilation,com.sun.crypto.provider.GHASH::update,false",
+          "-XX:CompileCommand=BackgroundCompilation,com.sun.crypto.provider.CounterMode::crypt,false",
           "-XX:Tier3InvocationThreshold=1000",
           "-XX:Tier3MinInvocationThreshold=10",
           "-XX:Tier3CompileThreshold=5000",

@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 
 /** The jobs that each worker had under the last leader, until it has reported or been given up. */
 final class InheritedHolders {
@@ -37,7 +36,7 @@ final class InheritedHolders {
 
   /** They stay in the log, since this leader may not last until it knows of them. */
   Map<String, Long> awaitedOf(String job) {
-    Map<String, Long> workers = new TreeMap<>();
+    Map<String, Long> workers = new HashMap<>();
     awaited.forEach(
         (worker, jobs) -> {
           if (jobs.get(job) instanceof Long incarnation) {
