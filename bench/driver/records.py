@@ -75,6 +75,8 @@ def line(record: Json) -> str:
         parts.append(f"disk out {written:.1f} GB, in {read:.1f} GB in {used['disk_reads']} reads, peak {peak:.1f} GB")
     if (account := record["details"].get("account")) and "peer_requests" in account:
         parts.append(f"{account['peer_requests']} requests for {account['peer_blocks']} blocks")
+    if account and "leader_bytes" in account:
+        parts.append(f"leader {account['leader_bytes'] / 1e6:.0f} MB")
     if "false_silences" in record:
         parts.append(f"{record['false_silences']} false silences")
     if slot_s := record["details"].get("slot_s"):

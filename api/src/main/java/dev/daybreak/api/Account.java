@@ -15,6 +15,7 @@ import dev.daybreak.plan.Use;
  * @param storeWaitS of running tasks, for reads and uploads
  * @param peerRequests messages that asked other workers for something
  * @param peerBlocks received from other workers
+ * @param leaderBytes between the leader and the workers, both ways. Only the pool has any
  */
 public record Account(
     double cpuS,
@@ -28,11 +29,16 @@ public record Account(
     double slotWaitS,
     double storeWaitS,
     @JsonSetter(nulls = Nulls.AS_EMPTY) long peerRequests,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) long peerBlocks) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) long peerBlocks,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) long leaderBytes) {
 
   public static final Account NONE = of(Use.NONE);
 
   public static Account of(Use use) {
+    return of(use, 0);
+  }
+
+  public static Account of(Use use, long leaderBytes) {
     return new Account(
         seconds(use.cpuMicros()),
         use.storeReadBytes(),
@@ -45,7 +51,8 @@ public record Account(
         seconds(use.slotWaitMicros()),
         seconds(use.storeWaitMicros()),
         use.peerRequests(),
-        use.peerBlocks());
+        use.peerBlocks(),
+        leaderBytes);
   }
 
   public Account plus(Account other) {
@@ -70,7 +77,8 @@ public record Account(
         seconds(1e6 * (slotWaitS + sign * other.slotWaitS)),
         seconds(1e6 * (storeWaitS + sign * other.storeWaitS)),
         peerRequests + sign * other.peerRequests,
-        peerBlocks + sign * other.peerBlocks);
+        peerBlocks + sign * other.peerBlocks,
+        leaderBytes + sign * other.leaderBytes);
   }
 
   /** To the millisecond. */

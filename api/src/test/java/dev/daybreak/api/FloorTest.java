@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class FloorTest {
   private static final long MB = 1_000_000;
   private static final Account USED =
-      new Account(80, 400 * MB, 200 * MB, 600 * MB, 100 * MB, 300 * MB, 4000, 0, 0, 0, 0, 0);
+      new Account(80, 400 * MB, 200 * MB, 600 * MB, 100 * MB, 300 * MB, 4000, 0, 0, 0, 0, 0, 0);
 
   @Test
   void theSlowestResourceWithAKnownRateSetsIt() {

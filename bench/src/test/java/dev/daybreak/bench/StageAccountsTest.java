@@ -72,6 +72,7 @@ class StageAccountsTest {
       assertThat(sum(all, Account::peerBytes)).isBetween(runBytes / 4, 2 * runBytes);
       assertThat(all.get(1).peerRequests()).isPositive();
       assertThat(all.get(1).peerBlocks()).isPositive();
+      assertThat(cluster.client().pool().account().leaderBytes()).isPositive();
       assertThat(sum(all, Account::storeWrittenBytes))
           .isGreaterThanOrEqualTo(Files.size(folder.resolve("q.parquet")));
       assertThat(total.storeReadBytes()).isGreaterThanOrEqualTo(sum(all, Account::storeReadBytes));

@@ -187,12 +187,16 @@ public final class Leadership {
     LOG.info("Leading, with {} unfinished jobs.", log.unfinished());
     bindOperator(log.settings());
     List<Object> taken = new ArrayList<>();
+    long counted = linkBytes();
     while (stop.get() == null) {
       long patience = questions.isEmpty() ? TICK_MILLIS : 0;
       Optional.ofNullable(inbox.poll(patience, TimeUnit.MILLISECONDS)).ifPresent(taken::add);
       stepping.expectWithin(STEP_WITHIN);
       long began = System.nanoTime();
       inbox.drainTo(taken);
+      var carried = new Input.Carried(linkBytes() - counted);
+      counted += carried.bytes();
+      taken.add(carried);
       WorkerLinks.Sender sender = tools.links().sender();
       core.step(now(), only(Input.class, taken)).forEach(effect -> perform(effect, sender));
       long until = System.nanoTime() + QUESTIONS_SLICE_NANOS;
@@ -201,6 +205,10 @@ public final class Leadership {
       taken.clear();
       busyNanos.addAndGet(System.nanoTime() - began);
     }
+  }
+
+  private long linkBytes() {
+    return traffic().sentBytes() + traffic().receivedBytes();
   }
 
   /** Ties a token that 0.2.0 set to these credentials, so that it ends with them. */

@@ -30,4 +30,7 @@ public sealed interface Input {
   record Witnessed(long version) implements Input {}
 
   record CallDone(BlockingCall call, BlockingCall.Result result) implements Input {}
+
+  /** The links to workers have carried so much more, both ways. */
+  record Carried(long bytes) implements Input {}
 }

@@ -229,6 +229,7 @@ public final class LeaderCore {
           outbox.add(new Outbox.Proposal(changes, request, precondition));
       case Input.CancelAsked(long request, String job, String reason, Precondition precondition) ->
           cancel(job, reason, request, precondition);
+      case Input.Carried(long bytes) -> pool.carried(bytes);
       case Input.Appended() -> outbox.committed().forEach(this::apply);
       case Input.Witnessed(long version) -> witnessed(version);
       case Input.CallDone(BlockingCall.Size size, var result) ->

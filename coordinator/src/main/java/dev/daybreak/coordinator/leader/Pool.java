@@ -62,6 +62,7 @@ final class Pool {
 
   private boolean tallyOwed;
   private long movedBytes;
+  private long linkBytes;
   private double shownIdleS;
 
   Pool(String leader, long epoch, Tuning tuning, Rates rates, JobLog log, Moment now) {
@@ -92,6 +93,10 @@ final class Pool {
     if (event instanceof Event.Received(_, ToLeader.Heartbeat heartbeat)) {
       movedBytes += heartbeat.movedBytes();
     }
+  }
+
+  void carried(long bytes) {
+    linkBytes += bytes;
   }
 
   Rates rates() {
@@ -270,7 +275,8 @@ final class Pool {
         List.of(),
         handoff,
         inherited.movedBytes() + movedBytes,
-        requireNonNullElse(inherited.account(), Account.NONE).plus(Account.of(view.use())),
+        requireNonNullElse(inherited.account(), Account.NONE)
+            .plus(Account.of(view.use(), linkBytes)),
         new TreeMap<>(teamSlotS));
   }
 

@@ -181,7 +181,7 @@ class StoredTest {
   void aSavedLedgerStillMeansTheSame() throws IOException {
     var job =
         new Submission("", Map.of(), Map.of(), "/o.csv", false, "a", null, null, null, List.of());
-    var account = new Account(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 0, 0);
+    var account = new Account(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 0, 0, 0);
     var time = new SlotSeconds(1, 2, 3, 4, 0);
     var cost = new PoolEvent.Cost("j", "n", 2, 1.5);
     var night = new LeaderHandoff.Night(1, List.of(new LeaderHandoff.Standing("a", -2, 3)));
@@ -227,7 +227,7 @@ class StoredTest {
 
   @Test
   void aSavedAccountStillMeansTheSame() throws IOException {
-    var account = new Account(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 0, 0);
+    var account = new Account(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 0, 0, 0);
     var floor = new Floor(2, Floor.Resource.LINK, 1, 2.0, null, 0.5);
     var stage =
         new StageProfile(
@@ -412,7 +412,7 @@ class StoredTest {
     var conditions = new Ending.Conditions(8, 1.5, Map.of("t", 7L));
     var ending =
         new Ending(JobState.SUCCEEDED, null, null, AT, 2, 2, SlotSeconds.NONE, blob, conditions);
-    var account = new Account(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12);
+    var account = new Account(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 0);
     var batch =
         new Batch(
             7,
