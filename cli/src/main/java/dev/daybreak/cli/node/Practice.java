@@ -41,7 +41,7 @@ public final class Practice {
   private static final List<Integer> POOLS = List.of(8, 2, 32, 1, 8);
 
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
-  private static final int QUIET_LOOKS = 3;
+  private static final int QUIET_LOOKS = 10;
   private static final int MOST_BUSY_LOOKS = 80;
 
   private final Path folder;
@@ -79,7 +79,8 @@ public final class Practice {
     int done = 0;
     deleteFolder();
     try (ObjectStores store = ObjectStores.fromEnvironment()) {
-      awaitQuiet();
+      // A worker that joins a busy pool has its first task within this wait.
+      awaitQuiet(0);
       Files.createDirectories(folder);
       Map<String, TableSpec> tables = new HashMap<>();
       for (String sql : statementsIn("practice-tables.sql")) {
@@ -112,11 +113,11 @@ public final class Practice {
         usual.environment(),
         folder,
         usual.catalog(),
-        _ -> awaitQuiet());
+        _ -> awaitQuiet(QUIET_LOOKS));
   }
 
-  private void awaitQuiet() {
-    for (int quiet = QUIET_LOOKS; ; LockSupport.parkNanos(LOOK_EVERY.toNanos())) {
+  private void awaitQuiet(int quietLooks) {
+    for (int quiet = quietLooks; ; LockSupport.parkNanos(LOOK_EVERY.toNanos())) {
       quiet = busy.getAsBoolean() ? 0 : quiet + 1;
       if (quiet > QUIET_LOOKS) {
         return;
