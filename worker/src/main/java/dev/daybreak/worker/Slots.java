@@ -17,6 +17,10 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,11 +41,13 @@ final class Slots implements AutoCloseable {
   private final Lease lease;
   private final SlotGate gate;
   private final ExecutorService threads;
+  private final ThreadPoolExecutor foldThreads;
   private final Folds folds;
   private final Map<Long, SlotGroup> running = new ConcurrentHashMap<>();
 
   Slots(
       int count,
+      int nice,
       MemoryPool memory,
       FileStore store,
       Computation computation,
@@ -56,10 +62,19 @@ final class Slots implements AutoCloseable {
     this.lease = lease;
     this.events = events;
     gate = new SlotGate(count);
-    threads =
-        Executors.newCachedThreadPool(
-            Thread.ofPlatform().name("slot-", 0).stackSize(STACK_BYTES).daemon().factory());
-    folds = new Folds(memory, store, threads, events);
+    threads = Executors.newCachedThreadPool(Niceness.lowered(nice, named("slot-")));
+    // Any worker can run a scan, but only its owner a fold. So folds are not nice, and their
+    // threads
+    // start now: one that a slot's thread started would inherit its niceness.
+    foldThreads =
+        new ThreadPoolExecutor(
+            count, count, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), named("fold-"));
+    foldThreads.prestartAllCoreThreads();
+    folds = new Folds(memory, store, foldThreads, events);
+  }
+
+  private static ThreadFactory named(String prefix) {
+    return Thread.ofPlatform().name(prefix, 0).stackSize(STACK_BYTES).daemon().factory();
   }
 
   void fold(Command.Fold fold) {
@@ -115,6 +130,7 @@ final class Slots implements AutoCloseable {
     running.keySet().forEach(this::cancel);
     folds.cancelAll();
     threads.close();
+    foldThreads.close();
   }
 
   private TaskInputs openInputs(Command.Start start) {

@@ -106,7 +106,16 @@ public final class Worker implements AutoCloseable {
             config.poolBytes() / POOL_BYTES_PER_CONNECTION, LEAST_CONNECTIONS, MOST_CONNECTIONS);
     peers = new PeerClient(self, config.credentials(), store, broadcasts, connections, host::post);
     closers.push(peers::close);
-    slots = new Slots(config.slots(), memory, store, computation, lease, host::post, this::fail);
+    slots =
+        new Slots(
+            config.slots(),
+            config.slotNice(),
+            memory,
+            store,
+            computation,
+            lease,
+            host::post,
+            this::fail);
     closers.push(slots::close);
     memoryWatch =
         new MemoryWatch(config.memoryBytes(), MemoryWatch::processBytes, slots::isBusy, host::post);

@@ -43,6 +43,9 @@ public record WorkerConfig(
     long diskBytes) {
   private static final int MAX_SLOTS = 1024;
 
+  /** Such a thread gets a tenth of what another does, while both want one core. */
+  private static final int SLOT_NICE = 10;
+
   public WorkerConfig {
     if (slots < 1 || slots > MAX_SLOTS) {
       throw new JobException(
@@ -56,17 +59,29 @@ public record WorkerConfig(
     coordinators = List.copyOf(coordinators);
   }
 
-  /**
-   * On loopback, a byte is moved sooner than it is compressed. The property {@code
-   * daybreak.distantPeers} has blocks written as for other machines even there. It gains nothing
-   * but to train or profile that code. See journal/dense-blocks.md.
-   */
+  /** On loopback, a byte is moved sooner than it is compressed. */
   double sentByteNanos() {
-    InetAddress address = bind.getAddress();
-    return address != null
-            && address.isLoopbackAddress()
-            && !Boolean.getBoolean("daybreak.distantPeers")
-        ? 0
-        : MemoryPool.NETWORK_BYTE_NANOS;
+    return hasDistantPeers() ? MemoryPool.NETWORK_BYTE_NANOS : 0;
+  }
+
+  /**
+   * How far tasks stand behind the threads that serve and fetch, for which the whole pool may be
+   * waiting. A worker on loopback shares its machine, and would also stand behind all else there.
+   * The property {@code daybreak.slotNice} sets it. See journal/slow-machines.md.
+   */
+  int slotNice() {
+    return Integer.getInteger("daybreak.slotNice", isOnLoopback() ? 0 : SLOT_NICE);
+  }
+
+  /**
+   * The property {@code daybreak.distantPeers} has blocks written as for other machines even on
+   * loopback. It gains nothing but to train or profile that code. See journal/dense-blocks.md.
+   */
+  private boolean hasDistantPeers() {
+    return !isOnLoopback() || Boolean.getBoolean("daybreak.distantPeers");
+  }
+
+  private boolean isOnLoopback() {
+    return bind.getAddress() instanceof InetAddress address && address.isLoopbackAddress();
   }
 }
