@@ -104,12 +104,23 @@ So waits cost 12 s, nearly all after the month's gather.
 |---|---|
 | Late stages of 64 to 158 splits took two to three times their CPU in slot time, on a pool that was half idle. Width counted slots, and a worker was filled before the next was asked | Whole cores are handed out first, the fastest first, and width counts cores |
 | A stage of 1.2 slot-seconds took 3.7 s, though no task of it waited long on a worker. Its job's 22 such stages together were near the limit for a brief one | A stage of under a tenth of its job's rest is brief too, and brief tasks pause others |
-| Tasks waited 12,400 s for input in all, and held their places in the queues meanwhile. Short jobs' splits were handed to their owners up to 3.6 s late | A slot that is empty, or that an urgent task could take, gets a split whose input is there |
+| Tasks waited 12,400 s for input in all, and held their places in the queues meanwhile. Short jobs' splits were handed to their owners up to 3.6 s late | An urgent job's split goes to the worker that has its input, whenever it would get a slot there at once |
 | Four workers were about four times as slow as the rest, and ran the last task of many stages | They get none of a stage's last splits but their own (`SlowWorkers`) |
 | Readers fetched 24 GB of gathered rows, a fifth of all bytes between peers, and stolen splits often ended last. Sharing a core had made each look worth moving | A split's time is taken as on a core of its own |
 | A small table's scan waited for the size of the other side, at the end of the longest chain | It goes ahead if it is under 5% of that side's work |
 
 None of these has been timed alone. Tests count where the tasks go.
+
+The model's pools have equal machines and a core for each slot, so it can show only what the rules cost. Its nights stayed within 2%, but for the one with tight memory and capped disks:
+
+| Median of 25 seeds | s |
+|---|--:|
+| None of the rules | 38.7 |
+| All, with any job's local splits filling stalled slots (d95f377d) | 43.0 |
+| With only urgent jobs' (kept) | 40.2 |
+| That, and brief tasks pause none | 39.0 |
+
+There slots stall behind disks, and a local split adds to their reads. Pausing was kept, since every aggregate over a hot exchange now begins with a brief stage.
 
 We first blamed one night's late month scan on jobs that started over. But their abandoned stages had never begun: the jobs reached the scheduler late, and in the next night the scan began at 2.2 s.
 We also misread the bytes in a gather's account as a second move of its input. They are its readers' fetches.

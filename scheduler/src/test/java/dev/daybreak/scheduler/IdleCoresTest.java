@@ -27,27 +27,6 @@ class IdleCoresTest {
   }
 
   @Test
-  void aSlotThatWaitsForPeersRunsASplitWhoseInputIsThere() {
-    Rig rig = new Rig(2, 1);
-    Stage stored = Rig.scan(0, 8);
-    rig.submit("inPlace", stored);
-    rig.submit("fetching", stored);
-    rig.finishAll();
-    rig.tell(Rig.stages("fetching", Rig.shuffle(1, 4, stored)));
-    Stage reader = Rig.stage(1, 8, i -> List.of(new Slice(0, 0, 0, 1, i, i + 1, false, 1 << 30)));
-    rig.tell(Rig.stages("inPlace", reader));
-    rig.finishWhile(task -> task.job().equals("inPlace"));
-    assertThat(rig.tasks).hasSize(4);
-
-    rig.pass(SECOND / 10);
-
-    assertThat(rig.tasks)
-        .filteredOn(task -> task.job().equals("inPlace"))
-        .map(Held::worker)
-        .containsExactlyInAnyOrder("w0", "w1");
-  }
-
-  @Test
   void aShortJobReachesOwnersWhoseQueuesAreFullOfTasksThatWaitForPeers() {
     Rig rig = new Rig(2, 1);
     Stage stored = Rig.scan(0, 8);

@@ -99,15 +99,10 @@ public final class Placement {
 
   /**
    * Gives work that needs no peer to the slots that stand empty while their workers' tasks wait for
-   * the network: scans, and splits whose input lies there.
+   * the network: scans, and urgent jobs' splits whose input lies there.
    */
   public void fillStalledSlots() {
     taskSize.survey();
-    state.jobs.runnable.stream()
-        .limit(Tuning.JOBS_SURVEYED)
-        .flatMap(job -> job.runnable.stream())
-        .filter(this::hasOwners)
-        .forEach(stage -> stage.affinity.refresh(state.pool));
     state.jobs.runnable.stream()
         .takeWhile(job -> job.standing.tier.goesAhead())
         .limit(Tuning.JOBS_SURVEYED)
@@ -119,7 +114,7 @@ public final class Placement {
         Job job = jobs.next();
         while (stalled > 0
             && (!job.crew.isConfined() || job.crew.contains(worker))
-            && tryHandOut(job, worker, stage -> startsAtOnce(stage, worker))) {
+            && tryHandOut(job, worker, stage -> stage.inputs.isEmpty())) {
           stalled--;
         }
       }
@@ -131,7 +126,7 @@ public final class Placement {
     for (StageState stage : List.copyOf(job.runnable)) {
       deal(
           job,
-          stage.affinity.awaitedOwners(),
+          stage.affinity.awaitedOwners(state.pool),
           owner ->
               owner.queue.wouldStart(job.standing.priority, state.now)
                   && startsAtOnce(stage, owner),
@@ -140,7 +135,7 @@ public final class Placement {
   }
 
   private boolean startsAtOnce(StageState stage, Worker worker) {
-    return stage.inputs.isEmpty() || (!worker.queue.isFull() && stage.affinity.hasInputOn(worker));
+    return stage.inputs.isEmpty() || stage.affinity.hasInputOn(worker);
   }
 
   private void byRank(Set<Worker> open, Consumer<Job> action) {

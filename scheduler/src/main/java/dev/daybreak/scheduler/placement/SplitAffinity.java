@@ -92,7 +92,11 @@ public final class SplitAffinity {
   }
 
   /** The workers that have pending splits. */
-  List<Worker> awaitedOwners() {
+  List<Worker> awaitedOwners(Pool pool) {
+    if (!applies()) {
+      return List.of();
+    }
+    refresh(pool);
     return owned.keySet().stream().filter(owner -> next(owner) != Splits.NONE).toList();
   }
 
