@@ -56,6 +56,7 @@ public final class BlockWriter implements AutoCloseable {
   private static final int MAX_PAGE_BYTES = 4096;
 
   private static final long MIN_DICTIONARIES_BYTES = 4 << 20;
+  private static final long MIN_SPARE_BYTES = 1 << 20;
 
   private final List<Type> types;
   private final int buckets;
@@ -63,6 +64,7 @@ public final class BlockWriter implements AutoCloseable {
   private final Shipping shipping;
   private final @Nullable DenseWords dense;
   private final @Nullable ImpliedKeys impliedKeys;
+  private final TaskContext task;
   private final Reservation memory;
   private final long keptBytes;
   private final int[] stringColumns;
@@ -74,6 +76,7 @@ public final class BlockWriter implements AutoCloseable {
   private final PackingChooser chooser;
   private final BlockOutput shape = new BlockOutput();
   private BlockOutput out = new BlockOutput();
+  private List<Symbol> layout = List.of();
   private WaitingRows waiting;
   private long[][] words = {};
   private long[][] wordsOfBlock = {};
@@ -96,6 +99,7 @@ public final class BlockWriter implements AutoCloseable {
     this.types = types;
     this.buckets = buckets;
     this.sink = sink;
+    this.task = task;
     memory = task.newReservation();
     keptBytes = Math.min(task.pool().slotGuaranteeBytes(), 16 << 20);
     stringColumns = IntStream.range(0, types.size()).filter(i -> types.get(i).bytes()).toArray();
@@ -127,17 +131,22 @@ public final class BlockWriter implements AutoCloseable {
     waiting = new WaitingRows(Packing.exact(chooser.overall), buckets, blockRows);
   }
 
-  /** Starts from what the stage's last writer learned of these columns' text. */
-  public void takeOver(List<Symbol> layout, TaskContext task) {
+  /** Starts from what the stage's last writer of these columns left: its symbols and its room. */
+  public void takeOver(List<Symbol> columns) {
+    layout = columns;
     for (int i = 0; i < strings.length; i++) {
       strings[i].compressor.takeOver(layout.get(stringColumns[i]), task);
     }
   }
 
-  /** Leaves what it has learned to the next. No row waits, and none follows. */
-  public void leaveTo(List<Symbol> layout, TaskContext task) {
+  /** Leaves those to the next, after a {@link #takeOver}. No row waits, and none follows. */
+  public void handOver() {
     for (int i = 0; i < strings.length; i++) {
       strings[i].compressor.leaveTo(layout.get(stringColumns[i]), task);
+    }
+    if (waiting.retainedBytes() >= MIN_SPARE_BYTES) {
+      memory.resize(Math.max(0, memory.bytes() - waiting.retainedBytes()));
+      keep(waiting);
     }
   }
 
@@ -356,7 +365,9 @@ public final class BlockWriter implements AutoCloseable {
     int blockRows = waiting.blockRows;
     // The fullest buckets are some deviations above the mean.
     double mean = (double) rowsWritten / buckets;
-    if (blockRows < maxBlockRows && mean + 4 * Math.sqrt(mean) >= blockRows) {
+    if (blockRows < maxBlockRows
+        && mean + 4 * Math.sqrt(mean) >= blockRows
+        && !tryGrowIntoSpare()) {
       int longer = Math.min(maxBlockRows, blockRows * GROWTH);
       while (longer > blockRows && !tryHold(retainedBytes() / blockRows * longer)) {
         longer /= 2;
@@ -364,6 +375,29 @@ public final class BlockWriter implements AutoCloseable {
       }
       waiting = longer > blockRows ? waiting.lengthened(longer) : waiting;
     }
+  }
+
+  /** Thousands of buckets take tens of MB, which each task would clear and the collector copy. */
+  private boolean tryGrowIntoSpare() {
+    WaitingRows spare =
+        layout.isEmpty() ? null : task.takeSpare(layout.getFirst(), WaitingRows.class);
+    if (spare == null) {
+      return false;
+    }
+    boolean suits =
+        waiting.couldGrowInto(spare)
+            && spare.blockRows <= maxBlockRows
+            && tryHold(retainedBytes() + spare.retainedBytes());
+    if (suits) {
+      waiting = waiting.grownInto(spare);
+    } else {
+      keep(spare);
+    }
+    return suits;
+  }
+
+  private void keep(WaitingRows spare) {
+    task.keepSpare(layout.getFirst(), spare, spare.retainedBytes());
   }
 
   /**

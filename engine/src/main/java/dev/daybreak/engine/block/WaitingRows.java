@@ -55,7 +55,22 @@ final class WaitingRows {
 
   /** The same rows, with room for longer blocks. */
   WaitingRows lengthened(int newBlockRows) {
-    WaitingRows longer = new WaitingRows(packing, fills.length, newBlockRows);
+    return movedTo(new WaitingRows(packing, fills.length, newBlockRows));
+  }
+
+  /** Whether another's arrays are just what these rows need for longer blocks. */
+  boolean couldGrowInto(WaitingRows other) {
+    return other.blockRows > blockRows
+        && other.fills.length == fills.length
+        && Arrays.equals(other.cellBytes, cellBytes);
+  }
+
+  /** The same rows in the arrays of another, which is spent. */
+  WaitingRows grownInto(WaitingRows other) {
+    return movedTo(new WaitingRows(packing, fills.length, other.blockRows, other.cells));
+  }
+
+  private WaitingRows movedTo(WaitingRows longer) {
     for (int bucket = 0; bucket < fills.length; bucket++) {
       longer.fills[bucket] = fills[bucket];
       for (int word = 0; word < cells.length; word++) {

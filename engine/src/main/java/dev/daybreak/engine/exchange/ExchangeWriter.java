@@ -152,7 +152,7 @@ public final class ExchangeWriter {
     Shipping shipping = plain ? Shipping.NONE : shipping(sink, layout, firstBucket, task);
     try (var writer =
         new BlockWriter(Columns.types(layout), endBucket - firstBucket, shifted, task, shipping)) {
-      writer.takeOver(layout, task);
+      writer.takeOver(layout);
       for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
         router.route(batch, buckets);
         for (int row = 0; firstBucket > 0 && row < batch.rows(); row++) {
@@ -161,7 +161,7 @@ public final class ExchangeWriter {
         writer.write(batch, buckets);
       }
       writer.flush();
-      writer.leaveTo(layout, task);
+      writer.handOver();
 
       List<StageSummary.Bounds> bounds =
           IntStream.range(0, layout.size()).mapToObj(writer::bounds).toList();

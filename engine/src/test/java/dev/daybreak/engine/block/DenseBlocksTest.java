@@ -29,6 +29,11 @@ class DenseBlocksTest {
   @TempDir Path folder;
   private final SplittableRandom random = new SplittableRandom(5);
 
+  /** A test's writers are those of one stage, and so pass their arrays on. */
+  private final MemoryPool pool = new MemoryPool(1 << 27, 1);
+
+  private final Symbol anySymbol = new Symbol(0, "n", Type.BIGINT);
+
   @Test
   void aKeyLosesItsBucketsBitsAndThoseOfItsPlace() {
     double bits = bitsPerRow(256, 1 << 17, List.of(_ -> (1L << 50) + random.nextLong(1L << 40)));
@@ -48,6 +53,14 @@ class DenseBlocksTest {
     IntToLongFunction key = _ -> random.nextBoolean() ? 1L << 39 : random.nextLong(1L << 40);
     double bits = bitsPerRow(256, 1 << 18, List.of(key));
     assertTrue(bits < (40 - 8) / 2.0, bits + " bits");
+  }
+
+  @Test
+  void noRowOfAnEarlierWriterComesBackFromItsArrays() {
+    for (int bits : new int[] {44, 44, 45, 60, 60, 44}) {
+      bitsPerRow(512, 1 << 16, List.of(_ -> random.nextLong(1L << bits)));
+      assertTrue(pool.cachedBytes() > 0);
+    }
   }
 
   @Test
@@ -125,7 +138,7 @@ class DenseBlocksTest {
         };
     List<Type> types = Collections.nCopies(values.size(), Type.BIGINT);
     KeyHash hash = KeyHash.routing(new int[] {0}, true);
-    try (TaskContext task = new MemoryPool(1 << 26, 1).openTask(folder);
+    try (TaskContext task = pool.openTask(folder);
         var writer =
             new BlockWriter(
                 types,
@@ -133,6 +146,7 @@ class DenseBlocksTest {
                 sink,
                 task,
                 new Shipping(9, Shipping.Words.SORTED, 0, 0, buckets))) {
+      writer.takeOver(Collections.nCopies(types.size(), anySymbol));
       int[] bucketOfRow = new int[Batch.MAX_ROWS];
       for (int from = 0; from < rows; from += Batch.MAX_ROWS) {
         int[] numbers = IntStream.range(from, Math.min(rows, from + Batch.MAX_ROWS)).toArray();
@@ -150,6 +164,8 @@ class DenseBlocksTest {
         writer.write(batch, bucketOfRow);
       }
       writer.flush();
+      writer.handOver();
+      task.passSparesOn("job");
     }
     missing.values().removeIf(count -> count == 0);
     assertEquals(0, missing.size());

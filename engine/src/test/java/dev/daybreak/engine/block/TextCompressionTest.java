@@ -163,7 +163,7 @@ class TextCompressionTest {
         var writer =
             new BlockWriter(
                 List.of(Type.VARCHAR, Type.VARCHAR), 2, sink, task, Shipping.inOrder(byteNanos))) {
-      writer.takeOver(layout, task);
+      writer.takeOver(layout);
       for (int from = 0; from < rows; from += Batch.MAX_ROWS) {
         int count = Math.min(Batch.MAX_ROWS, rows - from);
         StringColumn column = column(from, count, values);
@@ -173,7 +173,7 @@ class TextCompressionTest {
         writer.write(new Batch(count, new Column[] {column, column}), buckets);
       }
       writer.flush();
-      writer.leaveTo(layout, task);
+      writer.handOver();
       task.passSparesOn("job");
     }
     assertEquals(written, read);
