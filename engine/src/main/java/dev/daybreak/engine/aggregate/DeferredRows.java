@@ -23,10 +23,6 @@ final class DeferredRows implements AutoCloseable {
   private static final int PARTITIONS = 64;
   private static final long MAX_BYTES = 96 << 20;
 
-  /** Its table reads states, unlike any other that the aggregation may leave. */
-  private record Spare(GroupTable table) {}
-
-  private final Object owner;
   private final TaskContext task;
   private final Reservation memory;
   private final KeyHash hash;
@@ -48,8 +44,7 @@ final class DeferredRows implements AutoCloseable {
     memory = task.newReservation();
     // By the exchange's own hash, so that the groups then reach it a few buckets at a time.
     hash = KeyHash.routing(merging.keyPositions, task.routesReversibly());
-    owner = shape.owner;
-    table = task.takeSpare(owner, Spare.class, () -> new Spare(new GroupTable(merging))).table;
+    table = new GroupTable(merging);
     decoder = new BlockDecoder(types.size());
     for (int partition = 0; partition < PARTITIONS; partition++) {
       blocks.add(new ArrayDeque<>());
@@ -69,8 +64,7 @@ final class DeferredRows implements AutoCloseable {
     writer.write(states, partitionOfRow);
     rows += states.rows();
     // A partition's table takes several times what its packed rows do.
-    return bytes < MAX_BYTES
-        && memory.tryResize(bytes + Math.max(bytes / 4, table.retainedBytes()));
+    return bytes < MAX_BYTES && memory.tryResize(bytes + bytes / 4);
   }
 
   /** The next combined groups, or null at the end. Nothing is added after the first call. */
@@ -104,11 +98,6 @@ final class DeferredRows implements AutoCloseable {
   public void close() {
     writer.close();
     memory.close();
-    if (nextPartition == PARTITIONS) {
-      nextPartition++;
-      table.clear();
-      task.keepSpare(owner, new Spare(table), table.retainedBytes());
-    }
   }
 
   private void keep(int partition, byte[] block) {

@@ -13,7 +13,6 @@ import java.util.List;
  */
 final class TextPages {
   private static final int NONE = -1;
-  private static final int SLAB_BYTES = 1 << 20;
   private static final byte[] NO_SLAB = {};
 
   private final MemoryPool pool;
@@ -91,7 +90,7 @@ final class TextPages {
   /** Forgets all text, and lets go of the pages. */
   void release() {
     for (int page = 0; page < slabOfPage.size(); page++) {
-      if (startOfPage[page] == 0) {
+      if (startOfPage[page] == 0 && slabOfPage.get(page).length == MemoryPool.SLAB_BYTES) {
         pool.keepSlab(slabOfPage.get(page));
       }
     }
@@ -155,9 +154,9 @@ final class TextPages {
   /** Doubles the pages, until a whole slab is less than that. */
   private void addSlab() {
     int pages = slabOfPage.size();
-    int added = Math.clamp(pages, 1, SLAB_BYTES / pageBytes);
+    int added = Math.clamp(pages, 1, MemoryPool.SLAB_BYTES / pageBytes);
     int size = added * pageBytes;
-    byte[] fresh = pool.takeSlab(size);
+    byte[] fresh = size == MemoryPool.SLAB_BYTES ? pool.takeSlab() : new byte[size];
     if (nextPage.length < pages + added) {
       startOfPage = Arrays.copyOf(startOfPage, 2 * pages + added);
       nextPage = Arrays.copyOf(nextPage, 2 * pages + added);

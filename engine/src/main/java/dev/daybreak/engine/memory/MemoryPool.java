@@ -2,16 +2,12 @@ package dev.daybreak.engine.memory;
 
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
-import java.util.NavigableSet;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +23,7 @@ public final class MemoryPool {
   /** Every holder may have this much, so that each operator can always make progress. */
   public static final long ALWAYS_GRANTED_BYTES = 1 << 20;
 
-  /** From 256 KiB to 15 MiB, eight to each doubling. These very objects own the kept slabs. */
-  private static final NavigableSet<Integer> SLAB_SIZES =
-      IntStream.range(0, 6 * 8)
-          .mapToObj(i -> (8 + i % 8) << (15 + i / 8))
-          .collect(Collectors.toCollection(TreeSet::new));
+  public static final int SLAB_BYTES = 1 << 20;
 
   private static final int HELD_PER_FREE_BYTE = 2;
 
@@ -107,23 +99,14 @@ public final class MemoryPool {
     evictUntilFree(capacityBytes);
   }
 
-  /**
-   * An array of at least this length, and at most an eighth more, with any contents. A power of two
-   * is met exactly. The caller reserves its memory.
-   */
-  public byte[] takeSlab(int length) {
-    Integer size = SLAB_SIZES.ceiling(length);
-    if (size == null || length < SLAB_SIZES.first()) {
-      return Heap.newBytes(length);
-    }
-    return slabs.take(size, byte[].class) instanceof byte[] slab ? slab : Heap.newBytes(size);
+  /** An array of {@link #SLAB_BYTES} with any contents. The caller reserves its memory. */
+  public byte[] takeSlab() {
+    return slabs.take(this, byte[].class) instanceof byte[] slab ? slab : Heap.newBytes(SLAB_BYTES);
   }
 
   /** Keeps a slab that nothing refers to any more, until the pool wants the memory. */
   public void keepSlab(byte[] slab) {
-    if (SLAB_SIZES.ceiling(slab.length) instanceof Integer size && size == slab.length) {
-      slabs.keep(size, slab, slab.length);
-    }
+    slabs.keep(this, slab, SLAB_BYTES);
   }
 
   /** A reservation that belongs to no task, and so has no guarantee. */

@@ -15,7 +15,6 @@ import dev.daybreak.storage.parquet.page.Pages;
 import dev.daybreak.storage.parquet.page.Storage;
 import dev.daybreak.storage.parquet.page.Windows;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Opens the chunks of one column or leaf, through buffers that each takes over from the last. */
 final class ChunkPages {
@@ -23,10 +22,9 @@ final class ChunkPages {
   private final TaskContext task;
   private final Windows windows;
   private final Buffer window;
-  private final Buffer decompressed;
+  final Buffer decompressed;
   private final Buffer transcoded;
   private final Buffer dictionaryText;
-  private @Nullable FetchedArray claimed;
 
   ChunkPages(ScanContext scan) {
     shelf = scan.shelf();
@@ -38,20 +36,7 @@ final class ChunkPages {
     dictionaryText = Buffer.neverOverwritten(scan.buffers());
   }
 
-  /** Starts with the array of pages that an earlier scan left, since clearing one takes long. */
-  void takeOver(Object owner) {
-    decompressed.takeOver(owner, task);
-  }
-
-  /** Leaves its arrays to later scans. No page is read any more. */
-  void leaveTo(Object owner) {
-    decompressed.leaveTo(owner, task);
-    releaseChunk();
-  }
-
-  /** The pages of the chunk before are not read any more. */
   Pages open(FileColumn column, Levels levels, Footer.Chunk chunk, Footer footer, GroupPlan plan) {
-    releaseChunk();
     Bytes file = footer.wholeFile();
     // Another job may read it as text or as exact times, and would trust its dictionary's checks.
     boolean unchecked =
@@ -62,27 +47,18 @@ final class ChunkPages {
         file != null
             ? new Held.Stored(
                 new Bytes(
-                    file.array(), (int) chunk.offset(), (int) (chunk.offset() + chunk.length())),
-                null)
+                    file.array(), (int) chunk.offset(), (int) (chunk.offset() + chunk.length())))
             : shelf.take(plan.file(), chunk, loader, task);
     if (held instanceof Held.Loaded(var loaded)) {
       return loaded.pages();
     }
-    claimed = held instanceof Held.Stored stored ? stored.array() : null;
     ChunkInput input =
-        held instanceof Held.Stored(var bytes, var _)
+        held instanceof Held.Stored(var bytes)
             ? ChunkInput.of(bytes)
             : ChunkInput.streaming(
                 shelf.store(), plan.file(), chunk.offset(), chunk.length(), window, windows);
     return new PageReader(
         column, levels, chunk.codec(), input, () -> decompressed, () -> transcoded, dictionaryText);
-  }
-
-  private void releaseChunk() {
-    if (claimed != null) {
-      claimed.release();
-      claimed = null;
-    }
   }
 
   private LoadedChunk load(FileColumn column, Levels levels, Footer.Chunk chunk, Bytes bytes) {

@@ -1,6 +1,7 @@
 package dev.daybreak.storage.parquet;
 
 import dev.daybreak.engine.memory.CacheEntry;
+import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.engine.memory.MemoryPool;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.ErrorCode;
@@ -43,8 +44,7 @@ public final class ChunkShelf {
 
   /** What a scan gets for a chunk. */
   sealed interface Held {
-    /** The scan has a claim on the array, if there is one. */
-    record Stored(Bytes bytes, @Nullable FetchedArray array) implements Held {}
+    record Stored(Bytes bytes) implements Held {}
 
     record Loaded(LoadedChunk chunk) implements Held {}
 
@@ -56,9 +56,6 @@ public final class ChunkShelf {
     final Key key;
     volatile CompletableFuture<Held> content = new CompletableFuture<>();
     volatile @Nullable CacheEntry entry;
-
-    /** Whether a scan has taken over its claim on its array. Guarded by the slot. */
-    boolean taken;
 
     Slot(Key key) {
       this.key = key;
@@ -152,13 +149,12 @@ public final class ChunkShelf {
 
   private void read(List<Slot> run, int length) {
     Key first = run.getFirst().key;
-    var array = new FetchedArray(length + Buffer.PADDING, run.size(), pool);
-    byte[] bytes = array.bytes;
+    byte[] bytes = Heap.newBytes(length + Buffer.PADDING);
     store.read(first.file.url(), first.file.etag(), first.offset, bytes, 0, length);
     for (Slot slot : run) {
       int start = (int) (slot.key.offset - first.offset);
       slot.content.complete(
-          new Held.Stored(new Bytes(bytes, start, start + (int) slot.key.length), array));
+          new Held.Stored(new Bytes(bytes, start, start + (int) slot.key.length)));
     }
   }
 
@@ -181,16 +177,12 @@ public final class ChunkShelf {
     synchronized (slot) {
       Held held = slot.content.resultNow();
       CacheEntry entry = slot.entry;
-      if (!(held instanceof Held.Stored(var bytes, var array))) {
+      if (!(held instanceof Held.Stored(var bytes))) {
         if (entry != null) {
           entry.touch();
         }
         return held;
       }
-      if (slot.taken && array != null && !array.tryClaim()) {
-        return new Held.Missing();
-      }
-      slot.taken = true;
       if (loader == null
           || jobs.size() < 2
           || !hasSpareMemory()

@@ -46,7 +46,7 @@ final class FlatColumn implements ScannedColumn {
     this.symbol = symbol;
     this.scan = scan;
     pages = new ChunkPages(scan);
-    pages.takeOver(symbol);
+    pages.decompressed.takeOver(symbol, scan.task());
     absent = new Literal.Null(symbol.type());
   }
 
@@ -128,8 +128,9 @@ final class FlatColumn implements ScannedColumn {
         : conversion.apply(values, count);
   }
 
+  /** Leaves its pages' array to the stage's next scan, since clearing a new one takes long. */
   void close() {
-    pages.leaveTo(symbol);
+    pages.decompressed.leaveTo(symbol, scan.task());
   }
 
   private Column constant() {

@@ -189,24 +189,6 @@ class ScannerTest {
     }
   }
 
-  /** Values that are not compressed are read from the very array that was fetched. */
-  @Test
-  void noScanReadsAnArrayThatAnotherFetchHasTakenOver() throws IOException {
-    long rows = 10 * ROWS;
-    try (DuckFiles files = new DuckFiles(folder)) {
-      String query = "SELECT i AS a, -i AS b FROM range(%d) t(i)".formatted(rows);
-      Path file = files.write("4.parquet", query, "ROW_GROUP_SIZE 20480, COMPRESSION uncompressed");
-      store.put(FILE, Files.readAllBytes(file), Condition.ALWAYS);
-    }
-    reading = new Reading(store, TableSpec.of(TABLE)).select("a", "b");
-    for (int jobs = 1; jobs <= 3; jobs++) {
-      Scanner scanner = new Scanner(store, pool, true);
-      int count = jobs;
-      assertThat(IntStream.range(0, 12).parallel().mapToObj(i -> sum(scanner, "job" + i % count)))
-          .containsOnly(rows * (rows - 1) / 2);
-    }
-  }
-
   @Test
   void sharingCanBeTurnedOff() {
     Scanner scanner = new Scanner(store, pool, false);
