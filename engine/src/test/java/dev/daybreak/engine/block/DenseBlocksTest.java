@@ -9,6 +9,7 @@ import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.engine.hash.KeyHash;
 import dev.daybreak.engine.memory.MemoryPool;
 import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -58,7 +59,7 @@ class DenseBlocksTest {
   @Test
   void noRowOfAnEarlierWriterComesBackFromItsArrays() {
     for (int bits : new int[] {44, 44, 45, 60, 60, 44}) {
-      bitsPerRow(512, 1 << 16, List.of(_ -> random.nextLong(1L << bits)));
+      bitsPerRow(512, 1 << 17, List.of(_ -> random.nextLong(1L << bits)));
       assertTrue(pool.cachedBytes() > 0);
     }
   }
