@@ -56,6 +56,8 @@ At a path each try to create has a line of its own, which goes when the store de
 with a random key that the decision holds. After that it is only changed on condition of its ETag, and never made again. So deleting the versions leaves the line, deleting the folder takes the proof, and a deposed leader's
 late list has another key. A job that lived through a cold start before its decision begins none, since it may have forgotten a commit. The list is deleted after the job's end, so a later restore finds no proof either.
 
+It assumes that the store's `If-Match` is atomic, as S3's is. On S3Proxy, two leaders that change the list in one instant could lose a line.
+
 It costs a job that creates its table two small writes, a read and a delete. Logging each try in Raft would cost a round through the log and the witness, and would not survive a restore.
 
 One case stays unknown, rightly: at a path, a creation gets no reply, and a later writer then creates the table. A creation that landed and whose version was deleted leaves the same calls, files and log.
