@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.HashCode;
 import com.google.common.io.MoreFiles;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.plan.stage.Stage;
@@ -152,10 +154,7 @@ class HotBucketsTest {
 
   @Test
   void aCutBucketWithManyGroupsIsSpreadAgainByAllTheKeys() throws IOException {
-    assertThat(
-            run(
-                "SELECT id, max(v) + k AS x FROM hot GROUP BY k, id",
-                SHARED.withSizing(new Sizing(32))))
+    assertThat(run("SELECT id, max(v) + k AS x FROM hot GROUP BY k, id", SHARED))
         .anyMatch(stage -> stage.program().sink() instanceof Sink.Hash by && by.keys().size() == 2);
   }
 
@@ -188,6 +187,28 @@ class HotBucketsTest {
     }
 
     assertThat(files.getLast()).isNotEmpty().isEqualTo(files.getFirst());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k AS id, s + w AS x FROM %s g JOIN owners USING (k)",
+        "SELECT k AS id, s AS x FROM %s g RIGHT JOIN few ON k = w",
+        "SELECT k AS id, s AS x FROM %s g FULL JOIN (SELECT w FROM few ORDER BY w LIMIT 5) ON k = w",
+        "SELECT k AS id, s AS x FROM %s g WHERE NOT EXISTS (SELECT 1 FROM even e WHERE e.k = g.k AND e.v > s)",
+        "SELECT id, s AS x FROM %s g JOIN hot USING (k)",
+        "SELECT k AS id, lag(s) OVER (PARTITION BY k ORDER BY m) AS x FROM %s g",
+        "SELECT k AS id, max(s) AS x FROM %s g GROUP BY ROLLUP (k, m)",
+        "SELECT k AS id, a.s - 2 * b.s AS x FROM %1$s a JOIN %1$s b USING (k)",
+        "SELECT k AS id, max(s) AS x FROM (SELECT k, s FROM %s g UNION ALL SELECT k, min(id) FROM hot GROUP BY k) GROUP BY k",
+        "SELECT k AS id, s AS x FROM %s g ORDER BY s DESC, k, m LIMIT 900"
+      })
+  void whateverFollowsReadsEachGroupOnce(String sql) throws IOException {
+    String groups = "(SELECT k, v % 3 AS m, sum(v) AS s FROM hot GROUP BY ALL)";
+
+    assertThat(run(sql.formatted(groups), SHARED))
+        .flatMap(stage -> Nodes.find(stage.program().root(), Node.Union.class))
+        .anyMatch(Nodes::isParted);
   }
 
   @Test
