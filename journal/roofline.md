@@ -7,7 +7,7 @@ deep has scale 0.3, and totals has 80 million rows into 10 million keys. Those r
 The shared night is all 80 jobs on two real workers. The machine was a 2.1 GHz Intel Emerald Rapids under other load, on which a loop's time varies by a half.
 
 The floors are arithmetic on what a C program measured there: a byte copied through memory costs 0.18 ns, and an independent load 0.7 ns in a core's cache,
-2.6 in the shared one and 6.7 in memory. Loopback TCP costs 0.45 ns a byte. A cycle is taken as 0.35 ns.
+2.6 in the shared one and 6.7 in memory. Loopback TCP costs 0.45 ns a byte. A cycle took 0.39 ns.
 
 ## Shares of the CPU, in percent
 
@@ -42,3 +42,4 @@ Moving bytes is outside these figures, and is about a third of a real pool's CPU
 | Copying a long string into its bucket and out | 53 | 27 | 51% | 75 bytes through memory, twice |
 
 No step has over a third of any workload, and most are at a quarter to a half of their floors. So a quarter less CPU needs a gain in nearly all of them.
+[What was then gained](cheaper-strings.md) takes encoding a URL to about 31% of its floor, and decoding it to 48%.
