@@ -33,6 +33,7 @@ Spark 4.1.4 with Iceberg 1.12 copies on write, with 8 GB. Both had the same four
 | `MERGE` | 182.9 | 30.3 | 28.0 |
 
 That is one run of each. Spark's time leaves out its start, and that of `reference` does not. The pool was built without its start-up caches, and ran at a load of 80 to 100.
+A later run, at a load of 70 to 130, gave Spark 101.8 and 212.6 s, and `reference` 18.6 and 29.6 s, again with the same rows.
 
 ## Conflicts
 

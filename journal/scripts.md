@@ -61,4 +61,10 @@ On a local pool of three coordinators and two workers, all on four cores of a lo
 | A `SELECT` of one small file | 78 ms |
 | An `INSERT` of no rows | 161 ms |
 
-A store with S3's latency adds its round trips for the witness and the commit, which were not measured.
+With the state and the warehouse on MinIO, an `INSERT` of no rows took 0.23 to 0.26 s, and an `ALTER` 0.12 s. When each reply took 50 to 100 ms, they took 2.9 and 1.6 s in one run, so the aim of 0.3 s holds only for a near store.
+A `DELETE` that no file could match took 0.29 and 3.4 s. It now runs no job.
+
+## Under kills
+
+The 25 nightly scripts ran on MinIO beside a script that kept creating, altering, swapping and dropping tables, views and schemas, once in a warehouse and once in a REST catalog.
+In all, 11 leaders and 5 workers were killed. Every script succeeded, and all 30 tables read back with the bytes of `reference`'s, which `NightlyScriptsTest` compares with Spark's on the same input.
