@@ -87,9 +87,9 @@ With 2,000 light workers and 460,000 splits, a new leader spent 5.6 s loading pl
 by reflection (`RecordConstructors`), for messages too. Decoding those splits in a new JVM took 2.3 s against 3.4. Lower compiler thresholds and a larger heap gained nothing.
 A ninth of the loop went on describing the pool, several times in a step, and is now done once.
 
-| Four busy cores for all processes | Before (two runs) | After (one) |
+| Four busy cores for all processes | Before (two runs) | After (two) |
 |---|--:|--:|
-| From the kill until work flows, s | 9.6, 10.9 | 6.2 |
-| The loop in its worst five seconds | 48%, 50% | 48% |
+| From the kill until work flows, s | 9.6, 10.9 | 6.2, 6.4 |
+| The loop in its worst five seconds | 48%, 50% | 48%, 49% |
 
-The second of the old runs had a profiler. Loading is still 3.2 s, and the election about 2.
+The second of the old runs had a profiler. Loading is still 3.2 s, and the election about 2. The loop's worst seconds did not change beyond the noise.

@@ -77,7 +77,9 @@ public final class NodeMain {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> drain(worker, settings.grace())));
         Terminal.note(started);
         if (Boolean.getBoolean(Practice.PROPERTY)) {
-          Practice.inBackground(dir.toAbsolutePath().resolve("practice"), worker::isBusy);
+          // It is deleted, so its name must be none that an operator would use.
+          Path scratch = dir.toAbsolutePath().resolve("daybreak-practice.tmp");
+          Practice.inBackground(scratch, worker::isBusy);
         }
         try {
           worker.awaitClosed();
