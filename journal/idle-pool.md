@@ -122,6 +122,21 @@ The model's pools have equal machines and a core for each slot, so it can show o
 
 There slots stall behind disks, and a local split adds to their reads. Pausing was kept, since every aggregate over a hot exchange now begins with a brief stage.
 
+**On 220 machines the night did not get shorter.** These are single runs, with other changes too, and every answer was right. The second pool was slower: the month's scan took 229 core-seconds against 174.
+
+| The second night | Before | 5f3f1091 |
+|---|--:|--:|
+| Makespan, s | 44.9 | 52.2 |
+| After the month's gather, s | 19.2 | 18.8 |
+| Small jobs' p95, s | 22.1 | 21.9 |
+| Runs of jobs' own stages, GB | 64.5 | 46.8 |
+| From peers, GB | 118 | 101 |
+| Requests, thousands | 612 | 781 |
+
+The further requests are very likely the price of whole cores, which give a narrow stage twice as many holders.
+Nine in ten tasks of a month's aggregate now end within 1 s, and the last after 4 to 9 s. Those are on slow owners, or were taken from one and waited 4 to 5 s for their input.
+Late in the night every job's rest is brief, so the window's sample passed nobody on such an owner, and took 11 s. Slow machines need smaller shares of the gather.
+
 We first blamed one night's late month scan on jobs that started over. But their abandoned stages had never begun: the jobs reached the scheduler late, and in the next night the scan began at 2.2 s.
 We also misread the bytes in a gather's account as a second move of its input. They are its readers' fetches.
 
