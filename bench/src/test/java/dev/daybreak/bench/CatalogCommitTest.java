@@ -288,8 +288,9 @@ class CatalogCommitTest {
     assertThat(rows(name)).containsExactly("1", "2");
   }
 
-  @Test
-  void aViewsNameIsRefusedOrFailsTheJob() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aViewsNameIsRefusedOrFailsTheJob(boolean unanswered) {
     Runnable makeView =
         () ->
             catalog
@@ -302,7 +303,7 @@ class CatalogCommitTest {
     NEXT_COMMIT.set(
         request -> {
           makeView.run();
-          return request.pass();
+          return unanswered ? request.reply(504, "No server") : request.pass();
         });
     assertThat(write(1, Mode.CREATE).errorCode()).isEqualTo("OUTPUT_EXISTS");
     assertThatThrownBy(() -> write(1, Mode.CREATE)).hasMessageContaining("has a view");

@@ -2,6 +2,7 @@ package dev.daybreak.storage.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectInfo;
@@ -50,6 +51,8 @@ final class NewEntry {
    * Makes it under the job's own name, unless that has been noted under this key.
    *
    * @return its UUID; empty if it was made before, and no longer has that name
+   * @throws JobException as {@code OUTPUT_EXISTS} if the job has withdrawn it, so no try can
+   *     publish it
    */
   Optional<String> create(Function<TableIdentifier, RestNames.Entry> creation, UUID key) {
     StoreIo io = job.io();
@@ -62,6 +65,14 @@ final class NewEntry {
     Optional<String> noted = textOf(note);
     Optional<RestNames.Entry> found = names.load(ownName);
     if (noted.isPresent()) {
+      if (found.isEmpty()
+          && textOf(note + WITHDRAWN).isPresent()
+          && names.uuidAt(name).filter(noted.get()::startsWith).isEmpty()) {
+        throw new JobException(
+            ErrorCode.OUTPUT_EXISTS,
+            "Cannot create %s: another writer's table or view took the name first."
+                .formatted(name));
+      }
       return found.filter(entry -> noteOf(entry).equals(noted.get())).map(RestNames.Entry::uuid);
     }
     RestNames.Entry entry = found.isPresent() ? found.get() : creation.apply(ownName);
@@ -89,7 +100,8 @@ final class NewEntry {
         // This may have answered a proxy's second copy of a rename that worked.
         throw new StoreException(StoreException.Kind.GIVEN_UP, String.valueOf(e.getMessage()), e);
       }
-      if (names.load(name).isPresent()) {
+      if (Stream.of(RestNames.Kind.values())
+          .anyMatch(kind -> new RestNames(names.client(), kind).load(name).isPresent())) {
         withdraw();
       }
       throw e;

@@ -375,8 +375,15 @@ public final class TableCommit {
       return new Rejected(e);
     }
     // A creation that a restore has forgotten is made again, like any output that has been removed.
-    home.prepare(
-        current, next, trace, requireNonNullElse(written.creationKey(), NextVersion.uuidOf(job)));
+    try {
+      home.prepare(
+          current, next, trace, requireNonNullElse(written.creationKey(), NextVersion.uuidOf(job)));
+    } catch (JobException e) {
+      if (e.code() != ErrorCode.OUTPUT_EXISTS) {
+        throw e;
+      }
+      return new Rejected(e);
+    }
     // A worker may have found its file in place, after a write that failed to make it durable.
     io.store().syncFolder(io.urlOf(TableOutput.dataFolder(root, job)));
     Optional<String> table =

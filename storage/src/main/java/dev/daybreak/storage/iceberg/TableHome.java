@@ -35,6 +35,8 @@ sealed interface TableHome permits TableFolder, CatalogEntry {
    *
    * @param base null if there is no table
    * @param key of a creation: all tries with one key create a catalog's table at most once
+   * @throws dev.daybreak.plan.JobException as {@code OUTPUT_EXISTS} if the name is lost, also to
+   *     any try that is under way
    */
   void prepare(@Nullable Version base, Next next, JobTrace job, UUID key);
 
