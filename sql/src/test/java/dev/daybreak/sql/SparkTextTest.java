@@ -74,7 +74,7 @@ class SparkTextTest {
       Java => CREATE TEMPORARY FUNCTION f AS 'a.B'
       format csv => CREATE TABLE t (a INT) USING csv
       over files => CREATE EXTERNAL TABLE t (a INT) STORED AS PARQUET LOCATION '/a'
-      DEFAULT => ALTER TABLE t ADD COLUMN a INT DEFAULT 1
+      NOT NULL => ALTER TABLE t ALTER COLUMN a SET NOT NULL
       LOCATION => ALTER TABLE t ADD PARTITION (a = 1) LOCATION '/a'
       Partition by => CREATE TABLE t (a DATE) PARTITIONED BY (weeks(a))
       SHOW => SHOW GRANTS
