@@ -112,6 +112,9 @@ So the cost is moved to where it is free. A worker that has a machine to itself 
 
 What is left is the store's client, the links, and kernels that small rows do not reach.
 
+On 220 machines, one run each on different machines, a worker's JVM then used 8.4 s more in the first night than in the second, against 13.7. **The night was no shorter:** 72 s against 52 warm.
+Its pool stood nearly idle for 9 s at the end of the scans, probably for one store, and many workers were still practising as it began.
+
 A worker with most of its machine's memory never touched its heap first, so its collector did, with all threads stopped. The kernel now fills the heap in the background (`HeapPages`).
 That was not timed by itself, since this machine's pages are long since backed. Nor does a worker start more collector threads than it has cores: eight on one core, over untouched pages, are our guess at
 the one worker that went silent among 30. Three such workers then ran a cold night with no silence, but the old code was not run that way.

@@ -97,10 +97,13 @@ middling job can end up to a minute later than its share would have it.
 533aaa23 also let a wide task cover eight times as many splits, so that a narrow crew could combine more. The one month's scan that we compared, on 16 workers, wrote
 0.6 GB either way, and it was dropped.
 
-## The late start on 220 machines was the bench's
+## The late start on 220 machines
 
-Jobs were accepted after up to 19 s, and the shared night's largest scan began at 6.9 s. We suspected the number of files, but a table has under a thousand. The cause was [the router](one-driver.md#the-router),
+Jobs were accepted after up to 19 s, and the shared night's largest scan began at 6.9 s. We suspected the number of files, but a table has under a thousand. The main cause was [the router](one-driver.md#the-router),
 which sent several listings of each submission to all 22 stores. With that mended, the shared night's jobs were accepted as fast as they came, and that scan began at 2.2 s.
 The private night's 80 jobs, which come over 4 s, were accepted within 8 s, and it took 65.5 s against 87.7. Those are single runs on other machines, with other changes between them.
 
 The footers are what is left, and they grow with the files up to 2,048 a table. The night's bytes from the store are those of 30 workers in proportion, within 1%.
+
+**A leader that has just been elected is far slower.** In a later run the private night followed a failover. Its first task began after about 10 s, most jobs' after 20 to 35 s, and it took 121 s.
+That leader used 141 s of CPU against 69. Its code, its footers and its router's listings were all cold, and it had no profiler, so the cause is not known.
