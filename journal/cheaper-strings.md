@@ -26,14 +26,26 @@ Deep is three of its jobs at scale 0.3, with 8,600 samples before.
 | A slot of a table of strings holds the top of the hash, so a collision loads no entry | 841 and 886 samples | 576 and 665 |
 | Text is copied into buckets by a loop that adds no page | 580 samples of one job | 515 |
 | A copied table's text, and an aggregate's keys, stay a dictionary up to 16,384 strings | Five jobs with 4,800 hubs took 7.4 s of two real workers' slots | 6.3 |
-| A hot bucket has trims of its own, so its key takes no bits | Ten of the night's jobs wrote 947 MB | 934 |
+| A hot bucket has trims of its own, so its key takes no bits | Ten of the night's jobs wrote 947 MB | 934, with the better symbols |
 | A writer takes over the arrays of its stage's last one | A row of totals, in tasks of 1.2 million rows and 8,192 buckets: 26.6 and 23.9 ns | 19.3 and 19.6. Tasks of 4 million gain nothing |
 | A scan does so for its pages | 106 samples of TPC-H's 3,805 | 15 |
 | Snappy's loop is chosen by a sample, with a third for text, and a repeated word is written at once | A comment took 57 ns, a sorted key 9.5, a price 8.4, and a random key 11.2 | 36, 6.0, 7.1 and 10.8 |
 | A bitmap of keys is tested in two passes | 156 samples of TPC-H | 99 |
 | An output's bounds compare first words, and its short strings are copied as words | 363 samples of a night's 13,100 | 286 |
 
-On two real workers all of deep took 76.5 core-seconds before and 65.6 after, in a second run. That build also had other changes of the same hours.
+These are core-seconds of two real workers, beside f699e90d. The newer builds also had other changes of the same hours.
+
+| | First run, before | After | Warm, before | After |
+|---|---|---|---|---|
+| Deep, twice | 100.7, 73.3 | 93.4, 67.2 | 76.5, 57.6 | 65.6, 49.2 |
+| The night at scale 0.5, in 700 MB a worker | 106.0 | 106.2 | 81.9 | 79.3 |
+| TPC-H at scale 2, twice | 29.7, 30.9 | 31.3, 33.1 | 11.2, 11.5 | 11.9, 11.3 |
+
+TPC-H's first run took 6% more both times, for no known reason. Its collector takes about 0.2 s more, perhaps for the arrays that are kept.
+
+On 220 machines the shared scans moved 15.9 bytes a row with hot trims and without. The likely cause is a rising id that shares the key's word: it leaves
+a trim's range within one block, and the whole word is then kept. Fitting that word for every hot block was not tried. In that run scans, gathers and outputs
+all took a fifth to a third more CPU than in the one before, though outputs are mostly zstd. No pair on one machine shows that, so we suspect the machines.
 
 The hubs showed only in the stages of 220 machines. One part of the night has 400, which fitted the old limit of 2,048, and twelve parts have 4,800.
 **A profile of one part misses what grows with the parts.** A job's end also used to drop every other job's spare arrays.
