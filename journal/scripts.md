@@ -62,7 +62,7 @@ On a local pool of three coordinators and two workers, all on four cores of a lo
 | An `INSERT` of no rows | 161 ms |
 
 With the state and the warehouse on MinIO, an `INSERT` of no rows took 0.23 to 0.26 s, and an `ALTER` 0.12 s. When each reply took 50 to 100 ms, they took 2.9 and 1.6 s in one run, so the aim of 0.3 s holds only for a near store.
-A `DELETE` that no file could match took 0.29 and 3.4 s. It now runs no job.
+A `DELETE` that no file could match took 0.29 and 3.4 s. Running no job for it was tried, and lost data: with no receipt, it ran again after a restore, and took rows that had been inserted since. So even a change of nothing commits.
 
 ## Under kills
 

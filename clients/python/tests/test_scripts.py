@@ -160,8 +160,14 @@ def test_one_statement_at_a_time_overwrites_a_directory(cluster: Cluster) -> Non
     cluster.hold_work()
     first = client.submit(f"{export}(5); {export}(2)", dialect="spark")
     until(lambda: client.statements(first.id)[0].state)
-    assert client.wait(client.submit(f"{export}(9)", dialect="spark").id).error_code == "OUTPUT_EXISTS"
+    for rival in export, export.replace("csv", "json"), export.replace("exported'", "exported/k=1'"):
+        assert client.wait(client.submit(f"{rival}(9)", dialect="spark").id).error_code == "OUTPUT_EXISTS"
+    overtaken = client.submit(export.replace("exported'", "other'") + "(1)", dialect="spark")
+    until(lambda: client.statements(overtaken.id)[0].state)
+    (cluster.folder / "other").mkdir(exist_ok=True)
+    (cluster.folder / "other" / "part-00000.json").write_text("{}")
     cluster.release_work()
     client.wait(first.id).check()
+    assert client.wait(overtaken.id).error_code == "OUTPUT_EXISTS"
     assert [each.changed for each in client.statements(first.id)] == [True, True]
     assert (folder / "part-00000.csv").read_text() == "0\n1\n"

@@ -338,4 +338,16 @@ class CatalogFaultsTest {
       assertThat(catalog.locate("lake.t")).isEqualTo(url);
     }
   }
+
+  @Test
+  void onlyOneOfTwoDropsOfAWarehousesTableSucceeds() throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.WAREHOUSE, scratch)) {
+      rig.run("CREATE TABLE lake.t (n INT)");
+      CatalogIntent drop = rig.intent("DROP TABLE lake.t");
+      rig.apply(drop, "first", false);
+      rig.apply(drop, "first", true);
+      assertThatThrownBy(() -> rig.apply(drop, "second", true))
+          .hasMessageContaining("Another writer has dropped");
+    }
+  }
 }

@@ -161,14 +161,12 @@ class RowChangesTest {
     assertThat(files()).hasSize(2).filteredOn(before::contains).hasSize(1);
   }
 
+  /** After a restore it would otherwise run again, and take rows that have come since. */
   @Test
-  void aDeleteThatIsKnownToChangeNothingCommitsNothing() {
+  void aDeleteThatChangesNothingStillLeavesItsReceipt() {
     create(1000, "day");
-    long first = snapshot();
     run("DELETE FROM t WHERE day = 5");
-    assertThat(snapshot()).isEqualTo(first);
-    run("INSERT OVERWRITE t FROM t WHERE false");
-    expectAfter("DELETE FROM t");
+    assertThat(tables.table().properties().get("daybreak.receipts").split(",", -1)).hasSize(2);
   }
 
   @Test

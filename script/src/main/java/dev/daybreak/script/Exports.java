@@ -33,7 +33,8 @@ import java.util.stream.Stream;
  * Binds INSERT OVERWRITE DIRECTORY. No store replaces several files in one step, so the rows are
  * one object, and the folder must have no other that a reader would take for rows.
  */
-record Exports(Binding binding, Statement.Export export) {
+public record Exports(Binding binding, Statement.Export export) {
+  private static final String FILE = "/part-00000.";
   private static final int PROBED_FILES = 100;
 
   /** Readers of a folder pass over names such as {@code _SUCCESS} and {@code .part.crc}. */
@@ -42,14 +43,29 @@ record Exports(Binding binding, Statement.Export export) {
   static String urlOf(Statement.Export export) {
     String folder =
         IcebergUrl.place(IcebergUrl.of(export.folder().replaceFirst("^file:(//)?", "")));
-    return ObjectStores.absolute(folder) + "/part-00000." + export.format();
+    return ObjectStores.absolute(folder) + FILE + export.format();
   }
 
   Bound bind() {
     ObjectStore store = binding.resources().store();
     String url = binding.resources().writable(urlOf(export));
-    String folder = url.substring(0, url.lastIndexOf('/'));
     Outputs.requireRoomFor(store, url);
+    requireAlone(store, url);
+    String replaces = store.head(url).map(ObjectInfo::etag).orElse(null);
+    Query rows =
+        binding.plan(
+            binding.scriptOf(export.query()), new QueryTarget(OutputFormat.PARQUET, null, null));
+    return new Bound.Export(url, replaces, binding.text().at(export, () -> formatted(rows)));
+  }
+
+  /** Whether a job is such a statement's. Only the id of a statement has a hyphen. */
+  public static boolean is(String job, String output) {
+    return job.contains("-") && output.startsWith(FILE, output.lastIndexOf('/'));
+  }
+
+  /** This is checked again before the commit, when the job owns the folder. */
+  public static void requireAlone(ObjectStore store, String url) {
+    String folder = url.substring(0, url.lastIndexOf('/'));
     List<ObjectInfo> files = store.list(folder + "/", PROBED_FILES);
     if (files.size() == PROBED_FILES
         || files.stream()
@@ -63,11 +79,6 @@ record Exports(Binding binding, Statement.Export export) {
           "Cannot overwrite %s: it has other files, and those cannot be replaced in one step. Delete them once, or choose another directory."
               .formatted(folder));
     }
-    String replaces = store.head(url).map(ObjectInfo::etag).orElse(null);
-    Query rows =
-        binding.plan(
-            binding.scriptOf(export.query()), new QueryTarget(OutputFormat.PARQUET, null, null));
-    return new Bound.Export(url, replaces, binding.text().at(export, () -> formatted(rows)));
   }
 
   private Query formatted(Query rows) {

@@ -11,7 +11,6 @@ import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.RowEdit;
-import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.plan.table.Transform;
@@ -51,26 +50,12 @@ record RowChanges(Binding binding) {
         statement.changes().stream()
             .map(change -> binding.text().at(change.table(), () -> look(change.table())))
             .toList();
-    List<Bound.Write> writes =
+    return new Bound.Writes(
         Streams.zip(
                 statement.changes().stream(),
                 targets.stream(),
                 (change, target) -> write(statement, change, target))
-            .filter(write -> !changesNothing(write.query()))
-            .toList();
-    return writes.isEmpty() ? new Bound.SessionChange(binding.session()) : new Bound.Writes(writes);
-  }
-
-  /**
-   * Such as the DELETE of a day that the table does not have yet. It needs no job and no commit.
-   */
-  private static boolean changesNothing(dev.daybreak.plan.Query query) {
-    return query.output() instanceof TableOutput output
-        && output.mode() == TableWrite.Mode.APPEND
-        && output.edit() instanceof RowEdit edit
-        && edit.dropped().isEmpty()
-        && edit.added().isEmpty()
-        && KnownRows.of(query).filter(known -> known.rows().isEmpty()).isPresent();
+            .toList());
   }
 
   private Target look(Name name) {

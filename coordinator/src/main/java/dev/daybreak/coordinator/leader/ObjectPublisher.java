@@ -7,6 +7,7 @@ import dev.daybreak.coordinator.leader.BlockingCall.Doubt;
 import dev.daybreak.coordinator.log.Upload;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.script.Exports;
 import dev.daybreak.storage.source.Partitions;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectInfo;
@@ -80,6 +81,9 @@ final class ObjectPublisher implements Publisher {
       if (publish.doubt() == Doubt.NONE) {
         // No condition guards against a folder of the same name, and one may have come meanwhile.
         Outputs.requireRoomFor(store, publish.url());
+        if (Exports.is(publish.job(), publish.url())) {
+          Exports.requireAlone(store, publish.url());
+        }
       }
     } catch (StoreException e) {
       return new BlockingCall.Unsettled(failed(e), Doubt.NONE, false);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.api.Submission;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.script.Exports;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -174,7 +175,7 @@ public final class JobLog {
     if (submitted.part() instanceof Change.Submitted.Part part) {
       // Its script has been admitted, and the turn that names it is right before it in the log.
       return currentJobsOf(part.script()).contains(submitted.job())
-              && !owners.containsKey(submission.output())
+              && !isFolderInUse(LoggedJob.of(submitted, 0))
           ? Verdict.ACCEPTED
           : Verdict.TOO_LATE;
     }
@@ -200,6 +201,23 @@ public final class JobLog {
                   ofTeam, team, MAX_UNFINISHED_JOBS_OF_TEAM, owners.size(), MAX_UNFINISHED_JOBS));
     }
     return Verdict.ACCEPTED;
+  }
+
+  /** A statement that overwrites a directory owns all of that. */
+  private boolean isFolderInUse(LoggedJob job) {
+    return folderOwnedBy(job) instanceof String folder
+        && owners.values().stream()
+            .map(this::get)
+            .anyMatch(
+                other ->
+                    other.output().startsWith(folder)
+                        || (folderOwnedBy(other) instanceof String theirs
+                            && folder.startsWith(theirs)));
+  }
+
+  private static @Nullable String folderOwnedBy(LoggedJob job) {
+    String url = job.output();
+    return Exports.is(job.id(), url) ? url.substring(0, url.lastIndexOf('/') + 1) : null;
   }
 
   /** The verdict on a submission whose key has been used; null if it has not. */

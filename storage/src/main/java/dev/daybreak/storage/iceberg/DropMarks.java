@@ -11,8 +11,8 @@ import java.util.regex.Pattern;
 import org.apache.iceberg.TableMetadata;
 
 /**
- * What dropped tables have left in a metadata folder: for each an empty file, {@code
- * dropped-NUMBER-UUID}, with the number of its last version.
+ * What dropped tables have left in a metadata folder: for each a file with the id of its job,
+ * {@code dropped-NUMBER-UUID}, with the number of its last version.
  *
  * <p>Invariant: no number is used twice. A new table starts above the marks, so a delete that comes
  * late takes none of its versions, and a version that comes late is not taken for one of them.

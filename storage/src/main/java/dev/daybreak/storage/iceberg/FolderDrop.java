@@ -17,6 +17,9 @@ import org.apache.iceberg.TableMetadata;
 record FolderDrop(StoreIo io, String root, String uuid) {
   void run(Attempt attempt) {
     Races.until(root, () -> io.briefly(root, () -> isGone(attempt)));
+    if (new TableFolder(io, root).isDroppedByAnother(uuid, attempt.job())) {
+      throw Attempt.conflict(root);
+    }
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.daybreak.storage.iceberg;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.plan.ErrorCode;
@@ -165,7 +166,19 @@ final class TableFolder implements TableHome {
   }
 
   void mark(Version last) {
-    io.files().put(io.urlOf(folder + DropMarks.nameFor(last)), new byte[0], Condition.ALWAYS);
+    io.files()
+        .put(
+            io.urlOf(folder + DropMarks.nameFor(last)),
+            last.metadata().property(DropMarks.TOMBSTONE_KEY, "").getBytes(UTF_8),
+            Condition.ALWAYS);
+  }
+
+  /** Whether this table's mark names another job. */
+  boolean isDroppedByAnother(String uuid, String job) {
+    return io.metadataFiles(root).stream()
+        .filter(file -> file.size() > 0 && DropMarks.among(List.of(file)).uuids().contains(uuid))
+        .flatMap(file -> io.store().get(io.urlOf(file.url())).stream())
+        .anyMatch(mark -> !job.equals(new String(mark.bytes(), UTF_8)));
   }
 
   /** Deletes the versions that the last look has found dropped, and the hint of one. */
