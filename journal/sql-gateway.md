@@ -31,18 +31,18 @@ The sources of dbt-spark 1.11.1 and Thrift 0.22 show two true differences.
 
 - Thrift's client sends back the cookie of the last reply whose headers it has read. If the second statement has the cookie of a reply from before the first's end, it is a retry.
 - dbt sleeps for `poll_interval`, in whole seconds, before a retry. So a statement that comes within a second is meant, unless that setting is 0.
-  dbt sleeps as long between polls, so `RetryPause` answers one poll at once and measures it, before the statement runs. It must be 0.5 s longer than the gap was.
+  dbt sleeps as long between polls, so 392c3e7a answered one poll at once and measured the pause, before it ran the statement.
 
-Anything else fails, and says that the first has acted. dbt does not retry a statement that has failed.
+We keep only the cookie. Anything else fails, and says that the first has acted. dbt does not retry a statement that has failed.
 
 | Option | Why not |
 |---|---|
 | The end's cookie proves that the second is meant | A reply that is cut off after its headers leaves the cookie, and dbt retries |
 | No cookie proves a retry, since a proxy's error page wipes it | That page may have answered the second hook itself |
 | The gap alone | With `poll_interval: 0` a retry comes at once |
-| Fail whatever no cookie shows to be a retry | It needs no clock, but projects with a doubled hook, which run on Spark, would always fail |
+| The gap and the measured pause | With `poll_interval: 0`, a torn reply or a 504, and the next poll 0.6 s late, an insert acted twice in three tries of three. A sick proxy brings the loss and the delay together |
 
-The measurement rests on a clock. It would be fooled if `poll_interval` were 0, the loss left no trace in the cookie, and the very next poll were 0.5 s late.
+The price is that a doubled hook, which runs on Spark, is refused over HTTP.
 
 ## How long a poll is held
 
@@ -51,7 +51,7 @@ The first is now held for 4 s, and later ones for a quarter of the statement's a
 
 ## Results
 
-With dbt-core 1.11.7, and dbt-spark 1.11.1 and dbt-adapters 1.24.6 from their source. An empty module stood in for `sqlparams`, which only ODBC uses.
+On ab048bc7, which still measured the pause, with dbt-core 1.11.7, and dbt-spark 1.11.1 and dbt-adapters 1.24.6 from their source. An empty module stood in for `sqlparams`, which only ODBC uses.
 Clients used a follower of a local pool with two workers of two slots, all on four cores of a loaded machine. A proxy gave HTTPS and lost the replies.
 
 | Suite | Result |
@@ -59,7 +59,6 @@ Clients used a follower of a local pool with two workers of two slots, all on fo
 | Two nights of seeds, views, three kinds of incremental model, a snapshot and tests, over the binary port and over HTTPS | 16 of 16 each |
 | Over the binary port, with the leader killed in the second night's `INSERT` | 16 of 16 each |
 | Over HTTPS with the last poll of each new `INSERT` lost, and that again with the leader killed in one | 16 of 16 each. Seven tables had the same counts of rows in all five runs |
-| Two equal hooks, and a seed of two equal batches, over HTTPS | Both act, also with a poll lost. With a reply cut off after its headers the node fails, at a `poll_interval` of 1 or 0 |
 | jaffle-shop-classic, over the binary port, and over HTTPS with polls lost | 28 of 28 each |
 | dbt-spark's functional suite, with the profile `apache_spark` | 76 passed, 3 failed, 71 skipped, in 144 s |
 

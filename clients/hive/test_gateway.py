@@ -179,20 +179,21 @@ def test_only_dbts_repeat_of_an_open_insert_acts_once(pool, transport):
     for _ in range(2):
         end_of(closed := insert(3))
         closed.close()
-    # Two equal hooks.
-    for _ in range(2):
-        end_of(insert(4))
+    # Two equal hooks. Over HTTP the second could be a retry, so it fails.
+    second, times = (TOperationState.ERROR_STATE, 1) if transport == "http" else (TOperationState.FINISHED_STATE, 2)
+    end_of(insert(4))
+    assert end_of(insert(4)) == second
     # A seed's inserts have no comment of their own.
     run(connection, FROM_DBT.replace("model.", "seed.") + "select 1")
     for cursor in insert(5, mark=""), insert(5, mark=""):
         end_of(cursor)
-    for _ in range(2):
-        end_of(insert(6, mark=""))
+    end_of(insert(6, mark=""))
+    assert end_of(insert(6, mark="")) == second
     # Who asks for a result has heard of the end, as in dbt's run_query.
     for _ in range(2):
         end_of(fetched := insert(7))
         fetched.fetchall()
-    expected = [1, 2, 2, 3, 3, 4, 4, 5, 6, 6, 7, 7]
+    expected = [1, 2, 2, 3, 3, *[4] * times, 5, *[6] * times, 7, 7]
     assert [n for (n,) in run(connection, f"SELECT n FROM log_{transport}")] == expected
 
 
@@ -200,10 +201,12 @@ def test_only_dbts_repeat_of_an_open_insert_acts_once(pool, transport):
     ("loss", "cookies", "gap_s", "pause_s", "succeeds", "rows"),
     [
         ("whole", True, 0, 0, True, 1),
-        (None, False, 0, 1.5, True, 2),
         # A retry and a second hook would look the same in each of these.
         ("body", True, 1, 1, False, 1),
         ("body", True, 0, 0, False, 1),
+        ("body", True, 0, 1, False, 1),
+        ("error page", True, 0, 1, False, 1),
+        (None, False, 0, 1.5, False, 1),
         ("error page", True, 1, 1, False, 1),
         ("whole", False, 1, 1, False, 1),
         (None, True, 1, 1, False, 1),

@@ -87,27 +87,28 @@ final class Connection {
   synchronized UUID execute(String sql, Heard heard) {
     Function<StatementRun, Result> work = run -> run.execute(Dbt.withOwnStagingView(sql));
     if (last == null || !operations.containsValue(last)) {
-      return start(sql, null, work);
+      return start(sql, work);
     }
     return switch (Dbt.sendingOf(sql, heard, last)) {
-      case NEW -> start(sql, null, work);
-      case NEW_OR_RETRY -> start(sql, new RetryPause(last.sinceEndWasTold()), work);
-      case RETRY -> {
-        last.stopMeasuring();
-        yield add(last);
-      }
+      case NEW -> start(sql, work);
+      case NEW_OR_RETRY -> start(sql, _ -> refusePossibleRetry());
+      case RETRY -> add(last);
     };
   }
 
+  private static Result refusePossibleRetry() {
+    throw new JobException(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "This statement equals the one before, which has acted. It was not run again, since it may be dbt's retry after a lost reply. If both are meant, make them differ, as by a comment, or use the binary port.");
+  }
+
   /** Starts work that gives rows, in the background. */
-  synchronized UUID start(
-      String sql, @Nullable RetryPause pause, Function<StatementRun, Result> work) {
+  synchronized UUID start(String sql, Function<StatementRun, Result> work) {
     if (closed) {
       throw new JobException(ErrorCode.CANCELLED, "The session is closed.");
     }
     makeRoomFor(1);
-    var operation =
-        new Operation(sql, Dbt.nodeOf(sql, last == null ? null : last.node), pause, this);
+    var operation = new Operation(sql, Dbt.nodeOf(sql, last == null ? null : last.node), this);
     last = operation;
     operation.start(work);
     return add(operation);

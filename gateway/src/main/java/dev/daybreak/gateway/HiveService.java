@@ -229,8 +229,7 @@ final class HiveService implements TCLIService.Iface {
       @Nullable TSessionHandle session, Function<Metadata, Result> question) {
     Connection connection = connections.get(session, login);
     return onceEnded(
-        connection,
-        connection.start("", null, run -> question.apply(new Metadata(run, connection))));
+        connection, connection.start("", run -> question.apply(new Metadata(run, connection))));
   }
 
   private Operation operation(@Nullable TOperationHandle handle) {

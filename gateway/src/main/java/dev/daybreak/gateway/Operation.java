@@ -1,7 +1,5 @@
 package dev.daybreak.gateway;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.daybreak.plan.ErrorCode;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -26,16 +24,14 @@ final class Operation {
   private final Connection connection;
   private final StatementRun run;
   private final CompletableFuture<Cursor> ended = new CompletableFuture<>();
-  private final @Nullable RetryPause pause;
-  private volatile @Nullable Long toldNanos;
+  private volatile boolean told;
   private volatile boolean fetched;
   private volatile boolean timedOut;
 
-  Operation(String sql, @Nullable String node, @Nullable RetryPause pause, Connection connection) {
+  Operation(String sql, @Nullable String node, Connection connection) {
     connection.hold(sql.length());
     this.sql = sql;
     this.node = node;
-    this.pause = pause;
     this.connection = connection;
     run = new StatementRun(connection);
   }
@@ -43,13 +39,7 @@ final class Operation {
   void start(Function<StatementRun, Result> work) {
     var _ =
         ended.completeAsync(
-            () -> {
-              if (pause != null) {
-                pause.awaitProof();
-              }
-              return new Cursor(work.apply(run), connection);
-            },
-            Thread::startVirtualThread);
+            () -> new Cursor(work.apply(run), connection), Thread::startVirtualThread);
   }
 
   void cancelAfter(Duration limit) {
@@ -84,7 +74,7 @@ final class Operation {
     if (!hasEnded()) {
       return TOperationState.RUNNING_STATE;
     }
-    toldNanos = System.nanoTime();
+    told = true;
     if (!(failure() instanceof Failure failure)) {
       return TOperationState.FINISHED_STATE;
     }
@@ -96,27 +86,13 @@ final class Operation {
 
   /** Returns when a poll should be answered. */
   void holdPoll() {
-    if (pause == null || !pause.polled()) {
-      var _ =
-          await(
-              node == null
-                  ? POLL
-                  : Dbt.holdOfPoll(Duration.ofNanos(System.nanoTime() - startNanos)));
-    }
-  }
-
-  void stopMeasuring() {
-    if (pause != null) {
-      pause.giveUp();
-    }
+    var _ =
+        await(
+            node == null ? POLL : Dbt.holdOfPoll(Duration.ofNanos(System.nanoTime() - startNanos)));
   }
 
   boolean endWasTold() {
-    return toldNanos != null;
-  }
-
-  Duration sinceEndWasTold() {
-    return Duration.ofNanos(System.nanoTime() - requireNonNull(toldNanos));
+    return told;
   }
 
   /**
@@ -132,7 +108,6 @@ final class Operation {
 
   /** Waits for its rows, or throws its failure. */
   Cursor rows() {
-    stopMeasuring();
     var _ = ended.handle((_, _) -> true).join();
     fetched = true;
     if (failure() instanceof Failure failure) {
@@ -148,7 +123,6 @@ final class Operation {
   void cancel() {
     if (!hasEnded()) {
       run.cancel();
-      stopMeasuring();
     }
   }
 
