@@ -123,3 +123,11 @@ That stages wait for slow owners is so far a guess from their times. A stage now
 
 **Do the rules that were made for those tails shorten the night and totals on 220 workers, and are they right under faults?** They act on unequal machines, which one machine only imitates.
 The 30 workers then give the efficiency, and the 48 two-core machines the ratio to Comet after the changes to strings and scans.
+
+| On 220, s | First night | Second | Totals | With faults | Private tables |
+|---|--:|--:|--:|--:|--:|
+| 16ade06d, before the rules | 66.0 | 44.9 | 43.3 | | 65.5 |
+| 5f3f1091 | 72.2 | 52.2 | 47.0 | 59.8 | 121.0 |
+
+Every answer was right, and every run was slower. But these were other machines, and the second private night followed a failover: its new leader left the pool idle for 24 s.
+So the 30 and the 48 wait for a more urgent question. **On the same 220 machines, in turns, is the new code slower than 16ade06d?**
