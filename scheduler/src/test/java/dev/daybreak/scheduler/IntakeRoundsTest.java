@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.plan.stage.Program;
 import dev.daybreak.plan.stage.Sink;
+import dev.daybreak.plan.stage.Slice;
+import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.protocol.StageId;
 import dev.daybreak.protocol.ToLeader;
@@ -12,6 +14,7 @@ import dev.daybreak.scheduler.core.Micros;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class IntakeRoundsTest {
@@ -46,6 +49,37 @@ class IntakeRoundsTest {
         .allMatch(task -> task.worker().equals("w" + task.range().start() / 16));
     rig.pass(Micros.SECOND);
     assertThat(rig.sent("w1", ToWorker.Disown.class)).containsExactly(new ToWorker.Disown(SCAN, 1));
+  }
+
+  @Test
+  void idleWorkersTakeOverFromASlowOwnerAtOnce() {
+    assertThat(splitsTakenFromFirstOwner(5)).isPositive();
+  }
+
+  @Test
+  void anOwnerThatIsOnlyALittleSlowKeepsItsSplits() {
+    assertThat(splitsTakenFromFirstOwner(1.5)).isZero();
+  }
+
+  /** Its splits take longer to fetch again than to run, and no time passes. */
+  private long splitsTakenFromFirstOwner(double slowness) {
+    rig.submit("job", scan);
+    scanUpTo(SPLITS);
+    long micros = 300 * Micros.MILLI;
+    List<Split> splits =
+        IntStream.range(0, 64)
+            .mapToObj(i -> new Slice(0, 0, i, i + 1, 0, SPLITS, false, 70_000_000))
+            .map(slice -> new Split(List.of(), List.of(slice), 1, micros, null))
+            .toList();
+    rig.tell(Rig.stages("job", Rig.withSplits(1, splits, 1)));
+    rig.finishWhile(task -> task.range().start() >= 16);
+    for (int i = 0; i < 4; i++) {
+      Rig.Held task = rig.on("w0").getFirst();
+      rig.tasks.remove(task);
+      rig.say(
+          "w0", new ToLeader.TaskFinished(task.order().task(), (long) (slowness * micros), 0, 1));
+    }
+    return rig.tasks.size() - rig.on("w0").size();
   }
 
   @Test

@@ -105,8 +105,9 @@ final class OwnedSplits {
     }
     // Sharing a core slows sending as much as it slows the task.
     return stage.inputs.isEmpty()
-        || stage.micros(stage.splits.cost(split)) / Math.max(1, stage.crowding.rate(1, 1))
-            >= Tuning.FAR * moveMicros(stage, split);
+        || (stage.pace.tasks() >= Tuning.SAMPLES
+            && stage.micros(stage.splits.cost(split)) / Math.max(1, stage.crowding.rate(1, 1))
+                >= Tuning.FAR * moveMicros(stage, split));
   }
 
   /** A gather with no intake fetches as much anywhere, so it waits only as long as it would run. */
@@ -117,12 +118,13 @@ final class OwnedSplits {
   }
 
   private int anothers(StageState stage, double waitedMicros, boolean idle) {
-    int split = stage.affinity.lastOfBusiest(this::backlogMicros);
+    int split = stage.affinity.lastOfBusiest(owner -> weighedBacklogMicros(stage, owner));
     if (split == Splits.NONE || !(stage.affinity.owner(split) instanceof Worker owner)) {
       return Splits.NONE;
     }
-    boolean byBacklog = idle && relievesOwner(stage, split);
-    double waitMicros = Math.max(waitedMicros, byBacklog ? backlogMicros(owner) / owner.slots : 0);
+    boolean byBacklog = idle && (isSlowOwner(stage, owner) || relievesOwner(stage, split));
+    double waitMicros =
+        Math.max(waitedMicros, byBacklog ? weighedBacklogMicros(stage, owner) / owner.slots : 0);
     if (!outweighsMove(waitMicros, stage, split)) {
       return Splits.NONE;
     }
@@ -143,5 +145,20 @@ final class OwnedSplits {
               });
     }
     return (double) worker.activeMicros + backlogs.getOrDefault(worker, 0.0);
+  }
+
+  /** The worker's backlog, at its own speed if it is a slow owner of the stage's input. */
+  private double weighedBacklogMicros(StageState stage, Worker worker) {
+    return backlogMicros(worker) * (isSlowOwner(stage, worker) ? worker.slowness.factor() : 1);
+  }
+
+  /**
+   * The producers still hold what an owner has taken in, so its splits move at no cost to it. A
+   * slow holder would have to send them. Slowness within the margin is mostly chance.
+   */
+  private static boolean isSlowOwner(StageState stage, Worker worker) {
+    return worker.slowness.factor() > Tuning.MARGIN
+        && stage.affinity.next(worker) != Splits.NONE
+        && OwnerSeats.ownerOf(stage, stage.affinity.next(worker)) == worker;
   }
 }
