@@ -34,9 +34,15 @@ Spark looks a view's names up each time it is used, and we do so once. The two d
 
 `${name}` is filled in two passes. With one, `SET a=${p}` would turn a parameter into the script's own text, which may hold clauses.
 
+## Queries that read themselves
+
+Writing out Spark's 100 levels would make every plan 100 times as large. So `Node.Recursion` keeps one step, and the stager copies it while the last level has rows.
+A hundred levels of one row took 7 s on a busy local pool. A tree of 4 million rows and 22 levels took 9 s, and gave the same answer when the leader and a worker were killed.
+
 ## What parses
 
 Of the 552 statements in `hql/` of wikimedia/analytics-refinery, with their variables filled from their usage comments or with stand-ins, 551 parse. The other lacks a comma.
+Of those, 223 were then refused by name: 163 for tables over files or in text formats, and 60 for `INSERT OVERWRITE DIRECTORY`. Another 63 need Java code or a view over files.
 
 All 25 scripts of a trial night parse. Their 33 queries ran on a local pool of two workers, with each `CREATE TABLE AS` as a job with an Iceberg output.
 The 13 scripts that need no other change of a table gave Spark's names, types and rows.

@@ -27,20 +27,54 @@ The functions were written first, and then compared with Spark 4.1.4 on 11,974 e
 Constants have one row, which hid two bugs that queries over a small table then showed. A reduction took its start from another row after a null array,
 and `collect_set` over a window kept duplicates. A new kernel that has state needs a query as well.
 
+## What many rows found
+
+`SparkRandomQueriesTest` draws joins, aggregates, windows, subqueries and set operations over 2,500 rows, in three sessions. Of the first 1,800, 1,770 agreed,
+23 failed in Spark (the first 300 had a `>>` that it misreads there), 4 differed in ties that the grammar has since lost, and 3 showed the first row below.
+Queries that were aimed at how Spark computes found the others, for far less work. All are mended.
+
+| Our guess | Spark |
+|---|---|
+| `timestampadd(HOUR, 48, t)` follows the clock, as `INTERVAL 48 HOURS` does | It is elapsed time, and so are the hours of a `sequence` |
+| The mean of a decimal is exact | Up to 11 digits it is two divisions of doubles, so a last 5 may round down |
+| 0.07 of 100 rows is the seventh | The product is rounded up, to the eighth |
+| A `CASE` can choose between intervals of months as between any values | Our form of them is no value, and gave a wrong date |
+| `regexp_instr` counts as Java does, and `initcap` changes one character | Code points count, and `ß` becomes `Ss` |
+
+Still different: `-0.0`, the exact `approx_count_distinct`, NaN in `collect_set` and `percentile_approx`, and the names of 142 of 991 queries' columns without an alias.
+
 ## Spark's own examples
 
-Spark 4.1.4's jars have 1,115 example queries for its functions.
+Spark 4.1.4's jars have 1,108 example queries for scalar, aggregate and window functions. At `f23b263b`, before `VARIANT`, 889 were right (80.2%).
 
 | Outcome | Examples |
 |---|--:|
-| The same types and text, or both fail | 879 |
-| The same but for last digits (5), the clock (5) or a tie that Spark leaves open (1) | 11 |
-| Only Spark fails, on a bad escape in `LIKE` | 2 |
-| Refused: mostly sketches, `VARIANT`, `TIME`, encryption and stored intervals of months | 223 |
+| The same types and text | 875 |
+| The same but for last digits (8), the clock (5) or a tie that Spark leaves open (1) | 14 |
+| Both fail | 34 |
+| Only Spark fails, on `>>` within the query that prints the answer | 4 |
+| Refused: mostly sketches, `VARIANT`, random values and stored intervals of months | 181 |
+
+## Nested files, fuzzing and sizes
+
+- Forty random columns, up to four deep and with 127 leaves, were read rightly from six files: two each of pyarrow, DuckDB and Spark, one of those in Hive's old layout.
+  The three read Daybreak's copy rightly. No file came from Hive itself.
+- Four minutes of `storage/fuzz`, whose seeds have nested columns, tried 38,905 inputs and found nothing.
+- A long run of `DamagedScriptsTest` stopped after 44 s on a bad `timeZone` option, which now has a clear error.
+- On workers of 2 GB, arrays of a million elements were stored, sorted, reduced, joined and exploded, in at most 9 s a script.
+  A key with a million values under `collect_list` took 2 s, and one with 20 million met the limit of 16 MiB in 1 s.
 
 ## Speed
 
-Thirty-three queries of nightly scripts over 20 million rows took 71 s in `reference`, and 223 s in plain Spark, each on the same four cores.
-That is one run of each on a heavily loaded machine, so it shows only where to look. Two queries took 31 s of the 71.
-In one, the JDK's XPath had 79% of the samples, and in the other, parsing URLs had 61%. `PlainXmlPath` and `UrlParts` now take the everyday forms,
-and give the same bytes. Their gain has not been timed.
+The second night of `bench/compare-scripts` on four cores of a busy machine, one run each. Comet took 83.8 s and 322 s of CPU.
+Its own `arrays_overlap` panics in one script, so Spark computes that. Its settings were not tuned on these scripts.
+
+| Step | Night, s | CPU, s |
+|---|--:|--:|
+| At first, under a profiler. URLs had 21% of the samples and XML 13% | 29.9 | 114 |
+| URLs cut as bytes, plain XML in one pass, plain `split`, `DistinctRows`, `CommonCalls`; under a profiler | 24.4 | 94 |
+| Zones and patterns in a column remembered, nested columns counted in costs; no profiler | 18.9 | 73 |
+
+The steps were not timed apart, and other work on the engine came in between. Alone, the script of URLs went from 32 to 14 s of CPU, and that of XML from 7.9 to 1.9.
+One script was slower than on Comet, 2.7 s against 2.4: its scan looked too cheap to split. Counting its regular expressions did not help, since they lie above a join
+that was judged alone. Counting its nested columns did (1.0 s). A small join under a costly projection still runs as one split.
