@@ -30,7 +30,10 @@ The right-hand column of the first five rows includes the tier for brief stages.
 time that is in no team's estimate.
 
 On three real workers of a loaded machine the last form gave the heavier team 1.12, 1.15 and 1.05 times its due. A giant job beside a stream of lesser ones took 1.25 times its due in the one run of that form,
-which **misses** 1.15. Earlier forms gave 1.11 and 0.97. The giant waits by its estimate until it first runs, which is the suspect.
+which missed 1.15. Earlier forms gave 1.11 and 0.97.
+
+We suspected the giant's estimate, but a trace showed it to be too low, which only helps. The order ends a job at its due with no margin, and then its last stage of milliseconds waited 2 to 3 s for a running task.
+A job with under 2% left now pauses others. The heavier team and the giant took 1.14 and 1.10 times their due just before, and 1.01 and 0.84 after. That is one run each, with brief stages pausing others too.
 
 ## What each part gained
 

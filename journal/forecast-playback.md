@@ -69,3 +69,9 @@ The error at each tenth, in percent, on one loaded machine:
 
 Jobs were still being submitted at the first tenth of the short nights, and until about the third of the long ones. The forecast knows neither those jobs nor workers that have yet to come, and takes a worker
 that is being replaced for gone. So the goal is still **not shown** from a tenth of the way.
+
+## Idle time does not follow the pace
+
+On 220 workers a night after a colder one was forecast about 25% too short at half-way. Slot time fell by 30 to 40%, and the forecast shrank the empty slots by as much, though barriers and fetches take no less.
+Six such pairs of nights were replayed from their stages' times, with a rough copy of the rule. The mean error at half-way was -20% as it was, -16% with idle time following the root of the pace, and -11% with it fixed, which was kept (`LastRun.atPace`).
+It costs up to +32% at the first tenth. The next real night on 220 had -18% at worst, where the one before had -27%. The rest is probably that early stages gain most from warm code, so their pace flatters the later ones.

@@ -27,8 +27,20 @@ over: 800 jobs, every output checked. One run each. The ideal is the time in whi
 Replacing every worker misses the goal of 1.15, and not for lost work. The six new JVMs took 230 more CPU seconds, most likely in starting and compiling. Each also took 13 s to join on its half core, and a drain
 took 7 to 15 s, all of which the ideal counts as working time. Replacement without notice was not run at this length.
 
-A race is left. If every holder gets notice within about half a second of a stage's end, that stage may be made again though all report drained. It happened in one of eight aimed tries, which redid
-five splits of six, and once by chance. The cause is not known. One guess is a consumer's complaint that crosses with the copies.
+With a whole core each, compiling is a smaller part of a night. These nights had three steady workers in three zones, and a fourth core for the store and the coordinators, on a loaded machine.
+They had the 80 jobs at scale 0.5, and two of the heaviest a hundred times more. Every output was checked. One run each, in this order:
+
+| Case | Night, s | Over the ideal | Redone, slot-s | Workers' CPU, s | Of that, outside stages |
+|---|---|---|---|---|---|
+| Clean | 327 | | 0 | 925 | 113 |
+| Every worker is replaced, with notice | 315 | 0.97 | 0 | 889 | 132 |
+
+A ratio under 1 is noise: the same stages took 7% less CPU in the second night. Allowing for that gives about 1.03. The doubling was not measured again.
+
+0.3.0 on that pool, with another mix of the same jobs and beside builds, redid nothing with notice, and 3 of 656 slot-seconds when a zone and the leader went at 75%.
+
+Notice to every holder at a stage's end could [redo that stage](bugs/crossing-complaint-drops-copies.md). After the fix six aimed tries redid nothing, which is too few to show it; the trace and its test do.
+Notice to the whole pool half-way through a job redid nothing, whether the new workers joined before it or 9 s after.
 
 The example autoscaler was given 24 jobs that would take its one worker 150 s, due in 82. It grew to four workers, met every deadline by 72 s, and had shrunk to one, with nothing redone.
 

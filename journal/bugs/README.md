@@ -414,6 +414,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A deposed leader aborted its successor's upload](deposed-leader-aborts-upload.md)
 - [A fetch never ended after the worker had been out of descriptors](descriptors-fetch.md)
 - [A worker that was out of descriptors never reconnected to a coordinator](descriptors-link.md)
+- [A stage was made again though all its holders had drained](crossing-complaint-drops-copies.md)
 - [A task that hung on a draining worker was never tried on the only other](drained-hung-disk-stalls-job.md)
 - [A healthy duplicate was stopped because the task that it replaced still ran](duplicate-stopped-for-hung-twin.md)
 - [Many empty gzip members overflowed the stack](empty-gzip-members.md)

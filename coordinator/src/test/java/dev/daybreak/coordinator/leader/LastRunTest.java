@@ -41,6 +41,16 @@ class LastRunTest {
   }
 
   @Test
+  void butSlotsStandEmptyForAsLongAsLastTime() {
+    var halfIdle = new LastRun(last.stages(), new Ending.Conditions(8, 2, Map.of()));
+
+    assertThat(halfIdle.atPace(0.5, 1).left(0.5, Map.of(), 0, Map.of()).workS())
+        .isEqualTo(750 + 1500);
+    assertThat(halfIdle.atPace(1, 0.5).left(0.5, Map.of(), 0, Map.of()).workS())
+        .isEqualTo(750 + 750);
+  }
+
+  @Test
   void aSlowStageIsNoticedBeforeItHasUsedLastTimesTime() {
     assertThat(leftS(stage(0, "scan", State.RUNNING, 40, 800))).isCloseTo(2200, within(220.0));
   }
