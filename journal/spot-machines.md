@@ -34,6 +34,7 @@ They had the 80 jobs at scale 0.5, and two of the heaviest a hundred times more.
 |---|---|---|---|---|---|
 | Clean | 327 | | 0 | 925 | 113 |
 | Every worker is replaced, with notice | 315 | 0.97 | 0 | 889 | 132 |
+| A zone and the leader go at 60% of the clean night | 385 | 0.98 | 0 | 893 | 115 |
 
 A ratio under 1 is noise: the same stages took 7% less CPU in the second night. Allowing for that gives about 1.03. The doubling was not measured again.
 
