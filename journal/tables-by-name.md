@@ -50,6 +50,10 @@ A name is freed only by such a try, and so no request of Daybreak's is alive whe
 | `Idempotency-Key` | It stops a copy of an answered request, but not a first one that comes late, and catalogs may ignore it |
 | Wait until an old leader's requests must have timed out | Nothing bounds a pause |
 
+A UUID alone does not show that a rename is due. After `RENAME a TO b; RENAME b TO a`, a leader that woke from a pause opened a new transit and made the first again.
+So a try moves nothing that has the job's receipt. What lies in a transit goes on even with the receipt, since its leader may have died just after writing that.
+This rests on a table's last 100 receipts, and a catalog that allows no transit gets none.
+
 The price is that a rename is two steps. A writer that found both names free could take both, and strand the table. So a look for writing that finds no table first finishes any transit of that name, which costs a list of namespaces.
 
 **What no client can prevent.** Take a request that frees a name. Let the network hold it, while another engine drops the table and makes a new one. That engine closes no transit, and the request's bytes

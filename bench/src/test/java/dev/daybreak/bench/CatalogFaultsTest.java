@@ -220,6 +220,30 @@ class CatalogFaultsTest {
     }
   }
 
+  /** Its leader is paused as it opens its transit, or closes it, and the next one goes on. */
+  @ParameterizedTest
+  @CsvSource({"TABLE,t,POST", "TABLE,t,DELETE", "VIEW,v,POST", "VIEW,v,DELETE"})
+  void aRenameThatHasBeenUndoneIsNotMadeAgain(String kind, String name, String pausedAt)
+      throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
+      rig.run(SETUP);
+      CatalogIntent intent = rig.intent("ALTER %s lake.%s RENAME TO u".formatted(kind, name));
+      var due = new AtomicBoolean(true);
+      rig.proxy.follow(
+          request -> {
+            if (request.method().equals(pausedAt) && due.getAndSet(false)) {
+              rig.apply(intent, "job", true);
+              rig.run("ALTER %s lake.u RENAME TO %s".formatted(kind, name));
+            }
+            return request.pass();
+          });
+
+      assertThatThrownBy(() -> rig.apply(intent, "job", false)).isInstanceOf(JobException.class);
+      assertThat(rig.run("SHOW TABLES IN lake")).containsExactly("lake,t,false", "lake,v,false");
+      assertThat(rig.server.tables().listNamespaces()).hasSize(1);
+    }
+  }
+
   @Test
   void aRenameThatIsHalfDoneIsFinishedByWhoeverWantsEitherName() throws Exception {
     try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {

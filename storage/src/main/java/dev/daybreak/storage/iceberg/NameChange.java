@@ -53,7 +53,7 @@ record NameChange(
   }
 
   /**
-   * Returns once the table no longer has its old name, and no request of the job can still act.
+   * Returns once the table has left its old name, and no request of the job can still act.
    *
    * @return whether this call has taken it from there
    */
@@ -65,7 +65,7 @@ record NameChange(
           from.toString(),
           () -> {
             moved.set(move(names));
-            return !names.has(from, uuid);
+            return !isDue(names);
           });
     } catch (StoreException e) {
       moved.set(true);
@@ -76,6 +76,14 @@ record NameChange(
       }
     }
     return moved.get();
+  }
+
+  /** A table that has been renamed back has its old name and UUID, but also the job's receipt. */
+  private boolean isDue(RestNames names) {
+    return names
+        .load(from)
+        .filter(entry -> entry.uuid().equals(uuid) && (to == null || !entry.receipts().has(job)))
+        .isPresent();
   }
 
   private boolean move(RestNames names) {
@@ -89,7 +97,7 @@ record NameChange(
     if (own == null) {
       return moveDirectly(names);
     }
-    boolean due = names.has(from, uuid);
+    boolean due = isDue(names);
     // A refusal may answer a proxy's second copy of a request that worked.
     boolean entered = due && (Races.refusalOf(own::enter) == null || own.isOccupied());
     // A catalog need not allow a rename between namespaces.
@@ -106,7 +114,7 @@ record NameChange(
 
   /** With no transit, all that is left is to look just before. */
   private boolean moveDirectly(RestNames names) {
-    if (!names.has(from, uuid)) {
+    if (!isDue(names)) {
       return false;
     }
     Runnable request =
