@@ -18,7 +18,7 @@ reads it. That message names a byte and no line, since the stager does no I/O. T
 The exact rule tries twelve rows in every column, and a sum whose terms cancel is about as large as one of them. By estimate, with the old allowance for rounding, about half of all files of 768 embedding
 columns or of 30 centred ones would have been refused. So would a journal whose last entry has two equal legs. Where terms have both signs, and the row has no label and no gap:
 
-- a quarter of the signed columns in which it has numbers must add up;
+- a quarter of the signed columns in which it has numbers must add up, unless one does so exactly. Without that exception, a row that summed one column and averaged four was read as data;
 - a column that comes to zero with the row does not count;
 - rounding may explain five standard deviations, and not the worst case. That holds for labelled rows too.
 

@@ -62,6 +62,7 @@ class ReportTotalsTest {
         "hub,kg Oslo,100 Lyon,65 Subtotal,165 Tax,33 Due,198",
         "hub,kg Oslo,100 Lyon,40 Rome,25 Overall,165",
         "kg,a,b,c,d 300,-1,-1,-1,-1 -200,2,2,2,2 25,500,5,5,5 125,501,3,3,3",
+        "kg,a,b,c,d 300,-1,-1,-1,-1 -200,2,2,2,2 25,5,5,5,5 125,3,3,3,3",
         "kg 100 40 25 165"
       })
   void aTotalIsRefused(String lines) {
@@ -154,7 +155,7 @@ class ReportTotalsTest {
         "hub,kg Oslo,1111 Lyon,2222 Rome,3333",
         "hub,kg Oslo,100 Lyon,200 Rome,300 Bern,600",
         "account,kg a,700 b,-700 tax,125 fee,125 cash,-250",
-        "kg,a,b,c,d 300,-1,-1,-1,-1 -200,2,2,2,2 25,5,5,5,5 125,3,3,3,3",
+        "kg,a,b,c,d 300.25,-1,-1,-1,-1 -200.12,2,2,2,2 25.31,5,5,5,5 125.45,3,3,3,3",
         "grade,year,kg Good,2026,30 Poor,2026,20 Average,2026,50"
       })
   void sumsThatChanceExplainsAreData(String lines) throws IOException {

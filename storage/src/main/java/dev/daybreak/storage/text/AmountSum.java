@@ -151,6 +151,11 @@ final class AmountSum {
         <= 0;
   }
 
+  /** Whether the value is this sum, with no rounding. */
+  boolean isExactly(String value) {
+    return amountOf(value) instanceof BigDecimal total && total.compareTo(sum()) == 0;
+  }
+
   /** Whether this sum is zero, but for rounding, which explains no more than half of the value. */
   boolean isZeroBeside(String value) {
     return terms() > 0

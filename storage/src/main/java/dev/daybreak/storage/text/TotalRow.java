@@ -74,8 +74,8 @@ final class TotalRow {
 
   /**
    * A sum whose terms cancel is about as large as any row's number, so of many such columns one
-   * will match by chance. And a column that comes to zero with this row, as a journal's debits and
-   * credits do, needs the row.
+   * will come close by chance. And a column that comes to zero with this row, as a journal's debits
+   * and credits do, needs the row.
    */
   private boolean isUnmarkedTotal() {
     BiPredicate<AmountSum, String> sums =
@@ -88,7 +88,8 @@ final class TotalRow {
       return matches > 0;
     }
     long tries = ordinary.count(row, (sum, field) -> sum.cancels() && sum.digitsOf(field) > 0);
-    return matches * SIGNED_COLUMNS_PER_MATCH >= tries
+    boolean exact = ordinary.any(row, sums.and(AmountSum::isExactly));
+    return (exact || matches * SIGNED_COLUMNS_PER_MATCH >= tries)
         && IntStream.range(0, row.size())
             .filter(i -> whole.of(i).stream().noneMatch(sum -> sum.isZeroBeside(row.get(i))))
             .anyMatch(i -> ordinary.of(i).stream().anyMatch(sum -> sums.test(sum, row.get(i))));
