@@ -14,6 +14,9 @@ and its sweep dropped the table under its first name. The second took a reply an
 That still believed a false reply if an outsider had dropped the unpublished table. Now only a look that finds the table under another name is success
 (`CatalogCommitTest.norIsItIfSomeoneDropsTheUnpublishedTable`). A table that is dropped between the rename and that look gives `OUTCOME_UNKNOWN`: the catalog answers alike in both histories.
 
+A job whose rename got no reply may go on to append to the winner's table. Its own table then stayed until the sweep, so the late rename could revive a dropped name after the job had succeeded.
+Now it drops that table, and sees it gone, between its commit and its success. A drop before the commit would need the note of a withdrawal, which is false if the rename lands just after it.
+
 The note is a file, written on condition that it is absent, and no record of the log. So `reference` has the same rule, and the coordinator needs no further step.
 A drop that deletes the folder takes the note, but also the data files, whose absence stops the job.
 

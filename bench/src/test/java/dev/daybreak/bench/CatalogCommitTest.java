@@ -192,6 +192,25 @@ class CatalogCommitTest {
   }
 
   @Test
+  void anAppendToTheWinnerSucceedsOnlyOnceItsOwnRenameCannotLand() throws Exception {
+    NEXT_COMMIT.set(
+        request -> {
+          catalog.tables().buildTable(TableIdentifier.parse(name), SCHEMA).create();
+          return request.reply(504, "No reply");
+        });
+    var drops = new AtomicInteger();
+    others =
+        request ->
+            request.method().equals("DELETE") && drops.incrementAndGet() == 1
+                ? request.reply(503, "No server")
+                : request.pass();
+
+    append(1);
+    assertThat(namesOfItsFolder()).containsExactly(name);
+    assertThat(rows(name)).containsExactly("1");
+  }
+
+  @Test
   void aLostRaceLeavesNoDoubt() throws Exception {
     append(1);
     NEXT_COMMIT.set(

@@ -157,7 +157,7 @@ public final class TableCommit {
     for (int races = 0; races <= MAX_RACES; races++) {
       try {
         if (io.<@Nullable Outcome>briefly(root, () -> attempt(files)) instanceof Outcome outcome) {
-          return outcome;
+          return outcome instanceof Committed ? committedOnceQuiet() : outcome;
         }
       } catch (JobException e) {
         if (e.code().fault() == ErrorCode.Fault.ENVIRONMENT) {
@@ -417,6 +417,26 @@ public final class TableCommit {
           };
       throw e;
     }
+  }
+
+  /** A rename that got no reply can publish the job's own table for as long as that exists. */
+  private Outcome committedOnceQuiet() {
+    if (IcebergUrl.isInCatalog(url) && earlier.compareTo(Doubt.PAST) >= 0) {
+      own = Doubt.PAST;
+      try {
+        return io.<Outcome>briefly(
+            root,
+            () -> {
+              home.deleteStraysOf(trace);
+              return new Committed();
+            });
+      } catch (StoreException e) {
+        return unsettled(e.asJobException());
+      } catch (JobException e) {
+        return unsettled(e);
+      }
+    }
+    return new Committed();
   }
 
   /** For a cause that need not stop a try which is under way. */
