@@ -131,3 +131,4 @@ The 30 workers then give the efficiency, and the 48 two-core machines the ratio 
 
 Every answer was right, and every run was slower. But these were other machines, and the second private night followed a failover: its new leader left the pool idle for 24 s.
 So the 30 and the 48 wait for a more urgent question. **On the same 220 machines, in turns, is the new code slower than 16ade06d?**
+The same machines then show whether early take-over is right under faults, and what nicer tasks gain by themselves.
