@@ -132,3 +132,18 @@ The 30 workers then give the efficiency, and the 48 two-core machines the ratio 
 Every answer was right, and every run was slower. But these were other machines, and the second private night followed a failover: its new leader left the pool idle for 24 s.
 So the 30 and the 48 wait for a more urgent question. **On the same 220 machines, in turns, is the new code slower than 16ade06d?**
 The same machines then show whether early take-over is right under faults, and what nicer tasks gain by themselves.
+
+It is faster. By then 46e31d92 also had nicer tasks and early take-over, and [the manual](../docs/scaling.md#separate-machines) has its three turns. By medians, the first night took 30% less time,
+the second 16% and totals 19%. The third turn's second night was slower than the old build's. That turn had three false silences, whose cause is not known; the old build had none.
+A clean second night now redoes or discards 39 to 84 slot-seconds, against 7 to 12.
+
+| One more turn each of 46e31d92, s | First night | Second | Totals | Private tables | 11 wiped and the leader killed |
+|---|--:|--:|--:|--:|--:|
+| As it is | 44.2 | 34.5 | | 56.8 | 45.4 |
+| With `-Ddaybreak.slotNice=0` | 60.9 | 40.1 | 42.1 | | |
+
+Every answer was right. Faults cost 1.32 times a clean night, where the goal is 1.10.
+
+**So the nicer tasks seem to be nearly the whole gain,** though that rests on one turn. We had almost turned them off: with eight capped workers on four cores of one machine,
+totals took 25.8 and 15.3 s with them, and 25.5 and 15.9 s without. An earlier pair, which other work disturbed, gave 27.0 and 27.3 s against 21.5 and 14.6.
+Single runs on different pools had also pointed the wrong way, so compare builds only in turns on one pool.
