@@ -1,4 +1,4 @@
-# The night on 600 machines
+# The night on 450 machines
 
 ## The question
 
@@ -6,4 +6,4 @@
 One machine shows the leader with 2,000 light workers, and one real worker with 600 peers. It cannot show 600 real workers, 60 stores and their network together.
 
 **Is the night right on 600 workers, with and without faults, and what limits it there? How much of that is the bare network?**
-The pool has 600 one-core workers, 60 stores, three coordinators and a client. It takes one turn.
+A pool with 600 one-core workers has 664 machines, and no more than 500 could be had. So the question is put to 450 workers, with 45 stores, three coordinators and a client, for one turn.
