@@ -18,9 +18,32 @@ reads it. That message names a byte and no line, since the stager does no I/O. T
 The exact rule tries twelve rows in every column, and a sum whose terms cancel is about as large as one of them. By estimate, with the old allowance for rounding, about half of all files of 768 embedding
 columns or of 30 centred ones would have been refused. So would a journal whose last entry has two equal legs. Where terms have both signs, and the row has no label and no gap:
 
-- a quarter of the signed columns in which it has numbers must add up, unless one does so exactly. Without that exception, a row that summed one column and averaged four was read as data;
+- the match must be too close for chance, as below;
 - a column that comes to zero with the row does not count;
 - rounding may explain five standard deviations, and not the worst case. That holds for labelled rows too.
+
+At first a quarter of the signed columns had to add up. That read a row as data which summed one column and averaged four. Letting one exact sum do still missed rounded ones.
+
+Now each match has a chance, from its distance, the number of terms, and its size beside the largest term. It is multiplied by the columns and rows that were tried, and must be under 1/n for n signed columns.
+By estimate, no fixed bar would do: 1/20, which catches every match in a narrow report, refuses 30% of embeddings with six decimals.
+
+Two more kinds of rounding were not allowed for at all, even beside `Total`: terms rounded to whole numbers, and a total with fewer decimals than its terms. With the first, powers of two needed an exception.
+
+Each cell counts the refused ones of 500 seeded files of normal numbers. The total is of one column only, which is the hardest case.
+
+| Columns, rows | Deviation, decimals | With a total, before | After | Clean, before | After |
+|---|---|--:|--:|--:|--:|
+| 5, 12 | 1,000, 1 | 199 | 500 | 0 | 2 |
+| 5, 12 | 1,000, 0 | 191 | 500 | 5 | 29 |
+| 16, 200 | 1,000, 1 | 38 | 500 | 0 | 7 |
+| 40, 30 | 1,000, 2 | 115 | 500 | 0 | 4 |
+| 30, 100 | 1, 2 | 93 | 500 | 13 | 22 |
+| 30, 100 | 1, 4 | 66 | 500 | 0 | 11 |
+| 128, 100 | 0.09, 6 | 69 | 499 | 0 | 7 |
+| 768, 100 | 0.036, 6 | 70 | 430 | 3 | 3 |
+| 768, 100 | 0.036, 8 | 79 | 500 | 0 | 1 |
+
+So more clean files are refused, most of all short ones of signed whole numbers. We prefer that to a doubled sum, since the message says what to do.
 
 ## The cost
 

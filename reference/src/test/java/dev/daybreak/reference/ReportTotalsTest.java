@@ -63,6 +63,10 @@ class ReportTotalsTest {
         "hub,kg Oslo,100 Lyon,40 Rome,25 Overall,165",
         "kg,a,b,c,d 300,-1,-1,-1,-1 -200,2,2,2,2 25,500,5,5,5 125,501,3,3,3",
         "kg,a,b,c,d 300,-1,-1,-1,-1 -200,2,2,2,2 25,5,5,5,5 125,3,3,3,3",
+        "kg,a,b,c,d 300.25,-1,-1,-1,-1 -200.12,2,2,2,2 25.31,5,5,5,5 125.45,3,3,3,3",
+        "hub,kg Oslo,300.2512 Lyon,-200.1234 Rome,25.3156 Overall,125.44",
+        "hub,kg Oslo,1204 Lyon,-377 Rome,2518 Overall,3346",
+        "hub,kg Oslo,1204 Lyon,377 Total,1582",
         "kg 100 40 25 165"
       })
   void aTotalIsRefused(String lines) {
@@ -121,8 +125,8 @@ class ReportTotalsTest {
   }
 
   @Test
-  void aLastEntryThatIsOneOffIsData() throws IOException {
-    assertThat(count("item,kg " + cutLedger() + "Balance,1238")).isEqualTo(240_002);
+  void aLastEntryThatRoundingDoesNotExplainIsData() throws IOException {
+    assertThat(count("item,kg " + cutLedger() + "Balance,1250")).isEqualTo(240_002);
   }
 
   /** Too long for its types' sample. Its first 100 entries are negative, and the rest random. */
@@ -149,13 +153,13 @@ class ReportTotalsTest {
   @ValueSource(
       strings = {
         "hub,kg Oslo,1 Lyon,1 ,2",
-        "hub,kg Oslo,100 Lyon,65 ,166",
+        "hub,kg Oslo,100 Lyon,65 ,167",
         "hub,kg Oslo,10 Lyon,20 ,30 Rome,7",
         "hub,note,kg Oslo,a,100 Lyon,b,65 Rome,,165",
         "hub,kg Oslo,1111 Lyon,2222 Rome,3333",
         "hub,kg Oslo,100 Lyon,200 Rome,300 Bern,600",
         "account,kg a,700 b,-700 tax,125 fee,125 cash,-250",
-        "kg,a,b,c,d 300.25,-1,-1,-1,-1 -200.12,2,2,2,2 25.31,5,5,5,5 125.45,3,3,3,3",
+        "kg 1 2 4 8 16 32 64 128 256 512 1024",
         "grade,year,kg Good,2026,30 Poor,2026,20 Average,2026,50"
       })
   void sumsThatChanceExplainsAreData(String lines) throws IOException {

@@ -35,7 +35,15 @@ final class AmountSum {
   private final long[] slots = new long[SLOTS];
 
   private final int[] scales = new int[SLOTS];
+
+  /** The largest digits that each slot has taken, without their sign. */
+  private final long[] peaks = new long[SLOTS];
+
   private BigDecimal spilled = BigDecimal.ZERO;
+
+  /** The size of the largest term among those spilled. */
+  private double largest;
+
   private double firstTerm;
   private long amounts;
   private long terms;
@@ -57,6 +65,7 @@ final class AmountSum {
   void add(String value) {
     if (!hasWords && amountOf(value) instanceof BigDecimal amount) {
       spilled = spilled.add(amount);
+      largest = Math.max(largest, amount.abs().doubleValue());
       amounts++;
       signs |= 1 << (amount.signum() + 1);
       addTerms(Math.abs(amount.signum()), amount.doubleValue());
@@ -81,6 +90,7 @@ final class AmountSum {
     hasWords |= later.hasWords;
     if (!hasWords) {
       spilled = spilled.add(later.sum());
+      largest = Math.max(largest, later.largest);
       amounts += later.amounts;
       varies |= later.varies;
       signs |= later.signs;
@@ -102,16 +112,19 @@ final class AmountSum {
       scales[slot] = scale;
     }
     slots[slot] += digits;
+    peaks[slot] = Math.max(peaks[slot], Math.abs(digits));
   }
 
   private void spill(int slot) {
     spilled = spilled.add(BigDecimal.valueOf(slots[slot], scales[slot]));
+    largest = Math.max(largest, BigDecimal.valueOf(peaks[slot], scales[slot]).doubleValue());
     slots[slot] = 0;
+    peaks[slot] = 0;
   }
 
   BigDecimal sum() {
     for (int slot = 0; slot < SLOTS; slot++) {
-      if (slots[slot] != 0 || scales[slot] != 0) {
+      if (peaks[slot] != 0 || scales[slot] != 0) {
         spill(slot);
       }
     }
@@ -147,36 +160,61 @@ final class AmountSum {
     if (terms() == 0 || !(amountOf(value) instanceof BigDecimal total) || total.signum() == 0) {
       return false;
     }
-    return total.subtract(sum()).abs().compareTo(allowance(total.abs().multiply(MAX_ROUNDING)))
-        <= 0;
+    BigDecimal rounding = roundingOfTerms().max(total.ulp().multiply(HALF));
+    return isNear(total, rounding.min(total.abs().multiply(MAX_ROUNDING)));
   }
 
-  /** Whether the value is this sum, with no rounding. */
-  boolean isExactly(String value) {
-    return amountOf(value) instanceof BigDecimal total && total.compareTo(sum()) == 0;
+  /**
+   * The chance that one more of the column's amounts comes closer to this sum than the value does,
+   * as a share of its size, and is as large.
+   *
+   * <p>The ratio of a normal amount to a sum of n others has Cauchy's distribution, whose density
+   * at 1 is about 1 / (π √n). The largest term stands in for their deviation. Terms of one sign
+   * come to more than any of them, so there the chance counts as none.
+   */
+  double chanceOfComingTo(String value) {
+    if (!cancels() || !(amountOf(value) instanceof BigDecimal total)) {
+      return 0;
+    }
+    double size = total.abs().doubleValue();
+    double window = 2 * total.subtract(sum()).abs().doubleValue() / size;
+    double deviations = size / largest;
+    return window
+        / (Math.PI * Math.sqrt((double) terms))
+        * StrictMath.exp(-deviations * deviations / 2);
+  }
+
+  /** Whether the value is not this sum but twice its largest term, as 128 is after 1, 2, … 64. */
+  boolean doublesTo(String value) {
+    return amountOf(value) instanceof BigDecimal next
+        && next.compareTo(sum()) != 0
+        && next.doubleValue() == 2 * largest;
   }
 
   /** Whether this sum is zero, but for rounding, which explains no more than half of the value. */
   boolean isZeroBeside(String value) {
     return terms() > 0
         && amountOf(value) instanceof BigDecimal amount
-        && sum().abs().compareTo(allowance(amount.abs().multiply(HALF))) <= 0;
+        && isNear(BigDecimal.ZERO, roundingOfTerms().min(amount.abs().multiply(HALF)));
+  }
+
+  private boolean isNear(BigDecimal value, BigDecimal rounding) {
+    BigDecimal sum = sum();
+    BigDecimal allowance = rounding.max(sum.abs().multiply(FLOAT_ERROR)).max(TOLERANCE);
+    return value.subtract(sum).abs().compareTo(allowance) <= 0;
   }
 
   /**
-   * Each amount is off by half of its last digit at most. Where terms cancel, chance would often
-   * come that close, so five standard deviations must do.
+   * Each amount is off by half of its last digit at most. Where terms cancel, or may be counts,
+   * chance would often come that close, so five standard deviations must do.
    */
-  private BigDecimal allowance(BigDecimal most) {
-    BigDecimal sum = sum();
+  private BigDecimal roundingOfTerms() {
+    int scale = sum().scale();
     long tenths =
-        cancels() ? Math.min(5 * amounts, (long) (15 * Math.sqrt((double) amounts))) : 5 * amounts;
-    return sum.scale() > 0
-        ? BigDecimal.valueOf(tenths, sum.scale() + 1)
-            .min(most)
-            .max(sum.abs().multiply(FLOAT_ERROR))
-            .max(TOLERANCE)
-        : TOLERANCE;
+        cancels() || scale == 0
+            ? Math.min(5 * amounts, (long) (15 * Math.sqrt((double) amounts)))
+            : 5 * amounts;
+    return BigDecimal.valueOf(tenths, scale + 1);
   }
 
   /** Whether the value is the mean, to as many decimals as it has, of amounts that differ. */
@@ -211,6 +249,7 @@ final class AmountSum {
       out.writeLong(amounts);
       out.writeLong(terms);
       out.writeDouble(firstTerm);
+      out.writeDouble(largest);
       out.writeBoolean(varies);
       out.writeByte(signs);
     }
@@ -224,6 +263,7 @@ final class AmountSum {
       written.amounts = in.readLong();
       written.terms = in.readLong();
       written.firstTerm = in.readDouble();
+      written.largest = in.readDouble();
       written.varies = in.readBoolean();
       written.signs = in.readByte();
     }

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 
@@ -27,7 +28,8 @@ final class TotalRow {
   /** Terms, and also significant digits, of a sum in a row that looks like any other. */
   private static final int MIN_LENGTH_UNMARKED = 3;
 
-  private static final int SIGNED_COLUMNS_PER_MATCH = 4;
+  /** How many rows are tried above the last, each of which gives chance another try. */
+  private static final int INNER_ROWS = 10;
 
   private final List<String> row;
   private final Sums whole;
@@ -69,30 +71,51 @@ final class TotalRow {
       byGaps.remove(new BitSet());
       return ordinary.any(row, test) || (atEdge && any(byGaps.values(), test));
     }
-    return isUnmarkedTotal();
+    return isUnmarkedTotal(atEdge);
   }
 
   /**
    * A sum whose terms cancel is about as large as any row's number, so of many such columns one
-   * will come close by chance. And a column that comes to zero with this row, as a journal's debits
-   * and credits do, needs the row.
+   * will come close by chance. The row is a total unless, with n such columns, one clean file in n
+   * would match as well: the wider a file is, the less likely is a total of only a few columns.
    */
-  private boolean isUnmarkedTotal() {
-    BiPredicate<AmountSum, String> sums =
-        (sum, field) ->
-            sum.terms() >= MIN_LENGTH_UNMARKED
-                && sum.comesTo(field)
-                && sum.significantDigitsOf(field) >= MIN_LENGTH_UNMARKED;
-    long matches = ordinary.count(row, sums);
-    if (matches == 0 || ordinary.any(row, sums.and((sum, _) -> !sum.cancels()))) {
-      return matches > 0;
+  private boolean isUnmarkedTotal(boolean atEdge) {
+    double[] chances =
+        IntStream.range(0, row.size())
+            .mapToObj(this::chanceOfMatch)
+            .flatMapToDouble(OptionalDouble::stream)
+            .sorted()
+            .toArray();
+    double signed =
+        (double) ordinary.count(row, (sum, field) -> sum.cancels() && sum.digitsOf(field) > 0);
+    double chance = atEdge ? 1 : INNER_ROWS;
+    for (int i = 0; i < chances.length; i++) {
+      chance *= chances[i] * signed / (i + 1);
+      if (chance * signed < 1) {
+        return true;
+      }
     }
-    long tries = ordinary.count(row, (sum, field) -> sum.cancels() && sum.digitsOf(field) > 0);
-    boolean exact = ordinary.any(row, sums.and(AmountSum::isExactly));
-    return (exact || matches * SIGNED_COLUMNS_PER_MATCH >= tries)
-        && IntStream.range(0, row.size())
-            .filter(i -> whole.of(i).stream().noneMatch(sum -> sum.isZeroBeside(row.get(i))))
-            .anyMatch(i -> ordinary.of(i).stream().anyMatch(sum -> sums.test(sum, row.get(i))));
+    return false;
+  }
+
+  /** A column that comes to zero with this row, as a journal's debits and credits do, needs it. */
+  private boolean balances(int column) {
+    return whole.of(column).stream().anyMatch(sum -> sum.isZeroBeside(row.get(column)));
+  }
+
+  /** Empty unless the row's number is the column's sum. */
+  private OptionalDouble chanceOfMatch(int column) {
+    String field = row.get(column);
+    return ordinary.of(column).stream()
+        .filter(
+            sum ->
+                sum.terms() >= MIN_LENGTH_UNMARKED
+                    && sum.comesTo(field)
+                    && sum.significantDigitsOf(field) >= MIN_LENGTH_UNMARKED
+                    && !sum.doublesTo(field)
+                    && !(sum.cancels() && balances(column)))
+        .mapToDouble(sum -> sum.chanceOfComingTo(field))
+        .min();
   }
 
   /** Whether the row is labelled as their mean, and is it. */
