@@ -47,6 +47,8 @@ public record PoolEvent(
   /** What happened. */
   public enum Kind {
     WORKER_LOST,
+    /** One that was given up has answered again, and says whether it had stalled. */
+    WORKER_RETURNED,
     /** The worker is left without work for a while, because of its faults. */
     WORKER_BENCHED,
     WORKER_DRAINED,

@@ -208,6 +208,13 @@ public sealed interface ToLeader {
   /** Follows {@link Register}: the cores that its process may use. Its slots may be more. */
   record Cores(int count) implements ToLeader {}
 
+  /**
+   * Follows {@link Register}, if the same leader has asked twice and so had given the worker up.
+   *
+   * @param why whether the worker had stalled, and on what, for people to read
+   */
+  record Returned(String why) implements ToLeader {}
+
   /** Follows {@link Register}: an earlier session made the worker this owner of the stage. */
   record Owning(StageId stage, int owner) implements ToLeader {}
 

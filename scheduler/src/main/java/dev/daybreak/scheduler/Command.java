@@ -51,6 +51,7 @@ public sealed interface Command {
     public enum Kind {
       JOINED,
       LOST,
+      RETURNED,
       QUARANTINED,
       DRAINED,
       /** It has gone after a drain, and nothing with it. */

@@ -372,6 +372,7 @@ public final class Scheduler {
       }
       case ToLeader.Crossing() -> worker.heardAtPing = state.ping;
       case ToLeader.Metered measured -> accounts.poolTime.metered(worker, measured);
+      case ToLeader.Returned(String why) -> sessions.explain(worker, why);
       case ToLeader.Crashed(String cause) -> {
         sessions.end(worker.member, "stopped");
         crashes.reported(worker.member, cause);

@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Numbers a worker's links to the coordinators, and turns what they hear into events. */
@@ -27,17 +28,23 @@ public final class LeaderLinks implements Link.Listener<ToWorker, ToLeader> {
 
   private final Consumer<Event> events;
   private final Function<List<PinnedFile>, List<byte[]>> footers;
+  private final Supplier<String> stalls;
+  private final AtomicLong lastTerm = new AtomicLong(Long.MIN_VALUE);
   private final AtomicLong lastNumber = new AtomicLong();
   private final Map<Link<ToLeader>, Opened> opened = new ConcurrentHashMap<>();
   private final Map<Long, Link<ToLeader>> links = new ConcurrentHashMap<>();
 
   /** For a worker that has no store. */
   public LeaderLinks(Consumer<Event> events) {
-    this(events, _ -> List.of());
+    this(events, _ -> List.of(), () -> "It keeps no record of stalls");
   }
 
-  /** Takes how to fetch footers, which blocks. */
-  LeaderLinks(Consumer<Event> events, Function<List<PinnedFile>, List<byte[]>> footers) {
+  /** Takes how to fetch footers, which blocks, and what to tell a leader that had given it up. */
+  LeaderLinks(
+      Consumer<Event> events,
+      Function<List<PinnedFile>, List<byte[]>> footers,
+      Supplier<String> stalls) {
+    this.stalls = stalls;
     this.footers = footers;
     this.events = events;
   }
@@ -72,6 +79,12 @@ public final class LeaderLinks implements Link.Listener<ToWorker, ToLeader> {
               new Event.Received(
                   known.number,
                   PeerLists.named(numbered, peer -> requireNonNull(known.peers.get(peer)))));
+      case ToWorker.Lead(long term) -> {
+        events.accept(new Event.Received(known.number, message));
+        if (lastTerm.getAndAccumulate(term, Math::max) == term) {
+          link.send(new ToLeader.Returned(stalls.get()));
+        }
+      }
       default -> events.accept(new Event.Received(known.number, message));
     }
   }

@@ -91,7 +91,12 @@ public final class Worker implements AutoCloseable {
     closers.push(reading::close);
     var hungDisk = new HungDisk(reading::longestCall, host::post);
     reading.afterEachCall(hungDisk::look);
-    leader = new LeaderLinks(hungDisk, computation::footers);
+    var stalls = new StallWatch(StallWatch.Clocks::read);
+    leader =
+        new LeaderLinks(
+            event -> stalls.time(() -> hungDisk.accept(event)),
+            computation::footers,
+            stalls::explain);
     address = serving.listen(config.bind(), PeerServer.acceptor(host, store, broadcasts, reading));
     Peer self =
         new Peer(
@@ -143,6 +148,7 @@ public final class Worker implements AutoCloseable {
     Transport links = new Transport(config.credentials(), config.name(), 1);
     closers.push(links::close);
     closers.push(host::stop);
+    Timers.every(StallWatch.TICK, links.executor(), stalls::tick);
     config.coordinators().forEach(at -> links.keepConnected(at, ToWorker.class, leader));
     LOG.info("Worker {} listens on {}, with {} runs", config.name(), address, recovered.size());
   }

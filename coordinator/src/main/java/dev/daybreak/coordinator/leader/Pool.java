@@ -153,6 +153,7 @@ final class Pool {
     PoolEvent.Kind kind =
         switch (notice.kind()) {
           case LOST -> PoolEvent.Kind.WORKER_LOST;
+          case RETURNED -> PoolEvent.Kind.WORKER_RETURNED;
           case QUARANTINED -> PoolEvent.Kind.WORKER_BENCHED;
           case DRAINED -> PoolEvent.Kind.WORKER_DRAINED;
           case STOPPED -> PoolEvent.Kind.WORKER_STOPPED;

@@ -83,6 +83,13 @@ public final class Sessions {
     return worker;
   }
 
+  /** Records what a worker that was given up says of that. */
+  public void explain(Worker worker, String why) {
+    state.outbox.add(
+        new Command.Notice(
+            Command.Notice.Kind.RETURNED, worker.name(), "is back. " + why, List.of()));
+  }
+
   public void end(Member member, String why) {
     state.outbox.forget(member.name);
     Worker worker = member.live();
