@@ -7,3 +7,6 @@ One machine shows the leader with 2,000 light workers, and one real worker with 
 
 **Is the night right on 600 workers, with and without faults, and what limits it there? How much of that is the bare network?**
 A pool with 600 one-core workers has 664 machines, and no more than 500 could be had. So the question is put to 450 workers, with 45 stores, three coordinators and a client, for one turn.
+
+On 46e31d92 every answer was right, and no healthy worker was given up. The first night took 67.1 s, the second 56.8, totals 56.4, and a night with 22 workers wiped and the leader killed 60.4.
+So the pool does not collapse, but a worker does only about half as much as one of 30.
