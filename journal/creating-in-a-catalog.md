@@ -14,13 +14,15 @@ and its sweep dropped the table under its first name. The second took a reply an
 That still believed a false reply if an outsider had dropped the unpublished table. Now only a look that finds the table under another name is success
 (`CatalogCommitTest.norIsItIfSomeoneDropsTheUnpublishedTable`). A table that is dropped between the rename and that look gives `OUTCOME_UNKNOWN`: the catalog answers alike in both histories.
 
-A job whose rename got no reply may go on to append to the winner's table. Its own table then stayed until the sweep, so the late rename could revive a dropped name after the job had succeeded.
-Now it drops that table, and sees it gone, between its commit and its success. A drop before the commit would need the note of a withdrawal, which is false if the rename lands just after it.
+A job whose rename got no reply may find a winner's table, and then append to it or fail. If that table is dropped, the late rename can still land. Dropping the job's own table after the commit left that open until then,
+and a note of withdrawal before the drop was false if the rename landed just after it. So the job first *renames* its table to a second name of its own. Only one of the two renames can win, and a look shows which.
+
+Each try creates its table under a new name. With one name for all, a late creation could take it again, and a late rename then publish that. The sweep lists the namespace to find them.
 
 The note is a file, written on condition that it is absent, and no record of the log. So `reference` has the same rule, and the coordinator needs no further step.
 A drop that deletes the folder takes the note, but also the data files, whose absence stops the job.
 
-It costs a rename, a look and a small file for each new table, and a look in each sweep. The pool needs the right to rename, and the first name can be seen for a moment.
+It costs a rename, a look and a small file for each new table, and a list in each sweep. The pool needs the right to rename, and the first name can be seen for a moment.
 Only Iceberg's own server was tried. One that forbids two tables in one folder would fail the loser of a race to create, which here goes on to append.
 
 | Option | Why not |

@@ -86,7 +86,8 @@ After the restore the pool reads the same bytes in both, so it acts alike in bot
   which would be lost or restored in its turn; the credentials' folder is each machine's own, and may be read-only.
 - **An output that was published and then removed without trace is published again.** Otherwise no unfinished job could publish after a power cut.
   A bucket with versioning keeps a trace, and the first look now finds it. In 0.3.0 such a job looked only before it failed, and so published again.
-  So it is with a new table whose folder was deleted: the job writes its rows again if there is no table, or one that a job older than its own commit began.
+  A `DROP TABLE` leaves one too: a catalog's table leaves the job's note, and a warehouse's leaves its UUID, which follows from the job's id.
+  A new table whose folder was deleted leaves none: the job writes its rows again if there is no table, or one that a job older than its own commit began.
   Whoever also adds a saved copy of those rows to that table has them twice, whichever comes first.
 - **The key of a job that was submitted after the backup is free.** Only the output can remember it. An object refuses a second job by being there.
   A table's snapshot now holds a digest of the key and the request, so a retry that would add the rows again fails, and names the first job

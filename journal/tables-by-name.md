@@ -52,13 +52,39 @@ A name is freed only by such a try, and so no request of Daybreak's is alive whe
 
 A UUID alone does not show that a rename is due. After `RENAME a TO b; RENAME b TO a`, a leader that woke from a pause opened a new transit and made the first again.
 So a try moves nothing that has the job's receipt. What lies in a transit goes on even with the receipt, since its leader may have died just after writing that.
-This rests on a table's last 100 receipts, and a catalog that allows no transit gets none.
+Nor does it move a table whose receipts no longer reach back to the one that the statement saw.
+A rename that is refused takes its receipt back. It first moves the table to a second name in the transit, since a late request could otherwise send it on without one.
+
+A catalog that allowed no transit at first got plain requests, which can take a newer table. The statement is now refused there.
+
+That a table is gone does not say who dropped it, so two `DROP`s could both succeed. A job now writes its id beside the table while that lies in its transit.
+A claim before the move would outlive a refused drop, and a claim after it could be for a drop under another name. Other jobs leave such a transit alone, since they may have no right to that folder.
 
 The price is that a rename is two steps. A writer that found both names free could take both, and strand the table. So a look for writing that finds no table first finishes any transit of that name, which costs a list of namespaces.
 
 **What no client can prevent.** Take a request that frees a name. Let the network hold it, while another engine drops the table and makes a new one. That engine closes no transit, and the request's bytes
 are those that must work if it does nothing, so the catalog acts on the newer table. A client can only choose a request whose effect can be undone, as the move is.
-The same argument holds for all calls on namespaces, which have no other object whose absence could stop them. They lose no table, since only an empty namespace can be dropped.
+
+## Schemas in a REST catalog
+
+A namespace has no other object whose absence could stop a late request. All that a client can choose is whether to send a second one.
+A late drop or change of properties destroys something newer, so those are sent once: a property first says that the request may be under way, and a try that finds it ends as `OUTCOME_UNKNOWN`.
+Without that property every failover during the statement, and every failed look, would end so.
+
+**What no client can prevent.** A creation that is lost and one that is held look alike for any length of time. A client that must finish sends another, and nothing that it or a later `DROP` does can spoil the first, whose only condition is a free name.
+Giving up instead would not stop it either, and would fail the first statement of a nightly script for one lost packet. So it is sent again. The worst outcome is an empty schema.
+
+## A leader that wakes
+
+Receipts stop a second try only of a statement that has succeeded. Take a leader that is paused before it looks. The next one finds the table renamed, and the `DROP` fails. The table is renamed back,
+and the first leader wakes and drops it. Creations and `ALTER` had the same hole, in both kinds of catalog.
+One rule closes them all: after the look that a write depends on, the leader logs a barrier and waits for the witness (`Attempt.confirm`). So its write is conditional on a version, or goes into a transit,
+that the next leader sees too. It costs one write to the witness for each statement. A file that marks the statement as ended would need a folder, which a schema lacks, and could never be deleted.
+
+## Letter case
+
+A view answers to its name in any case, so it hid a table `T` that was created after the view `t`. Each kind now looks for the other in every case. Two that are created at the same moment have different keys in the catalog, and no condition covers both.
+Folding every new table to lower case would close that, but Spark's Iceberg catalogs would then not find `T`, and would create a second table. That is the likelier harm, so the race stays a known issue, and a query that could mean both is refused.
 
 ## Views
 

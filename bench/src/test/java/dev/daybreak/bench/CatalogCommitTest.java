@@ -106,8 +106,14 @@ class CatalogCommitTest {
 
   /** Whether it would publish a job's rows. For a new table, that is its rename. */
   static boolean commits(StoreRequest request) {
-    return request.target().endsWith("/rename")
+    return (request.target().endsWith("/rename") && !withdraws(request))
         || (addsSnapshot(request) && !request.target().contains(UNPUBLISHED));
+  }
+
+  /** Whether it takes a job's own name from a table, and publishes nothing. */
+  private static boolean withdraws(StoreRequest request) {
+    return request.method().equals("DELETE")
+        || new String(request.body(), UTF_8).matches(".*destination.*" + UNPUBLISHED + ".*");
   }
 
   private static boolean addsSnapshot(StoreRequest request) {
@@ -208,6 +214,52 @@ class CatalogCommitTest {
     append(1);
     assertThat(namesOfItsFolder()).containsExactly(name);
     assertThat(rows(name)).containsExactly("1");
+  }
+
+  /** The job's rename gets no reply, and another engine takes the name. */
+  private AtomicReference<StoreRequest> holdRenameAndLose() {
+    var held = new AtomicReference<StoreRequest>();
+    NEXT_COMMIT.set(
+        request -> {
+          held.set(request);
+          catalog.tables().buildTable(TableIdentifier.parse(name), SCHEMA).create();
+          return request.reply(504, "No reply");
+        });
+    return held;
+  }
+
+  @Test
+  void aLoserWhoseLateRenameBeatsItsWithdrawalHasSucceeded() throws Exception {
+    var held = holdRenameAndLose();
+    others =
+        request -> {
+          if (withdraws(request) && held.getAndSet(null) instanceof StoreRequest late) {
+            catalog.tables().dropTable(TableIdentifier.parse(name), false);
+            var _ = late.pass();
+          }
+          return request.pass();
+        };
+
+    assertSucceeded(write(1, Mode.CREATE));
+    assertThat(rows(name)).containsExactly("1");
+  }
+
+  @Test
+  void anAppendToAWinnerThatIsThenDroppedIsNoPlainFailure() {
+    var _ = holdRenameAndLose();
+    var due = new AtomicBoolean(true);
+    others =
+        request -> {
+          if (!commits(request) || !due.getAndSet(false)) {
+            return request.pass();
+          }
+          var _ = request.pass();
+          catalog.tables().dropTable(TableIdentifier.parse(name), false);
+          return request.reply(504, "No reply");
+        };
+
+    assertThat(write(1, Mode.APPEND).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+    assertThat(catalog.tables().tableExists(TableIdentifier.parse(name))).isFalse();
   }
 
   @Test

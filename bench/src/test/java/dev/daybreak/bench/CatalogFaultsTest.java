@@ -238,7 +238,7 @@ class CatalogFaultsTest {
             return request.pass();
           });
 
-      assertThatThrownBy(() -> rig.apply(intent, "job", false)).isInstanceOf(JobException.class);
+      rig.apply(intent, "job", false);
       assertThat(rig.run("SHOW TABLES IN lake")).containsExactly("lake,t,false", "lake,v,false");
       assertThat(rig.server.tables().listNamespaces()).hasSize(1);
     }
@@ -265,7 +265,7 @@ class CatalogFaultsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"/namespaces", "/rename"})
-  void aCatalogThatAllowsNoTransitStillDropsAndRenames(String refused) throws Exception {
+  void aCatalogThatAllowsNoTransitGetsNoDropOrRename(String refused) throws Exception {
     try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
       rig.run(SETUP);
       rig.proxy.follow(
@@ -274,8 +274,9 @@ class CatalogFaultsTest {
                       && new String(request.body(), UTF_8).contains("daybreak_transit_")
                   ? request.reply(403, "No")
                   : request.pass());
-      rig.run("ALTER TABLE lake.t RENAME TO u; DROP VIEW lake.v");
-      assertThat(rig.run("SHOW TABLES IN lake")).containsExactly("lake,u,false");
+      rig.refuses("ALTER TABLE lake.t RENAME TO u", "Cannot rename lake.t safely");
+      rig.refuses("DROP VIEW lake.v", "Let the pool create and drop namespaces");
+      assertThat(rig.run("SHOW TABLES IN lake")).containsExactly("lake,t,false", "lake,v,false");
       assertThat(rig.server.tables().listNamespaces()).hasSize(1);
     }
   }

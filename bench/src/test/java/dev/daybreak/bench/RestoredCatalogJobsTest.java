@@ -211,9 +211,9 @@ class RestoredCatalogJobsTest {
   }
 
   @Test
-  void aNewTableThatHasBeenDroppedIsMadeAgain() throws IOException {
-    assertThat(end("created_dropped").state()).isEqualTo(JobState.SUCCEEDED);
-    assertThat(rows("created_dropped")).containsExactly("2");
+  void aNewTableThatHasBeenDroppedIsNotMadeAgain() {
+    assertThat(end("created_dropped").errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+    assertThat(catalog.tables().tableExists(name("created_dropped"))).isFalse();
   }
 
   @Test

@@ -21,6 +21,7 @@ import dev.daybreak.script.StatementBinder;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.StatementText;
+import dev.daybreak.storage.iceberg.Attempt;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.CatalogSettings;
 import dev.daybreak.storage.iceberg.TableNeeds;
@@ -124,8 +125,7 @@ final class ScriptRig implements AutoCloseable {
   void apply(CatalogIntent intent, String job, boolean again, Query... running) {
     CatalogChanges.apply(
         intent,
-        job,
-        again,
+        new Attempt(job, again),
         resourcesOver(stores),
         folder -> TableNeeds.of(Stream.of(running), folder));
   }

@@ -44,17 +44,15 @@ public final class CatalogChanges {
    * <p>A {@link JobException} that is the user's fault means that the change was not made and never
    * will be, unless it is {@code OUTCOME_UNKNOWN}. After any other exception it is called again.
    *
-   * @param job the statement's id, which no other statement has
-   * @param again whether an earlier call for this job may have reached the catalog
+   * @param attempt its job is the statement's id, which no other statement has
    * @param use what unfinished jobs need of the table in a folder
    */
   public static void apply(
       CatalogIntent intent,
-      String job,
-      boolean again,
+      Attempt attempt,
       Resources resources,
       Function<String, TableNeeds> use) {
-    var changes = new CatalogChanges(resources, new Attempt(job, again), use);
+    var changes = new CatalogChanges(resources, attempt, use);
     try {
       changes.apply(intent);
     } catch (StoreException e) {
@@ -66,7 +64,7 @@ public final class CatalogChanges {
 
   /** The same where no other job is known. */
   public static void apply(CatalogIntent intent, String job, boolean again, Resources resources) {
-    apply(intent, job, again, resources, _ -> TableNeeds.NONE);
+    apply(intent, new Attempt(job, again), resources, _ -> TableNeeds.NONE);
   }
 
   private JobException judged(JobException failure, CatalogIntent intent) {
@@ -92,13 +90,13 @@ public final class CatalogChanges {
           writer.alterTable(url, uuid, receipt, replaces, edits);
       case CatalogIntent.DropTable(var name, var url, var uuid) ->
           writer.dropTable(name, url, uuid);
-      case CatalogIntent.RenameTable(var name, var uuid, var to) ->
-          writer.renameTable(name, to, uuid);
+      case CatalogIntent.RenameTable(var name, var uuid, var receipt, var to) ->
+          writer.renameTable(name, to, uuid, receipt);
       case CatalogIntent.ExpireSnapshots(var _, var url, var uuid, var snapshots) ->
           new Expiry(resources.catalog(), resources.store(), resources::checkWrite, url, uuid)
               .run(snapshots, () -> use.apply(IcebergUrl.place(url)), attempt);
-      case CatalogIntent.RenameView(var name, var uuid, var to) ->
-          writer.renameView(name, to, uuid);
+      case CatalogIntent.RenameView(var name, var uuid, var receipt, var to) ->
+          writer.renameView(name, to, uuid, receipt);
       case CatalogIntent.CreateStored(var kind, var name, var folder, var ifTaken, var sql) ->
           requireCreated(
               writer.createStored(kind, name, folder, sql),
@@ -107,8 +105,8 @@ public final class CatalogChanges {
               name);
       case CatalogIntent.ReplaceStored(var kind, var name, var uuid, var receipt, var sql) ->
           writer.replaceStored(kind, name, uuid, receipt, sql);
-      case CatalogIntent.DropStored(var kind, var name, var uuid, var receipt) ->
-          writer.dropStored(kind, name, uuid, receipt);
+      case CatalogIntent.DropStored(var kind, var name, var folder, var uuid, var receipt) ->
+          writer.dropStored(kind, name, folder, uuid, receipt);
       case CatalogIntent.CreateSchema(var name, var ifTaken, var properties) ->
           writer.changeSchema(
               name,

@@ -33,12 +33,14 @@ public sealed interface CatalogIntent {
 
   record DropTable(String name, String url, String uuid) implements CatalogIntent {}
 
-  record RenameTable(String name, String uuid, String to) implements CatalogIntent {}
+  record RenameTable(String name, String uuid, @Nullable String receipt, String to)
+      implements CatalogIntent {}
 
   record ExpireSnapshots(String name, String url, String uuid, List<Expiry.Expired> snapshots)
       implements CatalogIntent {}
 
-  record RenameView(String name, String uuid, String to) implements CatalogIntent {}
+  record RenameView(String name, String uuid, @Nullable String receipt, String to)
+      implements CatalogIntent {}
 
   /** Creates a view or a function. */
   record CreateStored(
@@ -49,7 +51,8 @@ public sealed interface CatalogIntent {
       StoredSql.Kind kind, String name, String uuid, @Nullable String receipt, StoredSql sql)
       implements CatalogIntent {}
 
-  record DropStored(StoredSql.Kind kind, String name, String uuid, @Nullable String receipt)
+  record DropStored(
+      StoredSql.Kind kind, String name, String folder, String uuid, @Nullable String receipt)
       implements CatalogIntent {}
 
   record CreateSchema(String name, IfTaken ifTaken, Map<String, String> properties)

@@ -105,7 +105,7 @@ final class CatalogStatements {
   private @Nullable CatalogIntent create(CatalogStatement.CreateView create) {
     String name = binding.tableName(create.name());
     CatalogLookup.Stored old = lookup.stored(StoredSql.Kind.VIEW, name).orElse(null);
-    if (lookup.table(name).isPresent()) {
+    if (lookup.hasTableInAnyCase(name)) {
       if (create.ifTaken() == IfTaken.KEEP) {
         return null;
       }
@@ -240,7 +240,8 @@ final class CatalogStatements {
   }
 
   private static CatalogIntent dropOf(StoredSql.Kind kind, CatalogLookup.Stored stored) {
-    return new CatalogIntent.DropStored(kind, stored.name(), stored.uuid(), stored.receipt());
+    return new CatalogIntent.DropStored(
+        kind, stored.name(), stored.folder(), stored.uuid(), stored.receipt());
   }
 
   private CatalogIntent dropOf(CatalogLookup.Schema schema, boolean cascade) {
@@ -299,15 +300,17 @@ final class CatalogStatements {
       return new CatalogIntent.RenameTable(
           table.name(),
           table.uuid(),
+          table.receipt(),
           freeName(resources.catalog().spelt(destinationOf(rename, table.name()))));
     }
     if (rename.kind() == Kind.VIEW
         && lookup.stored(StoredSql.Kind.VIEW, name).orElse(null)
             instanceof CatalogLookup.Stored view) {
-      return new CatalogIntent.RenameView(
-          view.name(),
-          view.uuid(),
-          freeName(resources.catalog().speltForStored(destinationOf(rename, view.name()))));
+      String to = resources.catalog().speltForStored(destinationOf(rename, view.name()));
+      if (lookup.hasTableInAnyCase(to)) {
+        throw CatalogChanges.taken("table", to);
+      }
+      return new CatalogIntent.RenameView(view.name(), view.uuid(), view.receipt(), freeName(to));
     }
     throw missing(rename.kind(), name);
   }

@@ -75,10 +75,17 @@ public final class StatementBinder {
     Statement statement =
         resources.withinBudget(
             List.of(), () -> source.parse(environment.language(), environment.parameters()));
-    try {
-      return bind(statement, new Binding(source, session, environment, resources, format));
-    } catch (StoreException e) {
-      throw e.asJobException();
+    for (int attempts = 1; ; attempts++) {
+      try {
+        return bind(statement, new Binding(source, session, environment, resources, format));
+      } catch (StoreException e) {
+        throw e.asJobException();
+      } catch (JobException e) {
+        // A name may pass to another table between two looks at it.
+        if (!Failed.mayRunAgain(e.code(), attempts)) {
+          throw e;
+        }
+      }
     }
   }
 

@@ -19,6 +19,7 @@ import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.Syntax;
 import dev.daybreak.sql.syntax.SyntaxTrees;
 import dev.daybreak.sql.syntax.TableNames;
+import dev.daybreak.storage.iceberg.CatalogLookup;
 import dev.daybreak.storage.iceberg.StoredSql;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -103,13 +104,26 @@ final class UsedDefinitions {
           () ->
               CatalogNames.forReading(resources)
                   .stored(stored, name)
-                  .map(found -> StoredDefinitions.read(stored, found))
+                  .map(found -> StoredDefinitions.read(stored, unambiguous(stored, found, name)))
                   .or(
                       () ->
                           stored == StoredSql.Kind.VIEW
                               ? MetadataTables.find(name, CatalogNames.forReading(resources))
                               : Optional.empty()));
     }
+  }
+
+  /** A table with capitals has another name in the catalog, so both may have been made at once. */
+  private CatalogLookup.Stored unambiguous(
+      StoredSql.Kind kind, CatalogLookup.Stored found, String name) {
+    if (kind == StoredSql.Kind.VIEW
+        && !found.name().equals(name)
+        && CatalogNames.forReading(resources).table(name).isPresent()) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          "%s is both a table and the view %s. Drop one of them.".formatted(name, found.name()));
+    }
+    return found;
   }
 
   private void use(

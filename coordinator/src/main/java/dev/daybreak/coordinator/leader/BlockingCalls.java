@@ -106,14 +106,15 @@ public final class BlockingCalls {
         case BlockingCall.Size size ->
             new BlockingCall.Sized(planning.tableBytes(size.submission(), size.grants()));
         case BlockingCall.Bind bind -> scripts().bind(bind, this::failed);
-        case BlockingCall.ChangeCatalog change -> scripts().change(change);
+        case BlockingCall.ChangeCatalog change -> scripts().change(change, stillLeads);
         case BlockingCall.Load load -> load(load);
         case BlockingCall.Advance advance -> advance(advance);
         case BlockingCall.SeeDisks see ->
             disks.reading(see.places(), null, () -> lookFor(see.unseen()));
         case BlockingCall.ListFiles list -> listFiles(list);
         case BlockingCall.Open open -> publishing(open.url(), to -> to.open(open));
-        case BlockingCall.Publish publish -> publishing(publish.url(), to -> to.publish(publish));
+        case BlockingCall.Publish publish ->
+            publishing(publish.url(), to -> to.publish(publish, stillLeads));
         case BlockingCall.Inquire inquiry -> publishing(inquiry.url(), to -> to.inquire(inquiry));
         case BlockingCall.Recall recall -> publishing(recall.url(), to -> to.recall(recall));
         case BlockingCall.Abort abort -> onDisk(abort.url(), _ -> objects.abort(abort));

@@ -73,7 +73,7 @@ final class ObjectPublisher implements Publisher {
   }
 
   @Override
-  public BlockingCall.Result publish(BlockingCall.Publish publish) {
+  public BlockingCall.Result publish(BlockingCall.Publish publish, BooleanSupplier stillLeads) {
     Upload upload = publish.upload();
     String replaces = upload.replaces();
     Condition condition = replaces == null ? Condition.IF_ABSENT : new Condition.IfMatch(replaces);

@@ -9,7 +9,7 @@ import java.util.function.BooleanSupplier;
 sealed interface Publisher permits ObjectPublisher, TablePublisher {
   BlockingCall.Opened open(BlockingCall.Open open);
 
-  BlockingCall.Result publish(BlockingCall.Publish publish);
+  BlockingCall.Result publish(BlockingCall.Publish publish, BooleanSupplier stillLeads);
 
   BlockingCall.Result inquire(BlockingCall.Inquire inquiry);
 

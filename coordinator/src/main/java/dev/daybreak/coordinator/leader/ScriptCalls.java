@@ -29,12 +29,14 @@ import dev.daybreak.script.ScriptTraces;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.script.Variables;
 import dev.daybreak.sql.syntax.StatementText;
+import dev.daybreak.storage.iceberg.Attempt;
 import dev.daybreak.storage.store.Room;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -252,13 +254,12 @@ public final class ScriptCalls {
     return job.output().equals(Rows.PARQUET_OUTPUT) ? OutputFormat.PARQUET : OutputFormat.CSV;
   }
 
-  BlockingCall.CatalogChanged change(BlockingCall.ChangeCatalog call) {
+  BlockingCall.CatalogChanged change(BlockingCall.ChangeCatalog call, BooleanSupplier stillLeads) {
     Intent intent = call.intent().decode(Intent.class);
     planning.change(
         call.team(),
         intent.change(),
-        intent.id(),
-        call.again(),
+        new Attempt(intent.id(), call.again(), stillLeads),
         intent.grants(),
         folder -> call.others().needsOf(folder, plans));
     return new BlockingCall.CatalogChanged();

@@ -15,6 +15,7 @@ import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.script.ScriptTraces;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.sql.syntax.StatementText;
+import dev.daybreak.storage.iceberg.Attempt;
 import dev.daybreak.storage.iceberg.TableNeeds;
 import java.time.Instant;
 import java.util.List;
@@ -51,8 +52,7 @@ public interface ScriptPlanning {
   void change(
       String team,
       CatalogIntent intent,
-      String id,
-      boolean again,
+      Attempt attempt,
       @Nullable Grants grants,
       Function<String, TableNeeds> use);
 

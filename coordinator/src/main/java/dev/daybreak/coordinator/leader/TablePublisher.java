@@ -53,7 +53,7 @@ final class TablePublisher implements Publisher {
   }
 
   @Override
-  public BlockingCall.Result publish(BlockingCall.Publish publish) {
+  public BlockingCall.Result publish(BlockingCall.Publish publish, BooleanSupplier stillLeads) {
     var list = new Blob(publish.upload().etags().getFirst(), null, 0);
     Supplier<WrittenFiles> files = () -> plans.read(publish.job(), list, WrittenFiles.class);
     try {
@@ -63,7 +63,8 @@ final class TablePublisher implements Publisher {
     }
     var commit =
         new TableCommit(store, catalog, publish.url(), publish.job(), outputCheck)
-            .vouchingFor(publish.rival());
+            .vouchingFor(publish.rival())
+            .asLongAs(stillLeads);
     return switch (commit.publish(files, TableCommit.Doubt.valueOf(publish.doubt().name()))) {
       case TableCommit.Committed() -> new BlockingCall.Published();
       case TableCommit.Rejected(JobException cause) -> unpublished(BlockingCall.Failed.of(cause));

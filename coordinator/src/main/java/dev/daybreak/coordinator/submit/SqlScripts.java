@@ -28,6 +28,7 @@ import dev.daybreak.script.ViewQueries;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.StatementText;
+import dev.daybreak.storage.iceberg.Attempt;
 import dev.daybreak.storage.iceberg.TableNeeds;
 import dev.daybreak.storage.iceberg.Targets;
 import dev.daybreak.storage.store.ObjectStore;
@@ -103,15 +104,13 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
   public void change(
       String team,
       CatalogIntent intent,
-      String id,
-      boolean again,
+      Attempt attempt,
       @Nullable Grants grants,
       Function<String, TableNeeds> use) {
     CatalogChanges.apply(
         intent,
-        id,
-        again,
-        new TeamResources(store, planning, places, team, grants, Map.of(), id),
+        attempt,
+        new TeamResources(store, planning, places, team, grants, Map.of(), attempt.job()),
         use);
   }
 

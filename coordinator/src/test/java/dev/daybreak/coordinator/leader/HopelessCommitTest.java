@@ -288,7 +288,7 @@ class HopelessCommitTest {
     var upload = new Upload(0, "id", List.of("e"), true, null, List.of(), false);
     var call =
         new BlockingCall.Publish(JOB, "s3://lake/t.csv", upload, BlockingCall.Doubt.NONE, null);
-    assertThat(new ObjectPublisher(bucket, null, _ -> {}).publish(call))
+    assertThat(new ObjectPublisher(bucket, null, _ -> {}).publish(call, () -> true))
         .isInstanceOfSatisfying(
             BlockingCall.Unpublished.class,
             result -> assertThat(result.cause().code()).isEqualTo(ErrorCode.OUTPUT_EXISTS));

@@ -17,6 +17,7 @@ import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.script.ScriptTraces;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.sql.syntax.StatementText;
+import dev.daybreak.storage.iceberg.Attempt;
 import dev.daybreak.storage.iceberg.TableNeeds;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -116,13 +117,12 @@ final class SimScripts implements ScriptPlanning {
   public void change(
       String team,
       CatalogIntent intent,
-      String id,
-      boolean again,
+      Attempt attempt,
       @Nullable Grants grants,
       Function<String, TableNeeds> use) {
     failAtWill();
-    if (changesMade.add(id)) {
-      tookEffect(id);
+    if (changesMade.add(attempt.job())) {
+      tookEffect(attempt.job());
     }
     failAtWill();
   }

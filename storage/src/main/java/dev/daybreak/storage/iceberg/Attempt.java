@@ -2,6 +2,8 @@ package dev.daybreak.storage.iceberg;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.storage.store.StoreException;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,15 +11,39 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Attempt {
   private final String job;
+  private final BooleanSupplier stillLeads;
   private boolean mayHaveActed;
 
-  /** Takes whether an earlier try may have had an effect. */
+  /** For a caller that has no successor. Takes whether an earlier try may have had an effect. */
   public Attempt(String job, boolean again) {
+    this(job, again, () -> true);
+  }
+
+  /** The same for a leader, with a call that proves that no other has taken over before it. */
+  public Attempt(String job, boolean again, BooleanSupplier stillLeads) {
     this.job = job;
+    this.stillLeads = stillLeads;
     mayHaveActed = again;
   }
 
-  String job() {
+  /**
+   * Stops a deposed leader. Call it after the look that a write depends on, and before that write.
+   *
+   * <p>Invariant: a write rests only on what was there before the next leader began. Otherwise a
+   * leader that woke from a pause could drop a table long after its DROP had been reported to fail.
+   */
+  void confirm() {
+    if (!stillLeads.getAsBoolean()) {
+      throw new StoreException(StoreException.Kind.TRY_AGAIN, "Another leader has taken over.");
+    }
+  }
+
+  /** Notes a proof that no try has had an effect, or can have one. */
+  void hadNoEffect() {
+    mayHaveActed = false;
+  }
+
+  public String job() {
     return job;
   }
 

@@ -115,7 +115,7 @@ public final class Catalog {
    * A view or a function is in lower case, so that a query finds it in any case with no listing.
    */
   public String speltForStored(String name) {
-    return spelt(Directory.schemaOf(name) + "." + NameCase.fold(Directory.lastOf(name)));
+    return spelt(Directory.viewOf(name));
   }
 
   /** The folder that a new view or function of this name gets. Its schema must exist. */

@@ -102,10 +102,10 @@ final class CatalogEntry implements TableHome {
   }
 
   @Override
-  public void prepare(@Nullable Version base, Next next, JobTrace job, UUID key) {
+  public void prepare(@Nullable Version base, Next next, JobTrace job, UUID key, Attempt attempt) {
     if (base == null) {
       NewEntry table = newEntry(job);
-      preparedUuid = table.create(ownName -> create(ownName, next), key).orElse(null);
+      preparedUuid = table.create(ownName -> create(ownName, next), key, attempt).orElse(null);
       created = preparedUuid == null ? null : table;
     }
   }
@@ -203,6 +203,11 @@ final class CatalogEntry implements TableHome {
   @Override
   public boolean showsCreationBy(JobTrace job) {
     return newEntry(job).mayHaveBeenPublished();
+  }
+
+  @Override
+  public void withdraw(JobTrace job) {
+    newEntry(job).withdraw();
   }
 
   @Override

@@ -71,6 +71,15 @@ public final class CatalogLookup {
         .findFirst();
   }
 
+  /** A view answers to its name in every letter case, and so would hide such a table. */
+  public boolean hasTableInAnyCase(String name) {
+    String schema = Directory.schemaOf(catalog.spelt(name));
+    return catalog.directory(name).names(schema).stream()
+            .filter(NameCase.sameAs(Directory.lastOf(name)))
+            .anyMatch(last -> tableSpelt(schema + "." + last).isPresent())
+        || tableSpelt(name).isPresent();
+  }
+
   /** It takes no listing: the name is tried as it is, and with either part in lower case. */
   public Optional<Stored> stored(StoredSql.Kind kind, String name) {
     String last = NameCase.fold("." + Directory.lastOf(name));

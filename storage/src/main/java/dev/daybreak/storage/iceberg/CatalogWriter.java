@@ -53,16 +53,12 @@ public record CatalogWriter(
     catalog.directory(name).drop(url, uuid, below(url), attempt);
   }
 
-  public void renameTable(String from, String to, String uuid) {
-    catalog
-        .directory(from)
-        .rename(RestNames.Kind.TABLE, from, to, uuid, new StoreIo(store, check), attempt);
+  public void renameTable(String from, String to, String uuid, @Nullable String receipt) {
+    catalog.directory(from).rename(RestNames.Kind.TABLE, from, to, uuid, receipt, attempt);
   }
 
-  public void renameView(String from, String to, String uuid) {
-    catalog
-        .directory(from)
-        .rename(RestNames.Kind.VIEW, from, to, uuid, new StoreIo(store, check), attempt);
+  public void renameView(String from, String to, String uuid, @Nullable String receipt) {
+    catalog.directory(from).rename(RestNames.Kind.VIEW, from, to, uuid, receipt, attempt);
   }
 
   /**
@@ -78,7 +74,7 @@ public record CatalogWriter(
         view -> {
           if (view.isPresent()
               || (kind == StoredSql.Kind.VIEW
-                  && new CatalogLookup(catalog, store, check, "write").table(name).isPresent())) {
+                  && new CatalogLookup(catalog, store, check, "write").hasTableInAnyCase(name))) {
             slot.giveUpCreation(folder, attempt);
             taken.set(true);
             return view;
@@ -105,8 +101,11 @@ public record CatalogWriter(
             });
   }
 
-  public void dropStored(StoredSql.Kind kind, String name, String uuid, @Nullable String receipt) {
-    catalog.directory(name).drop(kind, name, uuid, receipt, new StoreIo(store, check), attempt);
+  public void dropStored(
+      StoredSql.Kind kind, String name, String folder, String uuid, @Nullable String receipt) {
+    catalog
+        .directory(name)
+        .drop(kind, name, folder, uuid, receipt, new StoreIo(store, check), attempt);
   }
 
   private Slot<ViewMetadata> slot(StoredSql.Kind kind, String name) {

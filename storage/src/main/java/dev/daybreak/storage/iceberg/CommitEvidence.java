@@ -49,14 +49,18 @@ record CommitEvidence(
     if (isReplaced()) {
       return (sent || inDoubt) && isReplacedByRenaming(inDoubt) ? Finding.COMMITTED : Finding.LOST;
     }
-    if (base == null && inDoubt && isRenamed()) {
+    if (base == null
+        && (home.hasDropped(NextVersion.uuidOf(trace.job()).toString())
+            || (inDoubt && isRenamed()))) {
       return Finding.COMMITTED;
     }
     if (table == null) {
       return Finding.NO_TABLE;
     }
     boolean whole = JobTrace.isWholeSince(base, table);
-    if (trace.hasManifestIn(table) || (!whole && trace.hasLiveFileIn(table))) {
+    // A table that was renamed to a free name has the folder of its old one.
+    if ((base != null || trace.sharesFolderWith(table))
+        && (trace.hasManifestIn(table) || (!whole && trace.hasLiveFileIn(table)))) {
       return Finding.COMMITTED;
     }
     if (inDoubt && (!whole || (base == null && home.showsCreationBy(trace)))) {

@@ -64,8 +64,11 @@ final class DefinitionCommit {
     String uuid = NextVersion.uuidOf(job).toString();
     until(
         current -> {
-          if (home instanceof TableFolder folder && folder.hasDropped(uuid)) {
+          if (home.hasDropped(uuid)) {
             return true;
+          }
+          if (current != null) {
+            home.withdraw(trace);
           }
           if (attempt.mayHaveActed() && home.showsCreationBy(trace)) {
             // The rename may have landed since the look.
@@ -106,7 +109,8 @@ final class DefinitionCommit {
 
   /** Returns whether the reply proves it. */
   private boolean send(TableHome.@Nullable Version base, TableHome.Next next) {
-    home.prepare(base, next, trace, NextVersion.uuidOf(job));
+    home.prepare(base, next, trace, NextVersion.uuidOf(job), attempt);
+    attempt.confirm();
     boolean proven = home.commit(base, next);
     attempt.accepted();
     return proven;

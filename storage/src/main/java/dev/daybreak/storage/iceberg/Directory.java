@@ -2,6 +2,7 @@ package dev.daybreak.storage.iceberg;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.NameCase;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -56,6 +57,7 @@ sealed interface Directory permits Warehouse, RestDirectory {
   void drop(
       StoredSql.Kind kind,
       String name,
+      String folder,
       String uuid,
       @Nullable String receipt,
       StoreIo io,
@@ -63,7 +65,12 @@ sealed interface Directory permits Warehouse, RestDirectory {
 
   /** Returns once the table or view of this UUID has the new name. */
   void rename(
-      RestNames.Kind kind, String from, String to, String uuid, StoreIo io, Attempt attempt);
+      RestNames.Kind kind,
+      String from,
+      String to,
+      String uuid,
+      @Nullable String receipt,
+      Attempt attempt);
 
   /**
    * Finishes any rename from or to this name that is half done, so that no writer acts on the
@@ -79,6 +86,11 @@ sealed interface Directory permits Warehouse, RestDirectory {
 
   static String lastOf(String name) {
     return name.substring(name.lastIndexOf('.') + 1);
+  }
+
+  /** The name that a view of this name has. */
+  static String viewOf(String name) {
+    return schemaOf(name) + "." + NameCase.fold(lastOf(name));
   }
 
   static JobException isView(String name) {

@@ -120,7 +120,9 @@ public final class Expiry {
           current,
           change,
           new JobTrace(io, root, attempt.job()),
-          NextVersion.uuidOf(attempt.job()));
+          NextVersion.uuidOf(attempt.job()),
+          attempt);
+      attempt.confirm();
       var _ = home.commit(current, change);
       attempt.accepted();
       return false;

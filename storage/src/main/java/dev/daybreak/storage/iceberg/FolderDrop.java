@@ -65,6 +65,7 @@ record FolderDrop(StoreIo io, String root, String uuid) {
           TableMetadata.buildFrom(current.metadata())
               .setProperties(Map.of(DropMarks.TOMBSTONE_KEY, attempt.job()))
               .build();
+      attempt.confirm();
       var _ = home.commit(current, new TableHome.Next(last, last.changes()));
       attempt.accepted();
       return false;

@@ -1,11 +1,15 @@
 package dev.daybreak.storage.iceberg;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.StoreException;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.RESTUtil;
 import org.jspecify.annotations.Nullable;
@@ -53,77 +57,91 @@ record NameChange(
   }
 
   /**
-   * Returns once the table has left its old name, and no request of the job can still act.
+   * Returns once the table is no longer due to leave its old name, and no request of the job can
+   * still act. The caller then looks whose doing that was.
    *
-   * @return whether this call has taken it from there
+   * @param due whether a table with these receipts has yet to be moved
+   * @param beforeDrop as for {@link Transit#close}
    */
-  boolean run(CatalogClient client, Attempt attempt) {
-    var names = new RestNames(client, kind);
-    var moved = new AtomicBoolean();
+  void run(
+      CatalogClient client,
+      Attempt attempt,
+      Predicate<Receipts> due,
+      @Nullable Runnable beforeDrop) {
+    BooleanSupplier isDue =
+        () ->
+            new RestNames(client, kind)
+                .load(from)
+                .filter(entry -> entry.uuid().equals(uuid) && due.test(entry.receipts()))
+                .isPresent();
+    Races.until(
+        from.toString(),
+        () -> {
+          JobException refusal = move(client, attempt, isDue, beforeDrop);
+          if (!isDue.getAsBoolean()) {
+            return true;
+          }
+          attempt.hadNoEffect();
+          if (refusal != null) {
+            throw refusal;
+          }
+          return false;
+        });
+  }
+
+  /** Null unless the catalog has refused a step. */
+  private @Nullable JobException move(
+      CatalogClient client, Attempt attempt, BooleanSupplier isDue, @Nullable Runnable beforeDrop) {
+    Transit own = Transit.forTry(client, this);
+    StoreException unopened = Races.refusalOf(own::open);
     try {
-      Races.until(
-          from.toString(),
-          () -> {
-            moved.set(move(names));
-            return !isDue(names);
-          });
-    } catch (StoreException e) {
-      moved.set(true);
-      throw e;
-    } finally {
-      if (moved.get()) {
-        attempt.accepted();
-      }
+      attempt.confirm();
+    } catch (StoreException deposed) {
+      var _ = own.close(null);
+      throw deposed;
     }
-    return moved.get();
-  }
-
-  /** A table that has been renamed back has its old name and UUID, but also the job's receipt. */
-  private boolean isDue(RestNames names) {
-    return names
-        .load(from)
-        .filter(entry -> entry.uuid().equals(uuid) && (to == null || !entry.receipts().has(job)))
-        .isPresent();
-  }
-
-  private boolean move(RestNames names) {
-    Transit own = Transit.open(names.client(), this).orElse(null);
     Transit stuck = null;
-    for (Transit other : Transit.of(names.client(), from)) {
-      if (!other.equals(own) && other.close().stuck() && other.change().equals(this)) {
+    for (Transit other : Transit.of(client, from)) {
+      boolean same = other.change().equals(this);
+      if (!other.equals(own) && other.close(same ? beforeDrop : null).stuck() && same) {
         stuck = other;
       }
     }
-    if (own == null) {
-      return moveDirectly(names);
+    if (unopened != null && unopened.kind() == StoreException.Kind.REFUSED) {
+      return needsTransit(unopened);
     }
-    boolean due = isDue(names);
+    boolean actedBefore = attempt.mayHaveActed();
+    boolean due = isDue.getAsBoolean();
+    attempt.accepted();
+    StoreException unmoved = due ? Races.refusalOf(own::enter) : null;
     // A refusal may answer a proxy's second copy of a request that worked.
-    boolean entered = due && (Races.refusalOf(own::enter) == null || own.isOccupied());
-    // A catalog need not allow a rename between namespaces.
-    boolean refused = due && !entered && own.isOpen();
-    Transit.Closed closed = own.close();
+    boolean entered = due && (unmoved == null || own.isOccupied());
+    // A transit that another try has closed refuses too.
+    boolean barred =
+        !entered
+            && unmoved != null
+            && unmoved.kind() == StoreException.Kind.REFUSED
+            && own.isOpen();
+    Transit.Closed closed = own.close(beforeDrop);
     if (closed.stuck() || stuck != null) {
       throw requireNonNullElse(stuck, own).stuck();
     }
-    if (closed.refusal() instanceof StoreException refusal && names.has(from, uuid)) {
-      throw refusal.asJobException();
+    if (!actedBefore && (!entered || closed.heldAnother())) {
+      attempt.hadNoEffect();
     }
-    return refused ? moveDirectly(names) : entered && !closed.heldAnother();
+    if (closed.refusal() instanceof StoreException refusal) {
+      return refusal.asJobException();
+    }
+    return barred ? needsTransit(requireNonNull(unmoved)) : null;
   }
 
-  /** With no transit, all that is left is to look just before. */
-  private boolean moveDirectly(RestNames names) {
-    if (!isDue(names)) {
-      return false;
-    }
-    Runnable request =
-        to instanceof TableIdentifier name
-            ? () -> names.rename(from, name)
-            : () -> names.drop(from);
-    if (Races.refusalOf(request) instanceof StoreException refusal && names.has(from, uuid)) {
-      throw refusal.asJobException();
-    }
-    return true;
+  private JobException needsTransit(StoreException refusal) {
+    return new JobException(
+        ErrorCode.NOT_SUPPORTED,
+        """
+        Cannot %s %s safely: that goes through a namespace of its own, so that no late request can \
+        take a newer table. Let the pool create and drop namespaces, and rename between them, or \
+        use another engine. %s"""
+            .formatted(to == null ? "drop" : "rename", from, refusal.getMessage()));
   }
 }

@@ -1,6 +1,8 @@
 package dev.daybreak.storage.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
@@ -14,89 +16,127 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A table or a view that a job creates in a catalog. It is made under a name of the job's own, that
- * is noted in its folder, and a rename publishes it.
+ * A table or a view that a job creates in a catalog. Each try makes it under a new name of its own,
+ * one of those is noted in its folder, and a rename publishes that.
  *
- * <p>Invariant: only the noted one is renamed, and the rename consumes it. A plain creation could
- * be repeated, since one that has been dropped looks like one that was never made.
+ * <p>Invariant: only the noted one is renamed, and a rename consumes it: either the one that
+ * publishes it, or the one that withdraws it. A plain creation could be repeated, since one that
+ * has been dropped looks like one that was never made.
  */
 final class NewEntry {
   private static final String PREFIX = "daybreak_new_";
+  private static final int JOB_DIGITS = 20;
   private static final String CREATED = ".created";
 
-  /** Follows the name of a note whose table the job has itself dropped, having lost the race. */
+  /** Follows the name of a note whose table has been seen where nothing can publish it. */
   private static final String WITHDRAWN = ".withdrawn";
 
   private static final Pattern UNPUBLISHED = Pattern.compile(PREFIX + "\\p{XDigit}{32}");
 
+  /** The file at this URL has the UUID, a space and the name. */
+  private record Note(String url, String uuid, TableIdentifier name) {}
+
   private final RestNames names;
   private final TableIdentifier name;
-  private final TableIdentifier ownName;
+  private final String ownPrefix;
   private final JobTrace job;
+  private @Nullable Note created;
 
   NewEntry(RestNames names, TableIdentifier name, JobTrace job) {
     this.names = names;
     this.name = name;
     this.job = job;
-    ownName = TableIdentifier.of(name.namespace(), PREFIX + RestNames.digitsOf(job.job()));
+    ownPrefix = PREFIX + RestNames.digitsOf(job.job()).substring(0, JOB_DIGITS);
   }
 
   static boolean isUnpublished(TableIdentifier table) {
     return UNPUBLISHED.matcher(table.name()).matches();
   }
 
+  private TableIdentifier ownName(String seed) {
+    return TableIdentifier.of(
+        name.namespace(), ownPrefix + RestNames.digitsOf(seed).substring(JOB_DIGITS));
+  }
+
+  private TableIdentifier withdrawnName(Note note) {
+    return ownName(note.name.name());
+  }
+
   /**
-   * Makes it under the job's own name, unless that has been noted under this key.
+   * Makes it under a name of the job's own, unless one has been noted under this key.
    *
    * @return its UUID; empty if it was made before, and no longer has that name
    * @throws JobException as {@code OUTPUT_EXISTS} if the job has withdrawn it, so no try can
    *     publish it
    */
-  Optional<String> create(Function<TableIdentifier, RestNames.Entry> creation, UUID key) {
+  Optional<String> create(
+      Function<TableIdentifier, RestNames.Entry> creation, UUID key, Attempt attempt) {
     StoreIo io = job.io();
-    String note =
+    String url =
         io.urlOf(
             NextVersion.manifestPrefix(job.root(), job.job())
                 + NextVersion.IN_CATALOG
                 + key
                 + CREATED);
-    Optional<String> noted = textOf(note);
-    Optional<RestNames.Entry> found = names.load(ownName);
-    if (noted.isPresent()) {
-      if (found.isEmpty()
-          && textOf(note + WITHDRAWN).isPresent()
-          && names.uuidAt(name).filter(noted.get()::startsWith).isEmpty()) {
+    if (noteAt(url).orElse(null) instanceof Note note) {
+      created = note;
+      if (names.has(note.name, note.uuid)) {
+        return Optional.of(note.uuid);
+      }
+      if (isKeptBack(note)) {
+        withdraw();
         throw new JobException(
             ErrorCode.OUTPUT_EXISTS,
             "Cannot create %s: another writer's table or view took the name first."
                 .formatted(name));
       }
-      return found.filter(entry -> noteOf(entry).equals(noted.get())).map(RestNames.Entry::uuid);
+      return Optional.empty();
     }
-    RestNames.Entry entry = found.isPresent() ? found.get() : creation.apply(ownName);
-    io.files().put(note, noteOf(entry).getBytes(UTF_8), Condition.IF_ABSENT);
-    return Optional.of(entry.uuid());
+    if (attempt.mayHaveActed()) {
+      dropUnnoted(attempt);
+    }
+    TableIdentifier own = ownName(UUID.randomUUID().toString());
+    String uuid = creation.apply(own).uuid();
+    try {
+      attempt.confirm();
+      io.files().put(url, (uuid + " " + own.name()).getBytes(UTF_8), Condition.IF_ABSENT);
+    } catch (StoreException e) {
+      if (e.kind() != StoreException.Kind.DOUBTFUL
+          && noteAt(url).filter(note -> note.name.equals(own)).isEmpty()) {
+        names.drop(own);
+      }
+      throw e;
+    }
+    created = new Note(url, uuid, own);
+    return Optional.of(uuid);
   }
 
-  /** A late copy of the creation makes a table of the same UUID, but with another file. */
-  private static String noteOf(RestNames.Entry entry) {
-    return entry.uuid() + " " + entry.file();
+  /** Those of earlier tries that failed before their note. */
+  private void dropUnnoted(Attempt attempt) {
+    for (TableIdentifier own : ownNames()) {
+      if (notes().noneMatch(note -> own.equals(note.name) || own.equals(withdrawnName(note)))) {
+        attempt.confirm();
+        names.drop(own);
+      }
+    }
   }
 
   /**
-   * Asks for it to get its name, and fails as a commit does. Only a look that finds it under
-   * another name proves success: someone may have dropped it under its first.
+   * Asks for what {@link #create} has made to get its name, and fails as a commit does. Only a look
+   * that finds it under another name proves success: someone may have dropped it under its first.
    */
   void publish() {
+    Note note = requireNonNull(created);
     try {
-      names.rename(ownName, name);
+      names.rename(note.name, name);
     } catch (StoreException e) {
       if (!Races.isDeclined(e)) {
         throw e;
       }
-      if (ownUuid().isEmpty()) {
+      if (!isKeptBack(note)) {
         // This may have answered a proxy's second copy of a rename that worked.
         throw new StoreException(StoreException.Kind.GIVEN_UP, String.valueOf(e.getMessage()), e);
       }
@@ -106,7 +146,7 @@ final class NewEntry {
       }
       throw e;
     }
-    if (!hasLeft()) {
+    if (!hasLeft(note)) {
       throw new StoreException(
           StoreException.Kind.DOUBTFUL,
           "A rename to %s was answered, but cannot be seen. Check what stands before the catalog."
@@ -115,81 +155,93 @@ final class NewEntry {
   }
 
   /** Whether a look shows that no rename can still be under way. */
-  private boolean hasLeft() {
+  private boolean hasLeft(Note note) {
     try {
-      return ownUuid().isEmpty();
+      return names.load(note.name).isEmpty();
     } catch (StoreException | JobException _) {
       return false;
     }
   }
 
-  /** Whether a noted table has left the job's own name, other than by the job's own drop. */
+  /** Whether a noted table has left the job's own name, other than by its withdrawal. */
   boolean mayHaveBeenPublished() {
-    // Read first: another leader that withdraws the table notes that before it drops it.
-    Optional<String> own = ownNote();
-    return notes(false)
-        .map(this::textOf)
-        .anyMatch(noted -> !noted.equals(own) && !noted.equals(ownNote()));
+    return !notes().allMatch(this::isKeptBack);
   }
 
-  /** Whether the table of this UUID still has the job's own name, or was dropped under it. */
+  /** Whether the table of this UUID still has the job's own name, or has been withdrawn. */
   boolean isKeptBack(String uuid) {
-    // In this order, for the same reason.
-    Optional<String> own = ownNote();
-    return Stream.concat(
-            notes(false).map(this::textOf).filter(own::equals), notes(true).map(this::textOf))
-        .flatMap(Optional::stream)
-        .anyMatch(noted -> noted.startsWith(uuid));
+    return notes().anyMatch(note -> note.uuid.equals(uuid) && isKeptBack(note));
   }
 
-  /** For a job that has lost the name to another. */
+  /** It looks in the order in which another leader would move the table. */
+  private boolean isKeptBack(Note note) {
+    return names.has(note.name, note.uuid)
+        || names.has(withdrawnName(note), note.uuid)
+        || job.io().files().get(note.url + WITHDRAWN).isPresent();
+  }
+
+  /**
+   * For a job that has lost the name to another. A plain drop would race with a late rename that
+   * publishes the table, and no look could tell which had won.
+   */
   void withdraw() {
-    Optional<String> own = ownNote();
-    notes(false)
-        .filter(note -> textOf(note).equals(own))
-        .forEach(note -> job.io().files().put(note + WITHDRAWN, new byte[0], Condition.ALWAYS));
-    drop();
+    for (Note note : notes().toList()) {
+      TableIdentifier aside = withdrawnName(note);
+      if (names.has(note.name, note.uuid)) {
+        StoreException refusal = Races.refusalOf(() -> names.rename(note.name, aside));
+        if (names.has(note.name, note.uuid)) {
+          throw requireNonNullElse(refusal, stillThere(note.name));
+        }
+      }
+      if (names.has(aside, note.uuid)) {
+        job.io().files().put(note.url + WITHDRAWN, new byte[0], Condition.ALWAYS);
+        names.drop(aside);
+      }
+    }
   }
 
   /** Under any key, since a restore may have forgotten one. */
-  private Stream<String> notes(boolean withdrawn) {
-    List<String> files =
-        job.io().metadataFiles(job.root()).stream()
-            .map(ObjectInfo::url)
-            .filter(job::isManifest)
-            .toList();
-    return files.stream()
-        .filter(url -> url.endsWith(CREATED) && files.contains(url + WITHDRAWN) == withdrawn);
+  private Stream<Note> notes() {
+    return job.io().metadataFiles(job.root()).stream()
+        .map(ObjectInfo::url)
+        .filter(url -> job.isManifest(url) && url.endsWith(CREATED))
+        .flatMap(url -> noteAt(url).stream());
   }
 
-  private Optional<String> textOf(String note) {
-    return job.io().files().get(note).map(file -> new String(file.bytes(), UTF_8));
+  private Optional<Note> noteAt(String url) {
+    return job.io()
+        .files()
+        .get(url)
+        .map(file -> new String(file.bytes(), UTF_8).split(" ", 2))
+        // Whoever may write the folder must not get the pool to rename another's table.
+        .filter(words -> words.length == 2 && words[1].startsWith(ownPrefix))
+        .map(words -> new Note(url, words[0], TableIdentifier.of(name.namespace(), words[1])));
   }
 
-  private Optional<String> ownNote() {
-    return names.load(ownName).map(NewEntry::noteOf);
-  }
-
-  private Optional<String> ownUuid() {
-    return names.uuidAt(ownName);
-  }
-
-  /** Drops the table if it still has the job's own name. Its files stay. */
-  void drop() {
+  private List<TableIdentifier> ownNames() {
     try {
-      if (ownUuid().isPresent()) {
-        names.drop(ownName);
-        if (ownUuid().isPresent()) {
-          throw new StoreException(
-              StoreException.Kind.TRY_AGAIN,
-              "A drop of %s was answered, but the table is still there.".formatted(ownName));
-        }
-      }
+      return names.in(name.namespace()).filter(each -> each.name().startsWith(ownPrefix)).toList();
     } catch (StoreException e) {
       // A pool that may only append need not be allowed to ask for other names.
       if (e.kind() != StoreException.Kind.REFUSED) {
         throw e;
       }
+      return List.of();
     }
+  }
+
+  /** For a job that has ended: drops whatever still has a name of its own. The files stay. */
+  void drop() {
+    for (TableIdentifier own : ownNames()) {
+      if (Races.refusalOf(() -> names.drop(own)) == null && names.load(own).isPresent()) {
+        throw stillThere(own);
+      }
+    }
+  }
+
+  private static StoreException stillThere(TableIdentifier own) {
+    return new StoreException(
+        StoreException.Kind.TRY_AGAIN,
+        "A removal of %s was answered, but it is still there.".formatted(own));
   }
 }

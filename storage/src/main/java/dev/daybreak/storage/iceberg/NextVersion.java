@@ -268,6 +268,10 @@ final class NextVersion {
   }
 
   private JobException changed(String what) {
+    return changed(output, root, what);
+  }
+
+  static JobException changed(TableOutput output, String root, String what) {
     return new JobException(
         output.edit() == null ? ErrorCode.OUTPUT_EXISTS : ErrorCode.WRITE_CONFLICT,
         "Cannot commit to the table at %s: another writer changed %s while the job ran. Submit the job again."
@@ -280,7 +284,12 @@ final class NextVersion {
     Map<String, String> all = new TreeMap<>(requireNonNullElse(properties, Map.of()));
     all.putIfAbsent(TableProperties.FORMAT_VERSION, FORMAT_VERSION);
     all.put(CREATOR_KEY, job);
-    return TableMetadata.newTableMetadata(schema, specOf(schema), IcebergUrl.location(url), all);
+    TableMetadata table =
+        TableMetadata.newTableMetadata(schema, specOf(schema), IcebergUrl.location(url), all);
+    // By this UUID the job knows the mark of its table, once that has been dropped.
+    return IcebergUrl.isInCatalog(url)
+        ? table
+        : TableMetadata.buildFrom(table).assignUUID(uuidOf(job).toString()).build();
   }
 
   /**

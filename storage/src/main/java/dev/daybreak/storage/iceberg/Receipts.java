@@ -44,6 +44,12 @@ record Receipts(List<String> jobs) {
     return and(job).text();
   }
 
+  /** The list stays as long, since a short one shows that none has been pushed out. */
+  Receipts undoing(String job) {
+    return new Receipts(
+        jobs.stream().map(each -> each.equals(job) ? "undone-" + job : each).toList());
+  }
+
   Receipts and(String job) {
     return new Receipts(Stream.concat(Stream.of(job), jobs.stream()).limit(KEPT).toList());
   }

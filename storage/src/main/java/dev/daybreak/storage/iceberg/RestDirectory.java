@@ -1,21 +1,20 @@
 package dev.daybreak.storage.iceberg;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.StoreException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
-import org.apache.iceberg.rest.ResourcePaths;
-import org.apache.iceberg.rest.responses.ListTablesResponse;
 import org.apache.iceberg.view.ViewMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +44,7 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
     List<Transit> transits = Transit.of(client.get(), TableIdentifier.parse(name));
     for (Transit transit : transits) {
       if (transit.isOccupied()) {
-        var _ = transit.close();
+        var _ = transit.close(null);
       }
     }
     return !transits.isEmpty();
@@ -59,7 +58,7 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
   @Override
   public String newUrl(String table, @Nullable String location) {
     requireSchemaOf(table);
-    if (isView(table)) {
+    if (Stream.of(table, Directory.viewOf(table)).distinct().anyMatch(this::isView)) {
       throw Directory.isView(table);
     }
     return urlAt(table, location == null ? entry(table).newLocation() : location);
@@ -99,8 +98,8 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
   public List<String> names(String schema) {
     Namespace namespace = namespaceOf(schema);
     Stream<TableIdentifier> views =
-        client.get().mayHaveViews() ? identifiers(paths -> paths.views(namespace)) : Stream.empty();
-    return Stream.concat(identifiers(paths -> paths.tables(namespace)), views)
+        client.get().mayHaveViews() ? identifiers(RestNames.Kind.VIEW, namespace) : Stream.empty();
+    return Stream.concat(identifiers(RestNames.Kind.TABLE, namespace), views)
         .filter(table -> !NewEntry.isUnpublished(table))
         .map(table -> table.name().replaceFirst("^" + FUNCTION_PREFIX, ""))
         .filter(IcebergUrl::isNamePart)
@@ -108,13 +107,8 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
         .toList();
   }
 
-  private Stream<TableIdentifier> identifiers(Function<ResourcePaths, String> path) {
-    return client
-        .get()
-        .pages(path, Map.of(), ListTablesResponse.class, ListTablesResponse::nextPageToken)
-        .orElse(List.of())
-        .stream()
-        .flatMap(page -> page.identifiers().stream());
+  private Stream<TableIdentifier> identifiers(RestNames.Kind kind, Namespace namespace) {
+    return new RestNames(client.get(), kind).in(namespace);
   }
 
   @Override
@@ -165,69 +159,102 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
 
   @Override
   public void drop(String url, String uuid, StoreIo io, Attempt attempt) {
-    String name = requireNonNull(IcebergUrl.catalogName(url));
-    drop(
-        RestNames.Kind.TABLE,
-        TableIdentifier.parse(name),
-        uuid,
-        attempt,
-        () -> entry(name).hasRenamed(table -> uuid.equals(table.uuid())));
+    var name = TableIdentifier.parse(requireNonNull(IcebergUrl.catalogName(url)));
+    drop(RestNames.Kind.TABLE, name, IcebergUrl.place(url), uuid, io, attempt);
   }
 
   @Override
   public void drop(
       StoredSql.Kind kind,
       String name,
+      String folder,
       String uuid,
       @Nullable String receipt,
       StoreIo io,
       Attempt attempt) {
-    drop(
-        RestNames.Kind.VIEW,
-        viewOf(kind, name),
-        uuid,
-        attempt,
-        () -> hasViewBelow(Namespace.empty(), uuid));
+    drop(RestNames.Kind.VIEW, viewOf(kind, name), StoreIo.plain(folder), uuid, io, attempt);
   }
 
-  /** If an earlier try may have dropped it, it is enough that no other name has it. */
+  /** That a table is gone does not say who dropped it, so its job first leaves a note beside it. */
   private void drop(
       RestNames.Kind kind,
       TableIdentifier name,
+      String folder,
       String uuid,
-      Attempt attempt,
-      BooleanSupplier isRenamed) {
-    if (!new NameChange(kind, name, null, uuid, attempt.job()).run(client.get(), attempt)
-        && (!attempt.mayHaveActed() || isRenamed.getAsBoolean())) {
-      throw Attempt.conflict(name.toString());
+      StoreIo io,
+      Attempt attempt) {
+    String note = io.urlOf("%s/metadata/%s.dropped".formatted(folder, RestNames.digitsOf(uuid)));
+    Supplier<Optional<String>> dropper =
+        () -> io.files().get(note).map(file -> new String(file.bytes(), UTF_8));
+    new NameChange(kind, name, null, uuid, attempt.job())
+        .run(
+            client.get(),
+            attempt,
+            _ -> true,
+            () -> io.files().put(note, attempt.job().getBytes(UTF_8), Condition.ALWAYS));
+    if (dropper.get().equals(Optional.of(attempt.job()))) {
+      return;
     }
+    throw attempt.mayHaveActed()
+            && find(kind, uuid, Namespace.empty()).isEmpty()
+            && dropper.get().isEmpty()
+        ? Attempt.unknown(name.toString())
+        : Attempt.conflict(name.toString());
   }
 
-  /** As far as the pool may look. */
-  private boolean hasViewBelow(Namespace namespace, String uuid) {
-    var views = new RestNames(client.get(), RestNames.Kind.VIEW);
+  /** Under any name below a namespace, as far as the pool may look. */
+  private Optional<RestNames.Entry> find(RestNames.Kind kind, String uuid, Namespace namespace) {
     try {
-      return (!namespace.isEmpty()
-              && identifiers(paths -> paths.views(namespace))
-                  .anyMatch(view -> views.has(view, uuid)))
-          || client.get().namespaces(namespace).orElse(List.of()).stream()
-              .anyMatch(child -> child.length() > namespace.length() && hasViewBelow(child, uuid));
+      Stream<TableIdentifier> here =
+          namespace.isEmpty() ? Stream.empty() : identifiers(kind, namespace);
+      return among(here, kind, uuid)
+          .or(
+              () ->
+                  client.get().namespaces(namespace).orElse(List.of()).stream()
+                      .filter(child -> child.length() > namespace.length())
+                      .flatMap(child -> find(kind, uuid, child).stream())
+                      .findFirst());
     } catch (StoreException e) {
       if (e.kind() != StoreException.Kind.REFUSED) {
         throw e;
       }
-      return false;
+      return Optional.empty();
     }
   }
 
+  private Optional<RestNames.Entry> among(
+      Stream<TableIdentifier> places, RestNames.Kind kind, String uuid) {
+    var names = new RestNames(client.get(), kind);
+    return places
+        .flatMap(name -> names.load(name).stream())
+        .filter(entry -> entry.uuid().equals(uuid))
+        .findFirst();
+  }
+
+  /** A table that has been renamed back has its old name and UUID, but also the job's receipt. */
   @Override
   public void rename(
-      RestNames.Kind kind, String from, String to, String uuid, StoreIo io, Attempt attempt) {
+      RestNames.Kind kind,
+      String from,
+      String to,
+      String uuid,
+      @Nullable String receipt,
+      Attempt attempt) {
+    TableIdentifier old = TableIdentifier.parse(from);
     TableIdentifier wanted = TableIdentifier.parse(to);
-    new NameChange(kind, TableIdentifier.parse(from), wanted, uuid, attempt.job())
-        .run(client.get(), attempt);
-    if (!attempt.mayHaveActed() || !new RestNames(client.get(), kind).has(wanted, uuid)) {
-      throw attempt.overtaken(from);
+    Predicate<Receipts> isDue =
+        receipts -> !receipts.has(attempt.job()) && receipts.goBackTo(receipt);
+    new NameChange(kind, old, wanted, uuid, attempt.job()).run(client.get(), attempt, isDue, null);
+
+    Receipts receipts =
+        among(Stream.of(wanted, old), kind, uuid)
+            .or(
+                () ->
+                    attempt.mayHaveActed() ? find(kind, uuid, Namespace.empty()) : Optional.empty())
+            .orElseThrow(() -> attempt.overtaken(from))
+            .receipts();
+    if (!receipts.has(attempt.job())) {
+      throw isDue.test(receipts) ? Attempt.conflict(from) : attempt.overtaken(from);
     }
   }
 }

@@ -4,17 +4,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.RESTResponse;
 import org.apache.iceberg.rest.ResourcePaths;
 import org.apache.iceberg.rest.requests.RenameTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.rest.responses.ListTablesResponse;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.apache.iceberg.rest.responses.LoadViewResponse;
 import org.apache.iceberg.view.ViewMetadata;
-import org.jspecify.annotations.Nullable;
 
 /** The calls that a REST catalog has alike for its tables and for its views. */
 record RestNames(CatalogClient client, Kind kind) {
@@ -23,18 +25,14 @@ record RestNames(CatalogClient client, Kind kind) {
     VIEW
   }
 
-  /** A table or a view, and the file of its current metadata. */
-  record Entry(String uuid, @Nullable String file, Receipts receipts) {
+  /** A table or a view. */
+  record Entry(String uuid, Receipts receipts) {
     static Entry of(TableMetadata table) {
-      return new Entry(
-          String.valueOf(table.uuid()), table.metadataFileLocation(), Receipts.of(table));
+      return new Entry(String.valueOf(table.uuid()), Receipts.of(table));
     }
 
     static Entry of(ViewMetadata view) {
-      return new Entry(
-          view.uuid(),
-          view.metadataFileLocation(),
-          Receipts.parse(view.properties().get(Receipts.KEY)));
+      return new Entry(view.uuid(), Receipts.parse(view.properties().get(Receipts.KEY)));
     }
   }
 
@@ -54,12 +52,20 @@ record RestNames(CatalogClient client, Kind kind) {
     };
   }
 
-  Optional<String> uuidAt(TableIdentifier name) {
-    return load(name).map(Entry::uuid);
+  Stream<TableIdentifier> in(Namespace namespace) {
+    return client
+        .pages(
+            paths -> kind == Kind.TABLE ? paths.tables(namespace) : paths.views(namespace),
+            Map.of(),
+            ListTablesResponse.class,
+            ListTablesResponse::nextPageToken)
+        .orElse(List.of())
+        .stream()
+        .flatMap(page -> page.identifiers().stream());
   }
 
   boolean has(TableIdentifier name, String uuid) {
-    return uuidAt(name).equals(Optional.of(uuid));
+    return load(name).filter(entry -> entry.uuid.equals(uuid)).isPresent();
   }
 
   /**

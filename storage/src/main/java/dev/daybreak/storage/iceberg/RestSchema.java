@@ -4,8 +4,10 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.StoreException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.rest.ResourcePaths;
 import org.apache.iceberg.rest.requests.CreateNamespaceRequest;
@@ -17,8 +19,14 @@ import org.apache.iceberg.rest.responses.UpdateNamespacePropertiesResponse;
 /**
  * A namespace of a REST catalog, whose properties hold its receipts. Only its creation is
  * conditional.
+ *
+ * <p>Invariant: a statement sends its drop, or its change of properties, at most once. If it sent a
+ * second and succeeded, the first could still come, and undo what a later statement has done.
  */
 final class RestSchema implements Slot<Map<String, String>> {
+  /** With a job's id, the property that says that its one request may be under way. */
+  private static final String SENT = "daybreak.sent.";
+
   private final CatalogClient client;
   private final Namespace name;
   private Optional<Map<String, String>> seen = Optional.empty();
@@ -40,12 +48,16 @@ final class RestSchema implements Slot<Map<String, String>> {
   @Override
   public void send(Content<Map<String, String>> next, Attempt attempt) {
     if (next.value().isEmpty()) {
+      List<Runnable> strays = dropsOfUnpublished();
+      announce(attempt);
+      strays.forEach(Runnable::run);
       drop();
       return;
     }
     Map<String, String> properties = new HashMap<>(next.value().get());
     properties.put(Receipts.KEY, next.receipts().text());
     if (seen.isEmpty()) {
+      attempt.confirm();
       var request = CreateNamespaceRequest.builder().withNamespace(name).setProperties(properties);
       var _ =
           client.post(ResourcePaths::namespaces, request.build(), CreateNamespaceResponse.class);
@@ -55,10 +67,40 @@ final class RestSchema implements Slot<Map<String, String>> {
     Map<String, String> old = seen.get();
     old.keySet().stream().filter(key -> !properties.containsKey(key)).forEach(request::remove);
     properties.entrySet().removeAll(old.entrySet());
+    announce(attempt);
+    update(request.updateAll(properties).remove(SENT + attempt.job()));
+  }
+
+  /** A creation that came late leaves a table that no list shows, and the schema is not empty. */
+  private List<Runnable> dropsOfUnpublished() {
+    return Stream.of(RestNames.Kind.values())
+        .filter(kind -> kind == RestNames.Kind.TABLE || client.mayHaveViews())
+        .map(kind -> new RestNames(client, kind))
+        .flatMap(
+            names ->
+                names
+                    .in(name)
+                    .filter(NewEntry::isUnpublished)
+                    .<Runnable>map(stray -> () -> names.drop(stray)))
+        .toList();
+  }
+
+  private void announce(Attempt attempt) {
+    if (seen.orElseThrow().containsKey(SENT + attempt.job())) {
+      throw new JobException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "A request to change the schema %s got no reply, and may still take effect. Look at it before running the statement again."
+              .formatted(name));
+    }
+    update(UpdateNamespacePropertiesRequest.builder().update(SENT + attempt.job(), "true"));
+    attempt.confirm();
+  }
+
+  private void update(UpdateNamespacePropertiesRequest.Builder request) {
     var _ =
         client.post(
             paths -> paths.namespaceProperties(name),
-            request.updateAll(properties).build(),
+            request.build(),
             UpdateNamespacePropertiesResponse.class);
   }
 

@@ -53,6 +53,7 @@ final class RestView implements Slot<ViewMetadata> {
     if (seen.isEmpty()) {
       create(next.value().orElseThrow(), receipts, attempt);
     } else {
+      attempt.confirm();
       replace(seen.get(), next.value().orElseThrow(), receipts);
     }
   }
@@ -81,7 +82,8 @@ final class RestView implements Slot<ViewMetadata> {
                         request.name(own.name()).build(),
                         LoadViewResponse.class)
                     .metadata());
-    if (entry.create(creation, NextVersion.uuidOf(attempt.job())).isPresent()) {
+    if (entry.create(creation, NextVersion.uuidOf(attempt.job()), attempt).isPresent()) {
+      attempt.confirm();
       entry.publish();
     } else if (!look().receipts().has(attempt.job())) {
       throw Attempt.unknown(name.toString());
@@ -91,10 +93,11 @@ final class RestView implements Slot<ViewMetadata> {
   @Override
   public void giveUpCreation(String folder, Attempt attempt) {
     NewEntry entry = newEntry(folder, attempt);
+    entry.withdraw();
     if (entry.mayHaveBeenPublished()) {
       throw Attempt.unknown(name.toString());
     }
-    entry.withdraw();
+    entry.drop();
   }
 
   private void replace(ViewMetadata base, ViewMetadata view, MetadataUpdate receipts) {

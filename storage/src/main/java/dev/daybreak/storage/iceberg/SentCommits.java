@@ -50,6 +50,12 @@ record SentCommits(JobTrace job) {
         .isPresent();
   }
 
+  boolean hasAny(Predicate<String> test) {
+    return job.io().files().get(url()).stream()
+        .flatMap(file -> linesOf(file).stream().skip(1))
+        .anyMatch(test);
+  }
+
   String url() {
     return job.io().urlOf(NextVersion.manifestPrefix(job.root(), job.job()) + "commits.sent");
   }

@@ -80,6 +80,7 @@ final class SlotFile<T> implements Slot<T> {
 
   @Override
   public void send(Content<T> next, Attempt attempt) {
+    attempt.confirm();
     write(next);
   }
 

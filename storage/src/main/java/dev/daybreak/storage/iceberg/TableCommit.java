@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.iceberg.TableMetadata;
@@ -110,6 +111,7 @@ public final class TableCommit {
   private Doubt earlier = Doubt.NONE;
   private Doubt own = Doubt.NONE;
   private @Nullable String rival;
+  private BooleanSupplier stillLeads = () -> true;
 
   private Sent sent = Sent.NOTHING;
 
@@ -137,6 +139,12 @@ public final class TableCommit {
     return this;
   }
 
+  /** Takes a call that proves that no other leader has taken over before it. */
+  public TableCommit asLongAs(BooleanSupplier leads) {
+    stillLeads = leads;
+    return this;
+  }
+
   /**
    * Begins a {@link SentCommits} list, for a job that surely has not committed, and gives its key.
    */
@@ -157,7 +165,7 @@ public final class TableCommit {
     for (int races = 0; races <= MAX_RACES; races++) {
       try {
         if (io.<@Nullable Outcome>briefly(root, () -> attempt(files)) instanceof Outcome outcome) {
-          return outcome instanceof Committed ? committedOnceQuiet() : outcome;
+          return outcome;
         }
       } catch (JobException e) {
         if (e.code().fault() == ErrorCode.Fault.ENVIRONMENT) {
@@ -203,7 +211,8 @@ public final class TableCommit {
             return switch (new CommitEvidence(home, trace, base.get(), table).weigh(true, false)) {
               case COMMITTED -> new Committed();
               case UNCOMMITTED -> new Uncommitted(false);
-              case NO_TABLE -> new Uncommitted(true);
+              case NO_TABLE ->
+                  home.showsCreationBy(trace) ? new Untraceable(null) : new Uncommitted(true);
               case LOST -> new Untraceable(null);
               case MAY_BE_REBUILT ->
                   isRivals(table) ? new Uncommitted(false) : new Untraceable(firstWriterOf(table));
@@ -250,6 +259,9 @@ public final class TableCommit {
     }
     WrittenFiles written = files.get();
     TableMetadata table = current == null ? null : current.metadata();
+    if (table != null && written.table().base() == null && (isInDoubt() || sent != Sent.NOTHING)) {
+      home.withdraw(trace);
+    }
     var evidence = new CommitEvidence(home, trace, written.table().base(), table);
     uncommitted = evidence.rulesOutCommit();
     Outcome known =
@@ -260,7 +272,8 @@ public final class TableCommit {
               isRivals(table) || reachedNoOther(table, written)
                   ? null
                   : new Untraceable(firstWriterOf(table));
-          case UNCOMMITTED, NO_TABLE -> null;
+          case NO_TABLE -> mayHaveReachedDropped() ? new Untraceable(null) : null;
+          case UNCOMMITTED -> null;
         };
     if (known != null) {
       return known;
@@ -324,6 +337,18 @@ public final class TableCommit {
             key, target -> target.equals(table.uuid()) || home.hasKeptBack(trace, target));
   }
 
+  /** A catalog's drop leaves the job's files, so their absence cannot stop a second commit. */
+  private boolean mayHaveReachedDropped() {
+    return IcebergUrl.isInCatalog(url)
+        && isInDoubt()
+        && sentCommits.hasAny(
+            target ->
+                !home.hasKeptBack(trace, target)
+                    && home.current()
+                        .filter(now -> target.equals(now.metadata().uuid()))
+                        .isEmpty());
+  }
+
   private static @Nullable String firstWriterOf(@Nullable TableMetadata table) {
     return table == null ? null : JobTrace.firstWriterOf(table);
   }
@@ -356,6 +381,10 @@ public final class TableCommit {
   }
 
   private @Nullable Outcome commit(TableHome.@Nullable Version current, WrittenFiles written) {
+    if (current != null && Targets.isAnothers(current, url)) {
+      return rejectedOnceQuiet(
+          NextVersion.changed(written.table(), root, "which table has its name"));
+    }
     if (current != null && Targets.obstacle(current, root) instanceof JobException obstacle) {
       // At a path, a try that is under way built on an earlier version, whose successor exists.
       return IcebergUrl.isInCatalog(url) ? rejectedOnceQuiet(obstacle) : new Rejected(obstacle);
@@ -374,15 +403,23 @@ public final class TableCommit {
       }
       return new Rejected(e);
     }
-    // A creation that a restore has forgotten is made again, like any output that has been removed.
+    var attempt = new Attempt(job, isInDoubt(), stillLeads);
     try {
       home.prepare(
-          current, next, trace, requireNonNullElse(written.creationKey(), NextVersion.uuidOf(job)));
+          current,
+          next,
+          trace,
+          requireNonNullElse(written.creationKey(), NextVersion.uuidOf(job)),
+          attempt);
     } catch (JobException e) {
       if (e.code() != ErrorCode.OUTPUT_EXISTS) {
         throw e;
       }
       return new Rejected(e);
+    }
+    if (current == null && IcebergUrl.isInCatalog(url)) {
+      // The next leader withdraws only a table that was noted before it began.
+      attempt.confirm();
     }
     // A worker may have found its file in place, after a write that failed to make it durable.
     io.store().syncFolder(io.urlOf(TableOutput.dataFolder(root, job)));
@@ -417,26 +454,6 @@ public final class TableCommit {
           };
       throw e;
     }
-  }
-
-  /** A rename that got no reply can publish the job's own table for as long as that exists. */
-  private Outcome committedOnceQuiet() {
-    if (IcebergUrl.isInCatalog(url) && earlier.compareTo(Doubt.PAST) >= 0) {
-      own = Doubt.PAST;
-      try {
-        return io.<Outcome>briefly(
-            root,
-            () -> {
-              home.deleteStraysOf(trace);
-              return new Committed();
-            });
-      } catch (StoreException e) {
-        return unsettled(e.asJobException());
-      } catch (JobException e) {
-        return unsettled(e);
-      }
-    }
-    return new Committed();
   }
 
   /** For a cause that need not stop a try which is under way. */

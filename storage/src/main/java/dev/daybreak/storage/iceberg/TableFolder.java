@@ -154,8 +154,8 @@ final class TableFolder implements TableHome {
     return Races.steady(root, this::current).isPresent();
   }
 
-  /** Whether the last look has shown that such a table was here. */
-  boolean hasDropped(String uuid) {
+  @Override
+  public boolean hasDropped(String uuid) {
     return marks.uuids().contains(uuid)
         || (tombstone != null && uuid.equals(tombstone.metadata().uuid()));
   }
@@ -300,7 +300,7 @@ final class TableFolder implements TableHome {
 
   /** A hint that may not be written must refuse the job, before it hides the job's rows. */
   @Override
-  public void prepare(@Nullable Version base, Next next, JobTrace job, UUID key) {
+  public void prepare(@Nullable Version base, Next next, JobTrace job, UUID key, Attempt attempt) {
     if (base != null) {
       hint.requireWritable(base.number());
       return;

@@ -38,7 +38,7 @@ sealed interface TableHome permits TableFolder, CatalogEntry {
    * @throws dev.daybreak.plan.JobException as {@code OUTPUT_EXISTS} if the name is lost, also to
    *     any try that is under way
    */
-  void prepare(@Nullable Version base, Next next, JobTrace job, UUID key);
+  void prepare(@Nullable Version base, Next next, JobTrace job, UUID key, Attempt attempt);
 
   /**
    * Sends the next version, once. That fails with {@code CONDITION_FAILED} if the table's rows,
@@ -54,6 +54,17 @@ sealed interface TableHome permits TableFolder, CatalogEntry {
    * Whether it shows that the job may have published a table of its own, whatever became of that.
    */
   default boolean showsCreationBy(JobTrace job) {
+    return false;
+  }
+
+  /**
+   * For a job that finds another's table under the name. Once this returns, no creation that the
+   * job has sent can still land, even if that table is dropped.
+   */
+  default void withdraw(JobTrace job) {}
+
+  /** Whether the last look has shown that a table of this UUID was here. */
+  default boolean hasDropped(String uuid) {
     return false;
   }
 

@@ -76,6 +76,9 @@ public final class Targets {
           root,
           () -> {
             if (catalog.homeOf(url, io).current().orElse(null) instanceof TableHome.Version found) {
+              if (isAnothers(found, url)) {
+                throw Attempt.conflict(requireNonNull(IcebergUrl.catalogName(url)));
+              }
               return describe.apply(found, io);
             }
             requireNoOtherSpelling(catalog, url);
@@ -199,6 +202,12 @@ public final class Targets {
         snapshot == null ? null : snapshot.snapshotId(),
         table.lastSequenceNumber(),
         Receipts.of(table).newest());
+  }
+
+  /** Whether a rename has given the name to a table of another folder, since it was located. */
+  static boolean isAnothers(TableHome.Version version, String url) {
+    return IcebergUrl.isInCatalog(url)
+        && !StoreIo.folderOf(version.metadata()).equals(IcebergUrl.place(url));
   }
 
   /** What rules out every write, whatever the table's rows, columns and partitioning. */

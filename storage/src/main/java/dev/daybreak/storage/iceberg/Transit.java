@@ -7,7 +7,6 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.StoreException;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
@@ -25,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: its name is never used again. So once it has been dropped, every request of that
  * try fails, however late it comes. And what lies in it is judged by its UUID before it goes on:
  * anything else is put back.
+ *
+ * <p>Invariant: a table that has left it has the job's receipt exactly if it got its new name.
  */
 record Transit(CatalogClient client, Namespace namespace, NameChange change) {
   private static final String PREFIX = "daybreak_transit_";
@@ -48,22 +49,20 @@ record Transit(CatalogClient client, Namespace namespace, NameChange change) {
     return RestNames.digitsOf(String.valueOf(part)).substring(0, DIGITS);
   }
 
-  /** Empty if the catalog lets the pool create no namespace. */
-  static Optional<Transit> open(CatalogClient client, NameChange change) {
-    var namespace =
-        Namespace.of(
-            PREFIX + digitsOf(change.from()) + digitsOf(change.to()) + digitsOf(UUID.randomUUID()));
+  /** It has yet to be opened. */
+  static Transit forTry(CatalogClient client, NameChange change) {
+    String name =
+        PREFIX + digitsOf(change.from()) + digitsOf(change.to()) + digitsOf(UUID.randomUUID());
+    return new Transit(client, Namespace.of(name), change);
+  }
+
+  void open() {
     var request =
         CreateNamespaceRequest.builder()
             .withNamespace(namespace)
             .setProperties(change.properties())
             .build();
-    StoreException refusal =
-        Races.refusalOf(
-            () -> client.post(ResourcePaths::namespaces, request, CreateNamespaceResponse.class));
-    return refusal != null && refusal.kind() == StoreException.Kind.REFUSED
-        ? Optional.empty()
-        : Optional.of(new Transit(client, namespace, change));
+    var _ = client.post(ResourcePaths::namespaces, request, CreateNamespaceResponse.class);
   }
 
   /** Those that lead from or to a name. */
@@ -95,6 +94,11 @@ record Transit(CatalogClient client, Namespace namespace, NameChange change) {
     return TableIdentifier.of(namespace, change.from().name());
   }
 
+  /** From here a table can only go back, so a late request to send it on fails. */
+  private TableIdentifier wayBack() {
+    return TableIdentifier.of(namespace, change.from().name() + "_back");
+  }
+
   void enter() {
     names().rename(change.from(), place());
   }
@@ -104,19 +108,43 @@ record Transit(CatalogClient client, Namespace namespace, NameChange change) {
   }
 
   boolean isOccupied() {
-    return names().load(place()).isPresent();
+    return names().load(place()).isPresent() || names().load(wayBack()).isPresent();
   }
 
-  /** Sends on whatever it holds, and returns once a look has shown the namespace gone. */
-  Closed close() {
+  /**
+   * Sends on whatever it holds, and returns once a look has shown the namespace gone.
+   *
+   * @param beforeDrop notes that the job has got its table. Without it, a table that is to be
+   *     dropped stays for its own job, and keeps any other out meanwhile
+   */
+  Closed close(@Nullable Runnable beforeDrop) {
     var closed = new AtomicReference<>(new Closed(null, false, false));
     Races.until(
         change.from().toString(),
         () -> {
           if (names().load(place()).orElse(null) instanceof RestNames.Entry held) {
-            Closed sent = sendOn(held);
-            closed.set(sent);
-            return sent.stuck;
+            boolean another = !held.uuid().equals(change.uuid());
+            if (!another && change.to() == null && beforeDrop == null) {
+              return true;
+            }
+            StoreException refusal =
+                another ? null : Races.refusalOf(() -> forward(held, beforeDrop));
+            boolean stuck =
+                (another || refusal != null)
+                    && staysAt(place(), another ? change.from() : wayBack());
+            closed.set(new Closed(refusal, stuck, another));
+            return stuck;
+          }
+          if (names().load(wayBack()).orElse(null) instanceof RestNames.Entry held) {
+            if (held.receipts().has(change.job())) {
+              var _ =
+                  Races.refusalOf(
+                      () -> names().setReceipts(wayBack(), held.receipts().undoing(change.job())));
+              return false;
+            }
+            boolean stuck = staysAt(wayBack(), change.from());
+            closed.updateAndGet(so -> new Closed(so.refusal, stuck, false));
+            return stuck;
           }
           client.delete(paths -> paths.namespace(namespace), Map.of());
           return !isOpen();
@@ -124,18 +152,15 @@ record Transit(CatalogClient client, Namespace namespace, NameChange change) {
     return requireNonNull(closed.get());
   }
 
-  private Closed sendOn(RestNames.Entry held) {
-    boolean another = !held.uuid().equals(change.uuid());
-    StoreException refusal = another ? null : Races.refusalOf(() -> forward(held));
-    boolean stuck =
-        (another || refusal != null)
-            && Races.refusalOf(() -> names().rename(place(), change.from())) != null
-            && isOccupied();
-    return new Closed(refusal, stuck, another);
+  /** Renames it, and returns whether that was refused. */
+  private boolean staysAt(TableIdentifier here, TableIdentifier next) {
+    return Races.refusalOf(() -> names().rename(here, next)) != null
+        && names().load(here).isPresent();
   }
 
-  private void forward(RestNames.Entry held) {
+  private void forward(RestNames.Entry held, @Nullable Runnable beforeDrop) {
     if (!(change.to() instanceof TableIdentifier to)) {
+      requireNonNull(beforeDrop).run();
       names().drop(place());
       return;
     }
@@ -148,7 +173,7 @@ record Transit(CatalogClient client, Namespace namespace, NameChange change) {
   JobException stuck() {
     return new JobException(
         ErrorCode.OUTCOME_UNKNOWN,
-        "What was %s is now %s: the catalog would give it no other name. An operator can rename or drop it there."
-            .formatted(change.from(), place()));
+        "What was %s is now in the namespace %s: the catalog would give it no other name. An operator can rename or drop it there."
+            .formatted(change.from(), namespace));
   }
 }

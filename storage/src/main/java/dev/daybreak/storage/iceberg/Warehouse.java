@@ -68,7 +68,7 @@ record Warehouse(ObjectStore store, String url) implements Directory {
   @Override
   public String newUrl(String table, @Nullable String location) {
     String folder = newFolder(table);
-    if (stored(StoredSql.Kind.VIEW, table, unchecked()).get().isPresent()) {
+    if (stored(StoredSql.Kind.VIEW, Directory.viewOf(table), unchecked()).get().isPresent()) {
       throw Directory.isView(table);
     }
     requireAt(table, location);
@@ -167,6 +167,7 @@ record Warehouse(ObjectStore store, String url) implements Directory {
   public void drop(
       StoredSql.Kind kind,
       String name,
+      String folder,
       String uuid,
       @Nullable String receipt,
       StoreIo io,
@@ -191,7 +192,12 @@ record Warehouse(ObjectStore store, String url) implements Directory {
 
   @Override
   public void rename(
-      RestNames.Kind kind, String from, String to, String uuid, StoreIo io, Attempt attempt) {
+      RestNames.Kind kind,
+      String from,
+      String to,
+      String uuid,
+      @Nullable String receipt,
+      Attempt attempt) {
     throw new JobException(
         ErrorCode.NOT_SUPPORTED,
         "A warehouse's table cannot be renamed, since its name is its folder. Write CREATE TABLE %s AS SELECT * FROM %s, and drop that."

@@ -1,0 +1,249 @@
+package dev.daybreak.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.bench.faults.StoreRequest;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.script.CatalogChanges;
+import dev.daybreak.script.CatalogIntent;
+import dev.daybreak.storage.iceberg.Attempt;
+import dev.daybreak.storage.iceberg.TableCommit;
+import dev.daybreak.storage.iceberg.TableNeeds;
+import dev.daybreak.storage.iceberg.Targets;
+import dev.daybreak.testkit.KnownIssue;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Statements that are tried again, or whose leader wakes, after others have used their names. */
+class CatalogRacesTest {
+  @TempDir Path scratch;
+  private ScriptRig rig;
+
+  private void start(ScriptRig.Kind kind) throws Exception {
+    rig = new ScriptRig(kind, scratch);
+    rig.run("CREATE TABLE lake.t AS SELECT 1 AS n; CREATE VIEW lake.v AS SELECT 1 AS a");
+  }
+
+  @AfterEach
+  void stop() {
+    rig.close();
+  }
+
+  /** Null if it succeeds. */
+  private ErrorCode endOf(CatalogIntent intent, String job, boolean again) {
+    try {
+      rig.apply(intent, job, again);
+      return null;
+    } catch (JobException e) {
+      return e.code();
+    }
+  }
+
+  /** The first such request gets no reply, and is kept. */
+  private List<StoreRequest> hold(Predicate<StoreRequest> test) {
+    List<StoreRequest> held = new CopyOnWriteArrayList<>();
+    rig.proxy.follow(
+        request ->
+            held.isEmpty() && test.test(request) && held.add(request)
+                ? request.reply(504, "No reply")
+                : request.pass());
+    return held;
+  }
+
+  private void before(int nth, Predicate<StoreRequest> test, String script) {
+    var left = new AtomicInteger(nth);
+    rig.proxy.follow(
+        request -> {
+          if (test.test(request) && left.decrementAndGet() == 0) {
+            rig.run(script);
+          }
+          return request.pass();
+        });
+  }
+
+  private static Predicate<StoreRequest> saying(String text) {
+    return request -> new String(request.body(), UTF_8).contains(text);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "REST,DROP TABLE lake.t,ALTER TABLE lake.t RENAME TO u,ALTER TABLE lake.u RENAME TO t",
+    "REST,ALTER TABLE lake.t RENAME TO u,CREATE TABLE lake.u (n INT),DROP TABLE lake.u",
+    "REST,CREATE TABLE lake.u (n INT),CREATE TABLE lake.u (n INT),DROP TABLE lake.u",
+    "REST,CREATE VIEW lake.u AS SELECT 1 AS a,CREATE TABLE lake.u (n INT),DROP TABLE lake.u",
+    "REST,CREATE SCHEMA s,CREATE SCHEMA s,DROP SCHEMA s",
+    "WAREHOUSE,CREATE TABLE lake.u (n INT),CREATE TABLE lake.u (n INT),DROP TABLE lake.u",
+    "WAREHOUSE,CREATE VIEW lake.u AS SELECT 1 AS a,CREATE TABLE lake.u (n INT),DROP TABLE lake.u"
+  })
+  void aDeposedLeaderDoesNotCarryOutWhatHasFailed(
+      ScriptRig.Kind kind, String statement, String obstacle, String removal) throws Exception {
+    start(kind);
+    CatalogIntent intent = rig.intent(statement);
+    rig.run(obstacle);
+    assertThat(endOf(intent, "job", true)).isIn(ErrorCode.WRITE_CONFLICT, ErrorCode.OUTPUT_EXISTS);
+    rig.run(removal);
+
+    var deposed = new Attempt("job", false, () -> false);
+    assertThatThrownBy(
+            () ->
+                CatalogChanges.apply(
+                    intent, deposed, rig.resourcesOver(rig.stores), _ -> TableNeeds.NONE))
+        .hasMessageContaining("Another leader");
+    assertThat(rig.run("SHOW TABLES IN lake")).containsExactly("lake,t,false", "lake,v,false");
+    assertThat(rig.run("SHOW SCHEMAS")).doesNotContain("s");
+    if (kind == ScriptRig.Kind.REST) {
+      assertThat(rig.server.tables().listNamespaces()).hasSize(1);
+      assertThat(rig.server.tables().listTables(Namespace.of("lake"))).hasSize(1);
+      assertThat(rig.server.tables().listViews(Namespace.of("lake"))).hasSize(1);
+    }
+  }
+
+  @Test
+  void aRenameWhoseReceiptHasBeenPushedOutIsNotMadeAgain() throws Exception {
+    start(ScriptRig.Kind.REST);
+    CatalogIntent rename = rig.intent("ALTER TABLE lake.t RENAME TO u");
+    rig.apply(rename, "job", false);
+    rig.run("ALTER TABLE lake.u RENAME TO t");
+    rig.server
+        .tables()
+        .loadTable(TableIdentifier.parse("lake.t"))
+        .updateProperties()
+        .set("daybreak.receipts", String.join(",", Collections.nCopies(100, "later")))
+        .commit();
+
+    assertThat(endOf(rename, "job", true)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(rig.run("SELECT * FROM lake.t")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE lake.t",
+        "DROP VIEW lake.v",
+        "ALTER TABLE lake.t RENAME TO u",
+        "ALTER VIEW lake.v RENAME TO u"
+      })
+  void onlyOneOfTwoLikeStatementsSucceeds(String statement) throws Exception {
+    start(ScriptRig.Kind.REST);
+    CatalogIntent intent = rig.intent(statement);
+    rig.apply(intent, "first", false);
+    assertThat(endOf(intent, "second", true)).isEqualTo(ErrorCode.WRITE_CONFLICT);
+    assertThat(endOf(intent, "first", true)).isNull();
+  }
+
+  @Test
+  void aRefusedRenameIsRefusedAgainOrMade() throws Exception {
+    start(ScriptRig.Kind.REST);
+    CatalogIntent rename = rig.intent("ALTER TABLE lake.t RENAME TO u");
+    rig.run("CREATE TABLE lake.u (n INT)");
+    assertThat(endOf(rename, "job", false)).isEqualTo(ErrorCode.OUTPUT_EXISTS);
+    assertThat(endOf(rename, "job", true)).isEqualTo(ErrorCode.OUTPUT_EXISTS);
+
+    rig.run("DROP TABLE lake.u");
+    rig.apply(rename, "job", true);
+    assertThat(rig.run("SELECT * FROM lake.u")).containsExactly("1");
+  }
+
+  @Test
+  void oneTrysLateRenamePublishesNoOthersLateCreation() throws Exception {
+    start(ScriptRig.Kind.REST);
+    CatalogIntent create = rig.intent("CREATE TABLE lake.u (n INT)");
+    List<StoreRequest> creation = hold(saying("assert-create"));
+    assertThat(endOf(create, "job", false)).isEqualTo(ErrorCode.STORE_UNAVAILABLE);
+    List<StoreRequest> rename = hold(saying("destination"));
+    assertThat(endOf(create, "job", true)).isEqualTo(ErrorCode.STORE_UNAVAILABLE);
+    rig.apply(create, "job", true);
+    rig.run("DROP TABLE lake.u");
+
+    var _ = creation.getFirst().pass();
+    var _ = rename.getFirst().pass();
+    assertThat(rig.run("SHOW TABLES IN lake")).containsExactly("lake,t,false", "lake,v,false");
+    rig.run("DROP SCHEMA lake CASCADE");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP SCHEMA s", "ALTER SCHEMA s SET DBPROPERTIES (a = 'older')"})
+  void aSchemasRequestThatMayYetComeIsNotSentAgain(String statement) throws Exception {
+    start(ScriptRig.Kind.REST);
+    rig.run("CREATE SCHEMA s");
+    CatalogIntent intent = rig.intent(statement);
+    List<StoreRequest> held =
+        hold(saying("older").or(request -> request.method().equals("DELETE")));
+    assertThat(endOf(intent, "job", true)).isEqualTo(ErrorCode.STORE_UNAVAILABLE);
+    assertThat(endOf(intent, "job", true)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+
+    var _ = held.getFirst().pass();
+    assertThat(endOf(intent, "job", true)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aWriteWhoseTableIsSwappedAsItIsBoundGoesToTheNewOne(int look) throws Exception {
+    start(ScriptRig.Kind.REST);
+    rig.run("CREATE TABLE lake.u AS SELECT 7 AS n");
+    before(
+        look,
+        request -> request.target().contains("/tables/t?"),
+        "DROP TABLE lake.t; ALTER TABLE lake.u RENAME TO t");
+    rig.run("UPDATE lake.t SET n = n + 1");
+    assertThat(rig.run("SELECT * FROM lake.t")).containsExactly("8");
+  }
+
+  @Test
+  void aCreationThatLosesItsNameToARenamedTableRunsAgain() throws Exception {
+    start(ScriptRig.Kind.REST);
+    before(1, saying("destination"), "ALTER TABLE lake.t RENAME TO u");
+    rig.run("CREATE OR REPLACE TABLE lake.u AS SELECT 7 AS n");
+    assertThat(rig.run("SELECT * FROM lake.u")).containsExactly("7");
+  }
+
+  @Test
+  void aRestoredJobKnowsThatItCreatedAWarehousesDroppedTable() throws Exception {
+    start(ScriptRig.Kind.WAREHOUSE);
+    String url = rig.catalog.locate("lake.t");
+    String job = Targets.historyAt(rig.stores, rig.catalog, url, _ -> {}).receipts().getFirst();
+    rig.run("DROP TABLE lake.t");
+    assertThat(new TableCommit(rig.stores, rig.catalog, url, job, _ -> {}).recall(() -> null))
+        .isEqualTo(new TableCommit.Committed());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WAREHOUSE", "REST"})
+  void aTableAndAViewDoNotShareANameInAnyCase(ScriptRig.Kind kind) throws Exception {
+    start(kind);
+    rig.run("CREATE TABLE lake.Mixed (n INT)");
+    rig.refuses("CREATE TABLE lake.V (n INT)", "has a view");
+    rig.refuses("CREATE TABLE lake.V AS SELECT 1 AS n", "has a view");
+    rig.refuses("CREATE VIEW lake.mixed AS SELECT 1 AS n", "already is a table");
+    rig.refuses("ALTER TABLE lake.t RENAME TO V", "has a view");
+    rig.refuses("ALTER VIEW lake.v RENAME TO Mixed", "already is a table");
+  }
+
+  @Test
+  void norIfTheyAreMadeAtOnce() throws Exception {
+    start(ScriptRig.Kind.REST);
+    CatalogIntent table = rig.intent("CREATE TABLE lake.Both (n INT)");
+    before(1, saying("destination"), "CREATE VIEW lake.both AS SELECT 1 AS n");
+    ErrorCode end = endOf(table, "job", false);
+    if (end == null) {
+      rig.refuses("SELECT * FROM lake.Both", "both a table and the view");
+    }
+    KnownIssue.shows("names-race-by-case", "not to be null", () -> assertThat(end).isNotNull());
+  }
+}
