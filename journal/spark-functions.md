@@ -41,7 +41,16 @@ Queries that were aimed at how Spark computes found the others, for far less wor
 | A `CASE` can choose between intervals of months as between any values | Our form of them is no value, and gave a wrong date |
 | `regexp_instr` counts as Java does, and `initcap` changes one character | Code points count, and `ß` becomes `Ss` |
 
-Still different: `-0.0`, the exact `approx_count_distinct`, NaN in `collect_set` and `percentile_approx`, and the names of 142 of 991 queries' columns without an alias.
+## Differences that were at first only listed
+
+| Difference | Options | Choice |
+|---|---|---|
+| `-0.0` | Columns with two zeros would change every hash, sort and nested value. A flag beside each value is exact, but must cross every operator | `NegativeZeros` follows a printed value back, and fails the job where a `-0.0` arises. Five recorded cases had passed only because the test ignored the sign |
+| `approx_count_distinct` was exact | We had taken Spark's answer to be open. It is not: HyperLogLog++ depends on no order | Each value becomes a register and a rank, and the distinct ones are collected. The table of biases is that of stream-lib |
+| NaN in `percentile_approx` | We had taken it for an effect of order | Spark drops the least value if the next is NaN, so the median of 1 and NaN is NaN |
+| Names of columns | Refusing those not surely known would refuse `SELECT day + 1` at a prompt | A table of spellings, and types from the binder. Of 13,387 queries, 13,345 got Spark's names; nearly all the rest have one name twice |
+
+An interval's type now has Spark's first and last field, which decide its text and its number.
 
 ## Spark's own examples
 

@@ -3,6 +3,7 @@ package dev.daybreak.plan;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -62,6 +63,15 @@ public record Type(Kind kind, int precision, int scale, Variant variant, List<Fi
     DAYS_AND_TIME(1),
     DAYS(2),
     TIME(3),
+    /** With DAYS and DAYS_AND_TIME, the next eight are Spark's {@link IntervalFields}. */
+    DAYS_TO_HOURS(4),
+    DAYS_TO_MINUTES(5),
+    HOURS(6),
+    HOURS_TO_MINUTES(7),
+    HOURS_TO_SECONDS(8),
+    MINUTES(9),
+    MINUTES_TO_SECONDS(10),
+    SECONDS(11),
     UNTYPED(1);
 
     private final int code;
@@ -134,7 +144,7 @@ public record Type(Kind kind, int precision, int scale, Variant variant, List<Fi
     return of(kind, Variant.PLAIN);
   }
 
-  private static Type of(Kind kind, Variant variant) {
+  static Type of(Kind kind, Variant variant) {
     return new Type(kind, 0, 0, variant, List.of());
   }
 
@@ -190,8 +200,10 @@ public record Type(Kind kind, int precision, int scale, Variant variant, List<Fi
           case TIMESTAMP -> type.precision % 2 == 1 ? Variant.ZONED : Variant.PLAIN;
           case INTEGER -> type.precision == 1 ? Variant.UNTYPED : Variant.PLAIN;
           case INTERVAL ->
-              List.of(Variant.PLAIN, Variant.DAYS_AND_TIME, Variant.DAYS, Variant.TIME)
-                  .get(type.precision);
+              EnumSet.range(Variant.DAYS_AND_TIME, Variant.SECONDS).stream()
+                  .filter(each -> each.code == type.precision)
+                  .findFirst()
+                  .orElse(Variant.PLAIN);
           default -> Variant.PLAIN;
         };
     return new Type(

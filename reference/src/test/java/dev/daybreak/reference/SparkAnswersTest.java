@@ -122,10 +122,7 @@ class SparkAnswersTest {
     return Set.copyOf(Splitter.onPattern("\\W+").splitToList(text.toLowerCase(Locale.ROOT)));
   }
 
-  /**
-   * The last digits of a floating value, and the sign of its zero, may differ. So may the words of
-   * a failure.
-   */
+  /** The last digits of a floating value may differ. So may the words of a failure. */
   private static String rounded(String answer) {
     if (answer.startsWith("fails")) {
       return "fails";
@@ -134,7 +131,10 @@ class SparkAnswersTest {
     return answer.contains("float") || answer.contains("double")
         ? REAL.matcher(answer)
             .replaceAll(
-                real -> new BigDecimal(real.group(), digits).stripTrailingZeros().toString())
+                real ->
+                    real.group().equals("-0.0")
+                        ? "-0.0"
+                        : new BigDecimal(real.group(), digits).stripTrailingZeros().toString())
         : answer;
   }
 

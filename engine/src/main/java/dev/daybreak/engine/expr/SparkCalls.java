@@ -79,7 +79,7 @@ final class SparkCalls implements Args {
   }
 
   private JobException failure(RuntimeException cause) {
-    String name = row.text(0).toString();
+    String name = SparkKernels.plainName(row.text(0).toString());
     if (name.startsWith("cast")) {
       return new JobException(
           ErrorCode.BAD_CAST,

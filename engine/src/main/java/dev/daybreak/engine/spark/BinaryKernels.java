@@ -40,6 +40,7 @@ final class BinaryKernels {
         "strict unbase64", args -> Base64.getDecoder().decode(args.text(0).replaceAll("\\s", "")));
     kernels.define("lpad", args -> padded(args, true));
     kernels.define("rpad", args -> padded(args, false));
+    kernels.define("make_valid_utf8", args -> new String(args.bytes(0), UTF_8));
     kernels.define("sha2", BinaryKernels::sha2);
     kernels.define("encode", BinaryKernels::encode);
     kernels.define("decode", BinaryKernels::decode);

@@ -1,5 +1,6 @@
 package dev.daybreak.engine.spark;
 
+import dev.daybreak.plan.IntervalFields;
 import dev.daybreak.plan.Type;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -53,6 +54,10 @@ final class CastKernels {
       case FLOAT, DOUBLE -> real(text, type);
       case DECIMAL -> decimal(text);
       case DATE -> SparkTimes.parseDate(text);
+      case INTERVAL ->
+          IntervalTexts.parse(
+              IntervalFields.of(type).orElseThrow(() -> new Rejected("the interval has no fields")),
+              text);
       case TIMESTAMP -> SparkTimes.parseTimestamp(text, zone, type.zoned());
       default -> whole(text, cutsFraction);
     };

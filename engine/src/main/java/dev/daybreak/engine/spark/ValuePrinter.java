@@ -3,11 +3,16 @@ package dev.daybreak.engine.spark;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.daybreak.engine.nested.NestedReader;
-import dev.daybreak.engine.text.Civil;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.IntervalFields;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Type;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,21 +59,26 @@ final class ValuePrinter implements SparkKernels.Body {
 
   private static String leaf(Type type, Object value, Args args) {
     return switch (type.kind()) {
-      case BINARY -> new String((byte[]) value, UTF_8);
+      case BINARY -> text((byte[]) value);
       case DECIMAL -> args.flag(1) ? ((BigDecimal) value).toPlainString() : value.toString();
       case DATE -> LocalDate.ofEpochDay((long) value).toString();
       case TIMESTAMP ->
           SparkTimes.print((long) value, type.zoned() ? args.zone(2) : ZoneOffset.UTC);
-      case INTERVAL -> interval(type, (long) value);
+      case INTERVAL -> IntervalTexts.print(IntervalFields.of(type).orElseThrow(), (long) value);
       default -> value.toString();
     };
   }
 
-  private static String interval(Type type, long micros) {
-    String days = (micros < 0 ? "-" : "") + Math.abs(micros / Civil.MICROS_PER_DAY);
-    String time = SparkTimes.print(Math.abs(micros % Civil.MICROS_PER_DAY), ZoneOffset.UTC);
-    return type.equals(Type.DAY_INTERVAL)
-        ? "INTERVAL '%s' DAY".formatted(days)
-        : "INTERVAL '%s%s' DAY TO SECOND".formatted(days, time.substring(time.indexOf(' ')));
+  /** Spark's strings may hold any bytes, and Daybreak's only UTF-8. */
+  private static String text(byte[] bytes) {
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+    } catch (CharacterCodingException _) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          "The bytes X'%s' are not UTF-8, so they cannot be a STRING. Use make_valid_utf8, try_validate_utf8 or hex."
+              .formatted(
+                  HexFormat.of().withUpperCase().formatHex(bytes, 0, Math.min(bytes.length, 40))));
+    }
   }
 }

@@ -22,6 +22,7 @@ import dev.daybreak.sql.scalar.Nested;
 import dev.daybreak.sql.scalar.TimeFunctions;
 import dev.daybreak.sql.scalar.Unrounded;
 import dev.daybreak.sql.scalar.spark.SparkDialect;
+import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Limits;
@@ -34,6 +35,8 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -81,6 +84,12 @@ final class Context {
   int expressionDepth;
 
   int expressionsBound;
+
+  /** In Spark's dialect, the value of each node, since a column's name can depend on types. */
+  final IdentityHashMap<Expression, Expr> boundParts = new IdentityHashMap<>();
+
+  /** The names of columns that stand in for Spark's, and so must not reach the output. */
+  final Map<String, Expression> unknownNames = new HashMap<>();
 
   /** Spark reads this setting as a query runs, so the statement's holds within views too. */
   private final boolean lastKeyWins;

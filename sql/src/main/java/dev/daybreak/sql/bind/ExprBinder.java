@@ -171,6 +171,17 @@ final class ExprBinder {
             .anyMatch(name -> aliases.containsKey(Names.fold(name.toString())));
   }
 
+  /** Whether a name has been bound to a column of this SELECT's own FROM. */
+  boolean isColumn(Name name) {
+    Expr value = context.boundParts.get(name);
+    return scope.matching(name).stream()
+        .anyMatch(column -> column.value().equals(value) || valueOf(column).equals(value));
+  }
+
+  boolean isOnlyAlias(Name name) {
+    return aliases.containsKey(Names.fold(name.toString())) && scope.matching(name).isEmpty();
+  }
+
   Optional<Name> mentionOf(Symbol column) {
     return Optional.ofNullable(mentions.get(column));
   }
@@ -238,7 +249,11 @@ final class ExprBinder {
 
   /** The result may be an interval with months. */
   Expr bindOperand(Expression node) {
-    return aggregation.keys().keepingNullUntyped(bindKeyOrOperand(node));
+    Expr value = aggregation.keys().keepingNullUntyped(bindKeyOrOperand(node));
+    if (context.spark) {
+      context.boundParts.put(node, value);
+    }
+    return value;
   }
 
   /** What stands for a column of FROM at this place, which in a group may be a key. */
@@ -519,11 +534,10 @@ final class ExprBinder {
       }
       throw text.unsupported(call, "IGNORE NULLS outside a window function");
     }
-    if (call.window() != null) {
-      return windowBinder.bind(call, call.window());
-    }
-    if (context.dialect.aggregates().contains(name)) {
-      return aggregate(call);
+    if (call.window() != null || context.dialect.aggregates().contains(name)) {
+      Expr result =
+          call.window() == null ? aggregate(call) : windowBinder.bind(call, call.window());
+      return context.spark && name.equals("collect_set") ? withEveryNaN(call, result) : result;
     }
     if (WindowBinder.FUNCTIONS.contains(name)) {
       throw text.error(ErrorCode.SYNTAX_ERROR, call, name + " needs an OVER clause.");
@@ -560,6 +574,30 @@ final class ExprBinder {
         context,
         nested.arguments(call, Functions.takesMonths(name) ? this::bindOperand : this::bind),
         values -> Functions.callWritten(name, values));
+  }
+
+  /** To Spark's {@code collect_set}, no NaN equals another. */
+  private Expr withEveryNaN(Invocation call, Expr set) {
+    if (!set.type().element().floating()) {
+      return set;
+    }
+    Expr nans =
+        invoke(
+            new Invocation(
+                    call.at(),
+                    "collect_list",
+                    false,
+                    call.args(),
+                    false,
+                    false,
+                    call.order(),
+                    call.filter(),
+                    call.window())
+                .filteredBy(Invocation.function(call.at(), "isnan", call.args())));
+    Expr numbers =
+        context.dialect.call(
+            "array_remove", List.of(set, new Literal.Real(set.type().element(), Double.NaN)));
+    return context.dialect.call("concat", List.of(numbers, nans));
   }
 
   /** The columns of a select list's one generator. */

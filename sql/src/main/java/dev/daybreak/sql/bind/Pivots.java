@@ -1,6 +1,7 @@
 package dev.daybreak.sql.bind;
 
 import com.google.common.collect.Streams;
+import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
@@ -32,7 +33,6 @@ import dev.daybreak.sql.syntax.Parser;
 import dev.daybreak.sql.syntax.Position;
 import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.Source;
-import dev.daybreak.sql.syntax.SparkColumnNames;
 import dev.daybreak.sql.syntax.SyntaxTrees;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,7 +94,12 @@ final class Pivots {
 
         String name = nameOf(entry);
         if ((aggregate instanceof Aliased && !context.spark) || pivot.aggregates().size() > 1) {
-          name += "_" + nameOf(aggregate);
+          name +=
+              "_"
+                  + (context.spark && !(aggregate instanceof Aliased)
+                      ? SparkColumnNames.of(
+                          aggregate, new ExprBinder(context, Scope.EMPTY), source.columns())
+                      : nameOf(aggregate));
         }
         context.count(1);
         Expression value = filtered(unnamed(aggregate), matches);
@@ -287,10 +292,17 @@ final class Pivots {
         yield context.spark ? "{" + String.join(", ", parts) + "}" : String.join("_", parts);
       }
       case Text text -> text.value();
-      case Cast typed when context.spark && typed.literal() -> nameOf(typed.value());
+
       case Truth truth -> Boolean.toString(truth.value());
       case Null _ when context.spark -> "null";
-      default -> context.spark ? SparkColumnNames.of(entry, Name::parts) : ColumnNames.of(entry);
+      case Expression _ when !context.spark -> ColumnNames.of(entry);
+      case Name column -> column.last();
+      default ->
+          Constants.fold(
+                      context.cast(new ExprBinder(context, Scope.EMPTY).bind(entry), Type.VARCHAR))
+                  instanceof Literal.Text text
+              ? text.value()
+              : "null";
     };
   }
 }

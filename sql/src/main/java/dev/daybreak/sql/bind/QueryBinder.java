@@ -45,15 +45,18 @@ public final class QueryBinder {
         query,
         () -> {
           Table table = new QueryBinder(context).bind(query, context.session.views());
+          SparkColumnNames.requireKnown(table.names(), context);
           Relation rows = new Relation(context, table.node());
           List<Symbol> columns = rows.compute(table.values());
           Trees.charge(rows.node(), context);
           requireClosed(rows.node());
           List<SortKey> order = hasOrderBy(query) ? table.order() : List.of();
+          Node root =
+              WithQuery.inlineSingleUses(
+                  NumberParameters.compareAsNumbers(rows.node(), order, context));
           var select =
               new Select(
-                  WithQuery.inlineSingleUses(
-                      NumberParameters.compareAsNumbers(rows.node(), order, context)),
+                  context.spark ? NegativeZeros.guard(root) : root,
                   columns,
                   Names.distinct(table.names()),
                   order,
@@ -210,7 +213,9 @@ public final class QueryBinder {
             .mapToObj(i -> context.ids.symbol("col" + i, typed.get(i).getFirst().type()))
             .toList();
     List<String> names = columns.stream().map(Symbol::name).toList();
-    if (rows.stream().anyMatch(row -> !Exprs.symbols(row).isEmpty())) {
+    if (rows.stream().anyMatch(row -> !Exprs.symbols(row).isEmpty())
+        || (context.spark
+            && typed.stream().flatMap(List::stream).anyMatch(NegativeZeros::mayBeIn))) {
       return Table.of(
           new Node.Union(typedRows.stream().map(this::computedRow).toList(), columns), names);
     }

@@ -19,7 +19,6 @@ import dev.daybreak.sql.syntax.Expression.Text;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Limits;
 import dev.daybreak.sql.syntax.OrderItem;
-import dev.daybreak.sql.syntax.SparkColumnNames;
 import dev.daybreak.sql.syntax.SqlText;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -114,7 +113,7 @@ final class SelectList {
       }
       case Expression _ when exprs.context.spark -> {
         Expr value = exprs.bind(item);
-        put(Column.of(SparkColumnNames.of(item, this::withoutTable), value), item);
+        put(Column.of(SparkColumnNames.of(item, exprs, from), value), item);
       }
       default -> {
         Expr value = exprs.bind(item);
@@ -199,20 +198,6 @@ final class SelectList {
     return overRows == null || exprs.usesAggregate(value) || exprs.usesWindow(value)
         ? value
         : overRows.columns.get(columns.size() - 1).value();
-  }
-
-  /** The parts of a name from its column on: {@code t.address.city} is {@code address.city}. */
-  private List<String> withoutTable(Name name) {
-    List<String> parts = name.parts();
-    int column = parts.size() - 1;
-    while (column > 0
-        && Scope.EMPTY
-            .nested(from)
-            .matching(new Name(name.at(), parts.subList(0, column + 1)))
-            .isEmpty()) {
-      column--;
-    }
-    return parts.subList(column, parts.size());
   }
 
   /** Binds a key of GROUP BY. One that repeats an output column is that column. */

@@ -62,6 +62,7 @@ final class WindowBinder {
   private final SqlText text;
   private final Windows windows;
   private final ExprBinder exprs;
+  private final Map<String, Window> declarations = new HashMap<>();
   private final Map<String, Windows.Spec> named = new HashMap<>();
 
   WindowBinder(SqlText text, Windows windows, ExprBinder exprs) {
@@ -76,6 +77,14 @@ final class WindowBinder {
     if (named.put(Names.fold(name.last()), text.at(name, () -> spec(declared.window()))) != null) {
       throw text.error(ErrorCode.SYNTAX_ERROR, name, "There is already a window of that name.");
     }
+    declarations.put(Names.fold(name.last()), declared.window());
+  }
+
+  /** A window as it is written, here or in the WINDOW clause. */
+  @Nullable Window written(@Nullable Window window) {
+    return window instanceof Window.Reference name
+        ? written(declarations.get(Names.fold(name.name())))
+        : window;
   }
 
   Expr bind(Invocation call, Window window) {

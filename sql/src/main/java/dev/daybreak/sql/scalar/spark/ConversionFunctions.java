@@ -1,6 +1,7 @@
 package dev.daybreak.sql.scalar.spark;
 
 import static dev.daybreak.sql.scalar.spark.SparkCall.kernel;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.daybreak.engine.spark.NumberFormats;
 import dev.daybreak.plan.Expr;
@@ -40,18 +41,21 @@ final class ConversionFunctions {
     functions.define(
         "validate_utf8,try_validate_utf8",
         "bytes",
-        c -> kernel(!tries(c), "decode", Type.VARCHAR, c.get(0), UTF_8));
+        c -> kernel(!tries(c), "decode", Type.VARCHAR, SparkCasts.bytesBehind(c.get(0)), UTF_8));
     functions.define(
         "is_valid_utf8",
         "bytes",
         c ->
             Lambdas.let(
-                c.get(0),
+                SparkCasts.bytesBehind(c.get(0)),
                 bytes ->
                     Build.onlyIf(
                         Build.isNotNull(bytes),
                         Build.isNotNull(c.call("try_validate_utf8", bytes)))));
-    functions.define("make_valid_utf8", "string", c -> c.get(0));
+    functions.define(
+        "make_valid_utf8",
+        "bytes",
+        c -> kernel(false, c.name(), Type.VARCHAR, SparkCasts.bytesBehind(c.get(0))));
     functions.define("luhn_check", "string", c -> c.own(false, Type.BOOLEAN));
     functions.define(
         "quote",

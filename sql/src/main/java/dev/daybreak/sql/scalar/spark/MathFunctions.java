@@ -51,7 +51,7 @@ final class MathFunctions {
                 functions.define(
                     name,
                     "double",
-                    c -> Arithmetic.divide(Build.real(1), c.call(inverse, c.get(0)))));
+                    c -> c.call("power", c.call(inverse, c.get(0)), Build.real(-1))));
     functions.define(
         "expm1,rint,acosh,asinh,atanh,signum,degrees,radians",
         "double",

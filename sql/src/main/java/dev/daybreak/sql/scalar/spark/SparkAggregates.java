@@ -6,6 +6,7 @@ import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
+import dev.daybreak.plan.Lambdas;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Nodes;
@@ -36,6 +37,7 @@ final class SparkAggregates {
   private static final int MORE_DIGITS_OF_SUM = 10;
   private static final int MORE_DIGITS_OF_MEAN = 4;
   private static final int DIGITS_OF_DOUBLE = 15;
+  private static final int MOST_REGISTER_BITS = 23;
   private static final Map<String, Entry> ENTRIES = new HashMap<>();
 
   /** The rows that one call takes. */
@@ -101,7 +103,7 @@ final class SparkAggregates {
         "count_if",
         "boolean",
         (c, rows) -> rows.shared("count", Build.onlyIf(c.get(0), Exprs.TRUE)));
-    define("approx_count_distinct", "any double?", (c, rows) -> rows.shared("count", c.get(0)));
+    define("approx_count_distinct", "any double?", SparkAggregates::estimateDistinct);
     define(
         "mode",
         "any? boolean?",
@@ -134,8 +136,7 @@ final class SparkAggregates {
               c.type(0).moment() || c.type(0).interval()
                   ? c.get(0)
                   : Signature.of("number any*").bind(c.session(), c.args()).get(0);
-          return quantiles(
-              c, rows, fraction -> discrete(c, new Ordering(value, false, false), fraction, rows));
+          return quantiles(c, rows, fraction -> approximate(c, value, fraction, rows));
         });
     define("percentile_cont,percentile_disc", "any", SparkAggregates::withinGroup);
   }
@@ -186,6 +187,33 @@ final class SparkAggregates {
     for (String name : names.split(",", -1)) {
       ENTRIES.put(name, new Entry(Signature.of(signature), definition));
     }
+  }
+
+  private static Expr estimateDistinct(SparkCall c, Rows rows) {
+    double error =
+        Literals.constant(c.or(1, Build.real(0.05)), c.args().describe(1))
+                instanceof Literal.Real real
+            ? real.value()
+            : 0;
+    double bits = Math.ceil(2 * StrictMath.log(1.106 / error) / StrictMath.log(2));
+    if (!(bits >= 4 && bits <= MOST_REGISTER_BITS)) {
+      throw c.unsupported("with an error below 0.0004 or above 0.39");
+    }
+    Expr registerBits = Build.bigint((long) bits);
+    Expr mark =
+        Lambdas.let(
+            c.get(0),
+            value ->
+                Build.onlyIf(
+                    Build.isNotNull(value),
+                    SparkCall.kernel(
+                        false,
+                        "distinct mark",
+                        Type.INTEGER,
+                        c.call("xxhash64", value),
+                        registerBits)));
+    return SparkCall.kernel(
+        false, "distinct estimate", Type.BIGINT, rows.shared("collect_set", mark), registerBits);
   }
 
   private static Expr sum(SparkCall c, Rows rows) {
@@ -308,6 +336,16 @@ final class SparkAggregates {
     return lengths
         ? Call.of(Function.REINTERPRET, Type.DAY_AND_TIME_INTERVAL, c.to(Type.BIGINT, found))
         : found;
+  }
+
+  /** Spark's summary drops its least value if the next is NaN. */
+  private static Expr approximate(SparkCall c, Expr value, Expr fraction, Rows rows) {
+    Expr found = discrete(c, new Ordering(value, false, false), fraction, rows);
+    if (!value.type().floating()) {
+      return found;
+    }
+    Expr numbers = rows.shared("count", Build.onlyIf(Build.not(c.call("isnan", value)), value));
+    return Build.ifElse(c.call("=", numbers, SparkCall.ONE), rows.shared("max", value), found);
   }
 
   /** Spark rounds a product of doubles up, so 0.07 of 100 rows is the eighth. */

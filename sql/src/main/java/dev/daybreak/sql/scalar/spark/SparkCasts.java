@@ -6,6 +6,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
+import dev.daybreak.plan.IntervalFields;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Lambdas;
 import dev.daybreak.plan.Literal;
@@ -14,6 +15,9 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Arithmetic;
 import dev.daybreak.sql.scalar.Build;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Spark's casts. */
@@ -42,6 +46,11 @@ record SparkCasts(Mode mode, SparkDialect session) {
     if (from.equals(to)) {
       return value;
     }
+    if (to.nested() && SparkTypes.holds(to, TimeArithmetic.CALENDAR::equals)) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          "An INTERVAL within another type needs its fields, as in INTERVAL DAY.");
+    }
     if (VariantFunctions.isOne(from)) {
       return VariantFunctions.cast(mode != Mode.TRY, value, to, session);
     }
@@ -56,8 +65,8 @@ record SparkCasts(Mode mode, SparkDialect session) {
                         ? betweenTimes(value, to)
                         : from.moment() || to.moment()
                             ? withNumber(value, to)
-                            : from.interval()
-                                ? ofInterval(value, to)
+                            : from.interval() || to.interval()
+                                ? withInterval(value, to)
                                 : isNumeric(from) && isNumeric(to)
                                     ? betweenNumbers(value, to)
                                     : null;
@@ -86,7 +95,7 @@ record SparkCasts(Mode mode, SparkDialect session) {
             type ->
                 type.equals(Type.TIME)
                     || VariantFunctions.isOne(type)
-                    || (type.interval() && !hasKnownFields(type)))
+                    || (type.interval() && IntervalFields.of(type).isEmpty()))
         ? null
         : SparkCall.kernel(
             false,
@@ -97,12 +106,15 @@ record SparkCasts(Mode mode, SparkDialect session) {
             session.zoneName());
   }
 
-  /**
-   * Spark's text and number of an interval depend on its first and last field, which only two types
-   * keep.
-   */
-  private static boolean hasKnownFields(Type interval) {
-    return interval.equals(Type.DAY_INTERVAL) || interval.equals(Type.DAY_AND_TIME_INTERVAL);
+  /** The bytes of which a value is the cast to STRING, or else that value. */
+  static Expr bytesBehind(Expr text) {
+    return text instanceof Call(var function, var args, _)
+            && function == Function.TRY_SPARK
+            && args.getFirst().equals(Literal.of("cast to text"))
+            && args.get(1) instanceof Call packed
+            && packed.type().child(0).equals(Type.BINARY)
+        ? packed.args().getFirst()
+        : text;
   }
 
   private @Nullable Expr parse(Expr text, Type to) {
@@ -117,6 +129,12 @@ record SparkCasts(Mode mode, SparkDialect session) {
     }
     if (to.equals(Type.BINARY)) {
       return Call.of(Function.REINTERPRET, to, text);
+    }
+    if (to.interval()) {
+      return to.equals(TimeArithmetic.CALENDAR)
+          ? TimeArithmetic.ofWords(session, text)
+          : SparkCall.kernel(
+              mode != Mode.TRY, "cast from text", to, text, Exprs.FALSE, session.zoneName());
     }
     return isNumeric(to) || to.moment()
         ? checked("cast from text", to, text, Literal.of(mode == Mode.LEGACY), session.zoneName())
@@ -165,18 +183,26 @@ record SparkCasts(Mode mode, SparkDialect session) {
         : checked("cast to whole", Type.BIGINT, Arithmetic.multiply(seconds, MICROS));
   }
 
-  private @Nullable Expr ofInterval(Expr value, Type to) {
-    if (to.interval() && !to.equals(Type.DAY_INTERVAL)) {
-      return Call.of(Function.REINTERPRET, to, value);
-    }
-    if (!to.exact() || !hasKnownFields(value.type())) {
+  /** An interval is a number of its last field, and only seconds keep a fraction. */
+  private @Nullable Expr withInterval(Expr value, Type to) {
+    Type from = value.type();
+    Optional<IntervalFields> fields = IntervalFields.of(to.interval() ? to : from);
+    if (fields.isEmpty()
+        || !Stream.of(from, to).allMatch(type -> type.interval() || type.exact())) {
       return null;
     }
-    Expr amount =
-        value.type().equals(Type.DAY_INTERVAL)
-            ? TimeArithmetic.days(value)
-            : Call.of(Function.REINTERPRET, SECONDS, value);
-    return new SparkCasts(mode == Mode.TRY ? mode : Mode.ANSI, session).cast(amount, to);
+    SparkCasts strict = new SparkCasts(mode == Mode.TRY ? mode : Mode.ANSI, session);
+    boolean seconds = fields.get().last() == TimeUnit.SECONDS;
+    Literal unit = Build.bigint(fields.get().last().toMicros(1));
+    if (!from.interval()) {
+      Expr product =
+          Arithmetic.multiply(cast(value, Type.decimal(Type.MAX_PRECISION, from.scale())), unit);
+      return Call.of(Function.REINTERPRET, to, strict.plain(product, Type.BIGINT));
+    }
+    Expr count = Call.of(Function.INTEGER_DIVIDE, Type.BIGINT, TimeArithmetic.micros(value), unit);
+    return to.interval()
+        ? Call.of(Function.REINTERPRET, to, seconds ? value : Arithmetic.multiply(count, unit))
+        : strict.cast(seconds ? Call.of(Function.REINTERPRET, SECONDS, value) : count, to);
   }
 
   private Expr betweenNumbers(Expr value, Type to) {

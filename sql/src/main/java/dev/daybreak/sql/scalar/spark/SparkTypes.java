@@ -2,12 +2,14 @@ package dev.daybreak.sql.scalar.spark;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.IntervalFields;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Nested;
+import dev.daybreak.sql.syntax.Names;
 import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.function.Predicate;
@@ -37,13 +39,17 @@ public final class SparkTypes {
       case "DATE" -> Type.DATE;
       case "TIMESTAMP", "TIMESTAMP_LTZ" -> Type.TIMESTAMPTZ;
       case "TIMESTAMP_NTZ", "TIMESTAMP WITHOUT TIME ZONE" -> Type.TIMESTAMP;
-      case "INTERVAL DAY" -> Type.DAY_INTERVAL;
-      case "INTERVAL DAY TO SECOND" -> Type.DAY_AND_TIME_INTERVAL;
+      case "INTERVAL" -> TimeArithmetic.CALENDAR;
       case "VOID" -> Type.UNTYPED;
       default ->
-          throw new JobException(
-              ErrorCode.NOT_SUPPORTED,
-              "The type %s is not supported in Spark's dialect.".formatted(written));
+          IntervalFields.namedIn(name)
+              .filter(fields -> name.equals("INTERVAL " + fields))
+              .map(IntervalFields::type)
+              .orElseThrow(
+                  () ->
+                      new JobException(
+                          ErrorCode.NOT_SUPPORTED,
+                          "The type %s is not supported in Spark's dialect.".formatted(written)));
     };
   }
 
@@ -54,7 +60,8 @@ public final class SparkTypes {
       case DECIMAL, HUGEINT -> "decimal(" + type.precision() + "," + type.scale() + ")";
       case VARCHAR -> "string";
       case TIMESTAMP -> type.zoned() ? "timestamp" : "timestamp_ntz";
-      case INTERVAL -> type.equals(Type.DAY_INTERVAL) ? "interval day" : "interval day to second";
+      case INTERVAL ->
+          "interval" + IntervalFields.of(type).map(fields -> Names.fold(" " + fields)).orElse("");
       case ARRAY -> "array<" + name(type.element()) + ">";
       case MAP -> "map<" + name(type.key()) + "," + name(type.value()) + ">";
       case STRUCT ->
@@ -88,9 +95,10 @@ public final class SparkTypes {
       return Type.timestampOf(a, b);
     }
     if (a.interval() && b.interval()) {
-      return a.equals(Type.DAY_AND_TIME_INTERVAL) || b.equals(Type.DAY_AND_TIME_INTERVAL)
-          ? Type.DAY_AND_TIME_INTERVAL
-          : Type.INTERVAL;
+      return IntervalFields.of(a)
+          .flatMap(fields -> IntervalFields.of(b).map(fields::and))
+          .map(IntervalFields::type)
+          .orElse(Type.INTERVAL);
     }
     if (NestedExprs.alike(a, b)
         && IntStream.range(0, a.children().size())
@@ -158,7 +166,7 @@ public final class SparkTypes {
     return bounded(precision, Math.max(scale - excess, Math.min(scale, LEAST_KEPT_SCALE)));
   }
 
-  static boolean holds(Type type, Predicate<Type> sought) {
+  public static boolean holds(Type type, Predicate<Type> sought) {
     return sought.test(type)
         || type.children().stream().anyMatch(child -> holds(child.type(), sought));
   }

@@ -11,9 +11,11 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
+import dev.daybreak.plan.IntervalFields;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Lambdas;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Arguments;
@@ -33,6 +35,11 @@ import java.util.stream.Stream;
  * and an hour is 60 minutes.
  */
 final class TimeArithmetic {
+  /**
+   * Spark's plain INTERVAL, which keeps months, days and hours apart. Here it always has months.
+   */
+  static final Type CALENDAR = Type.TIME_INTERVAL;
+
   private static final Literal DAY = Build.bigint(Civil.MICROS_PER_DAY);
   private static final List<String> FIELDS =
       List.of("YEAR", "MONTH", "DAY", "HOUR", "MINUTE", "SECOND");
@@ -122,9 +129,13 @@ final class TimeArithmetic {
                   .reduce(Arithmetic::add)
                   .orElseThrow();
           return timed
-              ? Arithmetic.add(
-                  dates,
-                  c.session().call("make_dt_interval", Nodes.concat(List.of(ZERO), c.from(4))))
+              ? Intervals.withMonths(
+                  Call.of(
+                      Function.ADD,
+                      CALENDAR,
+                      Intervals.withoutMonths(dates),
+                      c.session().call("make_dt_interval", Nodes.concat(List.of(ZERO), c.from(4)))),
+                  Intervals.monthsOf(dates))
               : dates;
         });
     functions.define("make_dt_interval", "int? int? int? number?", TimeArithmetic::makeInterval);
@@ -213,8 +224,15 @@ final class TimeArithmetic {
 
   private static Expr plus(SparkCall c, Expr time, Expr interval) {
     Type type = SparkTypes.of(time);
-    if (type.equals(Type.DATE) && interval.type().equals(Type.DAY_INTERVAL)) {
-      return c.to(type, shifted(c.session(), c.to(Type.TIMESTAMP, time), interval));
+    if (type.equals(Type.DATE)
+        && (interval.type().equals(Type.DAY_INTERVAL) || interval.type().equals(CALENDAR))) {
+      Expr day = c.to(type, shifted(c.session(), c.to(Type.TIMESTAMP, time), interval));
+      return c.ansi() && interval.type().equals(CALENDAR)
+          ? Build.unless(
+              c.call("<>", c.call("%", micros(Intervals.withoutMonths(interval)), DAY), ZERO),
+              "In ANSI mode, this interval cannot add hours to a date. Cast the date to TIMESTAMP.",
+              day)
+          : day;
     }
     if (type.equals(Type.DATE) && Intervals.hasMonths(interval)) {
       throw c.unsupported(
@@ -249,6 +267,12 @@ final class TimeArithmetic {
 
   /** A field of an interval, which is what the larger fields leave. */
   static Expr part(SparkCall c, DatePart field, Expr interval) {
+    if (Intervals.hasMonths(interval)
+        && !interval.type().equals(Type.DAY_INTERVAL)
+        && (field == DatePart.DAY || field == DatePart.HOUR)) {
+      throw c.unsupported(
+          "for the days or hours of an interval that may have both months and hours");
+    }
     Expr months = Intervals.monthsOf(interval);
     Expr micros = micros(Intervals.withoutMonths(interval));
     return switch (field) {
@@ -297,18 +321,36 @@ final class TimeArithmetic {
         units.contains(" TO ")
             ? ofFields(c.args().constantText(0).strip(), units)
             : Functions.call("$interval", c.all());
-    boolean namesTime =
-        units.contains(" TO ")
-            || (c.get(0) instanceof Literal.Text words
-                && words.value().matches("(?is).*(hour|minute|second).*"));
-    if (Intervals.hasMonths(interval)
-        || (interval.type().equals(Type.DAY_INTERVAL) && !namesTime)) {
-      return interval;
-    }
-    return Call.of(
-        Function.REINTERPRET,
-        units.equals("DAY TO SECOND") ? Type.DAY_AND_TIME_INTERVAL : Type.INTERVAL,
-        interval);
+    String words = units.isEmpty() && c.get(0) instanceof Literal.Text text ? text.value() : units;
+    return Intervals.hasMonths(interval)
+        ? interval
+        : Call.of(
+            Function.REINTERPRET,
+            IntervalFields.namedIn(words).map(IntervalFields::type).orElse(interval.type()),
+            interval);
+  }
+
+  /** The cast of a text such as '3 days' to INTERVAL. Other text gives null, even in ANSI mode. */
+  static Expr ofWords(SparkDialect session, Expr text) {
+    Expr parsed = kernel(false, "calendar interval", Type.array(Type.BIGINT), text);
+    Expr length =
+        Lambdas.let(
+            parsed,
+            parts -> {
+              Expr days = NestedExprs.element(parts, Build.bigint(1));
+              Expr sum =
+                  Arithmetic.add(
+                      Arithmetic.multiply(days, DAY), NestedExprs.element(parts, Build.bigint(2)));
+              return session.zone().getRules().isFixedOffset()
+                  ? sum
+                  : Build.unless(
+                      session.call("<>", days(sum), days),
+                      "In this zone, the hours of a text that is cast to INTERVAL must not change its days. Add them with timestampadd.",
+                      sum);
+            });
+    return Intervals.withMonths(
+        Call.of(Function.REINTERPRET, CALENDAR, length),
+        NestedExprs.element(parsed, Build.bigint(0)));
   }
 
   /** Such as {@code '1 02:30' DAY TO MINUTE}. */
