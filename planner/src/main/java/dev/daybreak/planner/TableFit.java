@@ -49,8 +49,7 @@ record TableFit(Select select, TableOutput output) {
             partition,
             TableKeys.of(select, partition),
             partitioning.derived(),
-            null,
-            List.of()));
+            null, List.of(), table != null && table.hashedNames()));
   }
 
   /** A column that was left out by mistake would be null in every row, with no sign of it. */

@@ -1,5 +1,6 @@
 package dev.daybreak.script;
 
+import dev.daybreak.storage.iceberg.FilePlaces;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -211,7 +212,8 @@ record RowChanges(Binding binding) {
               "The table %s already exists. Write CREATE OR REPLACE, or IF NOT EXISTS."
                   .formatted(binding.tableName(create.name())));
     }
-    var creation =
+    FilePlaces.requireUsual(create.properties(), IcebergUrl.place(url));
+ var creation =
         new TableCreation(
             create.partitioning().stream().map(RowChanges::spelled).toList(),
             TableDefinitions.allowed(create.properties()),

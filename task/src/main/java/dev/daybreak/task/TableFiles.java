@@ -75,7 +75,7 @@ final class TableFiles {
     written = new SplitReports(buckets == null ? 1 : buckets.size(), context);
     uploads =
         new FileUploads(
-            folder, context, number -> bucket.fileName(task.firstSplit(), number), written::add);
+            folder, context, number -> table.fileName(bucket, task.firstSplit(), number), written::add);
     content = new PartContent(context);
   }
 
@@ -160,7 +160,7 @@ final class TableFiles {
     }
     byte[] footer = encoder.footer(metadata);
     content.add(footer);
-    String name = bucket.fileName(task.firstSplit(), firstFile + files);
+    String name = table.fileName(bucket, task.firstSplit(), firstFile + files);
     FileReport report = checked(FileReport.of(name, content.bytes(), footer, partition));
     PartContent whole = content;
     content = new PartContent(context);

@@ -1,5 +1,7 @@
 package dev.daybreak.plan.table;
 
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Field;
@@ -23,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param keys the positions of the columns whose hash decides a row's file
  * @param edit null unless the job is a statement
  * @param reads the snapshots of the table, other than the base's, that the job's input was pinned
- *     at
+ * at
+ * @param hashedNames null unless the table asks for a hash before each file's name, so that a bucket can spread them
  */
 public record TableOutput(
     TableWrite.Mode mode,
@@ -33,8 +36,11 @@ public record TableOutput(
     List<Integer> keys,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TargetTable.PartitionField> derived,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RowEdit edit,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TableRead> reads) {
-  public TableOutput(
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TableRead> reads,
+ @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean hashedNames) {
+ public static final String HASHED_NAMES_KEY = "write.object-storage.enabled";
+
+ public TableOutput(
       TableWrite.Mode mode,
       TargetTable.@Nullable Version base,
       List<Column> columns,
@@ -42,7 +48,7 @@ public record TableOutput(
       List<Integer> keys,
       @Nullable List<TargetTable.PartitionField> derived,
       @Nullable RowEdit edit,
-      @Nullable List<TableRead> reads) {
+      @Nullable List<TableRead> reads, @Nullable Boolean hashedNames) {
     this.mode = mode;
     this.base = base;
     this.columns = columns;
@@ -51,6 +57,7 @@ public record TableOutput(
     this.derived = Objects.requireNonNullElse(derived, List.of());
     this.edit = edit;
     this.reads = Objects.requireNonNullElse(reads, List.of());
+ this.hashedNames = Boolean.TRUE.equals(hashedNames) ? hashedNames : null;
   }
 
   public TableOutput(
@@ -59,15 +66,14 @@ public record TableOutput(
       List<Column> columns,
       List<Integer> partition,
       List<Integer> keys) {
-    this(mode, base, columns, partition, keys, List.of(), null, List.of());
+    this(mode, base, columns, partition, keys, List.of(), null, List.of(), false);
   }
 
   public TableOutput with(RowEdit other) {
-    return new TableOutput(mode, base, columns, partition, keys, derived, other, reads);
-  }
+    return new TableOutput(mode, base, columns, partition, keys, derived, other, reads, hashedNames); }
 
   public TableOutput keyedBy(List<Integer> others) {
-    return new TableOutput(mode, base, columns, partition, others, derived, edit, reads);
+    return new TableOutput(mode, base, columns, partition, others, derived, edit, reads, hashedNames);
   }
 
   /** Another writer may have come between the look at the table and the pinning of these. */
@@ -81,7 +87,19 @@ public record TableOutput(
         others.add(read);
       }
     }
-    return new TableOutput(mode, base, columns, partition, keys, derived, edit, others);
+    return new TableOutput(mode, base, columns, partition, keys, derived, edit, others, hashedNames);
+  }
+
+  /** The name that a data file gets in this table. A statement's own properties come first. */
+  public String fileName(KeyBucket bucket, int split, long nth) {
+    String name = bucket.fileName(split, nth);
+    String asked = edit == null || edit.properties() == null ? null : edit.properties().get(HASHED_NAMES_KEY);
+    if (asked == null ? hashedNames == null : !Boolean.parseBoolean(asked)) {
+      return name;
+    }
+    // Twenty binary digits, as in Iceberg's own layout.
+    int hash = UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)).hashCode();
+    return Integer.toBinaryString(hash | Integer.MIN_VALUE).substring(12) + "-" + name;
   }
 
   /** Whether the query also gives rows to remove. */

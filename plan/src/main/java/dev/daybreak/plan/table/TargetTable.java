@@ -12,8 +12,12 @@ import dev.daybreak.plan.Type;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** An Iceberg table that a job is about to write to. */
-public record TargetTable(Version version, List<Column> columns, List<PartitionField> partition) {
+/**
+ * An Iceberg table that a job is about to write to.
+ *
+ * @param hashedNames as {@link TableOutput#hashedNames}
+ */
+public record TargetTable(Version version, List<Column> columns, List<PartitionField> partition, boolean hashedNames) {
   /** One of the values that it is partitioned by, which follows from the column of this id. */
   public record PartitionField(int source, Transform transform) {
     public Expr valueOf(Symbol column) {

@@ -28,7 +28,7 @@ public final class Catalog {
       "none is set. Give up or reference --warehouse FOLDER, or add \"warehouse\" or \"catalog\" to pool.json.";
 
   /** A table, and its name as the catalog spells it. */
-  record Found(String name, TableMetadata table) {}
+  record Found(String name, LoadedTable table) {}
 
   private final @Nullable CatalogSettings settings;
   private final @Nullable Warehouse warehouse;
@@ -156,12 +156,12 @@ public final class Catalog {
 
   /** SQL ignores case and a catalog may not, but most have names in lower case only. */
   Optional<Found> find(String name) {
-    return find(name, entry -> entry.current().map(TableHome.Version::metadata));
+    return find(name, CatalogEntry::loaded);
   }
 
-  Optional<Found> find(String name, Function<CatalogEntry, Optional<TableMetadata>> load) {
+  Optional<Found> find(String name, Function<CatalogEntry, Optional<LoadedTable>> load) {
     for (String spelling : new LinkedHashSet<>(List.of(name, name.toLowerCase(Locale.ROOT)))) {
-      if (load.apply(entry(spelling)).orElse(null) instanceof TableMetadata table) {
+      if (load.apply(entry(spelling)).orElse(null) instanceof LoadedTable table) {
         return Optional.of(new Found(spelling, table));
       }
     }

@@ -1,5 +1,6 @@
 package dev.daybreak.storage.iceberg;
 
+import org.apache.iceberg.rest.auth.AuthProperties;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.plan.JobException;
@@ -319,6 +320,9 @@ final class CatalogClient {
     ConfigResponse config =
         http.get(ResourcePaths.config(), own, ConfigResponse.class, headers, BY_STATUS);
     Map<String, String> merged = config.merge(own);
+    if (Boolean.parseBoolean(merged.get("rest.sigv4-enabled")) || AuthProperties.AUTH_TYPE_SIGV4.equalsIgnoreCase(merged.get(AuthProperties.AUTH_TYPE))) {
+      throw CatalogHttp.needsSignature(settings.uri());
+    }
     return new Session(
         headers,
         ResourcePaths.forCatalogProperties(merged),

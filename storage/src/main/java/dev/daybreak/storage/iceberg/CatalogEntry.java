@@ -38,6 +38,7 @@ final class CatalogEntry implements TableHome {
   private @Nullable NewEntry created;
   private @Nullable String preparedUuid;
   private boolean seenGone;
+ private Optional<LoadedTable> seen = Optional.empty();
 
   CatalogEntry(Supplier<CatalogClient> client, String name) {
     this.client = client;
@@ -51,16 +52,20 @@ final class CatalogEntry implements TableHome {
 
   @Override
   public Optional<Version> current() {
-    return load(name).map(table -> new Version(table, 0, true));
-  }
+    seen = loaded();
+ return seen.map(table -> new Version(table.metadata(), 0, true)); }
 
-  private Optional<TableMetadata> load(TableIdentifier table) {
+ @Override
+ public void requireAccess(StoreIo io) { seen.ifPresent(table -> table.requireOwnAccess(name.toString(), io)); }
+
+  Optional<LoadedTable> loaded() { return client.get().load(name); }
+
+ private Optional<TableMetadata> load(TableIdentifier table) {
     return client.get().load(table).map(LoadedTable::metadata);
   }
 
   /** The table, for a job that reads its files. It fails if the catalog does not allow that. */
-  Optional<TableMetadata> forReading() {
-    Optional<LoadedTable> table = client.get().load(name);
+  Optional<LoadedTable> forReading() { Optional<LoadedTable> table = loaded();
     if (table.isPresent()
         && table.get().restriction(client.get().config()) instanceof String rule) {
       throw new JobException(
@@ -68,7 +73,7 @@ final class CatalogEntry implements TableHome {
           "Cannot read %s: the catalog sets %s for it, which Daybreak cannot apply. Read a copy that an engine which can has made."
               .formatted(name, rule));
     }
-    return table.map(LoadedTable::metadata);
+    return table;
   }
 
   @Override

@@ -1,5 +1,9 @@
 package dev.daybreak.storage.iceberg;
 
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import org.apache.hc.core5.http.Header;
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.daybreak.storage.store.Room;
@@ -50,6 +54,9 @@ final class CatalogHttp extends BaseHTTPClient {
   private static final Set<Integer> MOVED =
       Set.of(HttpStatus.SC_MOVED_PERMANENTLY, HttpStatus.SC_MOVED_TEMPORARILY);
 
+  /** How AWS refuses a request with no signature, or with a bearer token in its place. */
+  private static final Pattern UNSIGNED = Pattern.compile("MissingAuthenticationToken|IncompleteSignature");
+
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Reply(int status, byte[] body) {}
 
@@ -86,6 +93,12 @@ final class CatalogHttp extends BaseHTTPClient {
 
   CatalogHttp(String uri) {
     this.uri = URI.create(RESTUtil.stripTrailingSlash(uri));
+  }
+
+  static JobException needsSignature(String uri) {
+    return new JobException(
+        ErrorCode.NOT_SUPPORTED,
+        "The catalog at %s needs AWS SigV4, as Glue and S3 Tables do, and that is not supported. Use one that takes a token, or a warehouse.".formatted(uri));
   }
 
   /** The time by the catalog's clock, to about a second, as its last reply gave it. */
@@ -161,6 +174,9 @@ final class CatalogHttp extends BaseHTTPClient {
         reply -> {
           if (DateUtils.parseStandardDate(reply, HttpHeaders.DATE) instanceof Instant now) {
             aheadMillis = now.toEpochMilli() - System.currentTimeMillis();
+          }
+          if (reply.getFirstHeader("x-amzn-ErrorType") instanceof Header type && UNSIGNED.matcher(type.getValue()).lookingAt()) {
+            throw needsSignature(uri.toString());
           }
           if (reply.getEntity() == null) {
             return new Reply(reply.getCode(), new byte[0]);

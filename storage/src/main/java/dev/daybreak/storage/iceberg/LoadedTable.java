@@ -1,5 +1,8 @@
 package dev.daybreak.storage.iceberg;
 
+import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Map;
 import org.apache.iceberg.TableMetadata;
@@ -14,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * A table as a catalog gives it. The library's own reply drops {@code read-restrictions}.
  *
  * @param masked whether readers must filter its rows or mask its columns
+ * @param vends whether the catalog offers its own keys for the table's files, or to sign requests for them
  */
-record LoadedTable(TableMetadata metadata, Map<String, String> config, boolean masked)
-    implements RESTResponse {
+record LoadedTable(TableMetadata metadata, Map<String, String> config, boolean masked, boolean vends) implements RESTResponse {
   private static final String RESTRICTIONS = "read-restrictions";
 
   static LoadedTable of(JsonNode reply) {
@@ -26,7 +29,8 @@ record LoadedTable(TableMetadata metadata, Map<String, String> config, boolean m
       // The filter "true" keeps every row.
       masked |= rule.isContainerNode() ? !rule.isEmpty() : !rule.isNull() && !rule.booleanValue();
     }
-    return new LoadedTable(table.tableMetadata(), table.config(), masked);
+    boolean vends = !table.credentials().isEmpty() || table.config().containsKey("s3.access-key-id") || Boolean.parseBoolean(table.config().get("s3.remote-signing-enabled"));
+ return new LoadedTable(table.tableMetadata(), table.config(), masked, vends);
   }
 
   /** What forbids reading the table's files as they are, or null. */
@@ -36,6 +40,23 @@ record LoadedTable(TableMetadata metadata, Map<String, String> config, boolean m
       return key + "=server";
     }
     return masked ? RESTRICTIONS : null;
+  }
+
+  /** The catalog's keys are never used. That is no matter as long as the nodes' own are let in. */
+  void requireOwnAccess(String name, StoreIo io) {
+    try {
+      if (vends) {
+        var _ = io.store().list(io.urlOf(StoreIo.folderOf(metadata) + "/metadata") + "/", 1);
+      }
+    } catch (StoreException e) {
+      if (!e.refusesTheCall()) {
+        throw e;
+      }
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          "Cannot use %s: the catalog's vended credentials and remote signing are not supported, and the store refuses the nodes' own keys. Give those access. %s"
+              .formatted(name, e.getMessage()));
+    }
   }
 
   @Override

@@ -112,12 +112,14 @@ public final class SnapshotReader {
     Supplier<T> reading =
         () -> {
           if (IcebergUrl.catalogName(url) instanceof String name) {
-            TableMetadata table = inCatalog(catalog, name);
+            LoadedTable loaded = inCatalog(catalog, name);
+ TableMetadata table = loaded.metadata();
             // The catalog gives the metadata to anyone who asks through the pool.
             String folder = StoreIo.folderOf(table);
             var _ = Catalog.checkFolder(url, "read", () -> io.urlOf(folder + "/metadata"));
             requireFolder(url, name, folder);
-            return use.apply(
+ loaded.requireOwnAccess(name, io);
+ return use.apply(
                 new SnapshotReader(
                         io, PastVersion.of(table, AsOf.in(versioned), url, io), versioned)
                     .found(folder, beforeFiles));
@@ -131,7 +133,7 @@ public final class SnapshotReader {
     return Room.OF_PROCESS.keeping(root, () -> io.visiting(root, reading));
   }
 
-  private static TableMetadata inCatalog(Catalog catalog, String name) {
+  private static LoadedTable inCatalog(Catalog catalog, String name) {
     return catalog
         .find(name, CatalogEntry::forReading)
         .orElseThrow(

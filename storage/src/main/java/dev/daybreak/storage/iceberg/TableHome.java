@@ -27,7 +27,10 @@ sealed interface TableHome permits TableFolder, CatalogEntry {
   /** Empty if there is no table. */
   Optional<Version> current();
 
-  /** The same for a writer, which first finishes whatever a commit that was cut short left open. */
+  /** Fails if the files of the table that the last look found need keys that the nodes lack. */
+ default void requireAccess(StoreIo io) {}
+
+ /** As {@link #current} for a writer, which first finishes whatever a commit that was cut short left open. */
   Optional<Version> settled();
 
   /**

@@ -53,7 +53,7 @@ public final class Targets {
         catalog,
         url,
         check,
-        (found, io) -> describe(found, IcebergUrl.place(url), requireNonNull(write.mode()), io));
+        (found, io) -> { FilePlaces.requireUsual(found.metadata().properties(), IcebergUrl.place(url)); return describe(found, IcebergUrl.place(url), requireNonNull(write.mode()), io); });
   }
 
   static <T> @Nullable T look(
@@ -75,11 +75,13 @@ public final class Targets {
       return io.<@Nullable T>briefly(
           root,
           () -> {
-            if (catalog.homeOf(url, io).current().orElse(null) instanceof TableHome.Version found) {
+            TableHome home = catalog.homeOf(url, io);
+ if (home.current().orElse(null) instanceof TableHome.Version found) {
               if (isAnothers(found, url)) {
                 throw Attempt.conflict(requireNonNull(IcebergUrl.catalogName(url)));
               }
-              return describe.apply(found, io);
+              home.requireAccess(io);
+ return describe.apply(found, io);
             }
             requireNoOtherSpelling(catalog, url);
             requireNoOtherFiles(io, root, IcebergUrl.isInCatalog(url));
@@ -192,7 +194,7 @@ public final class Targets {
     return new TargetTable(
         versionOf(table),
         table.schema().columns().stream().map(Targets::columnOf).toList(),
-        table.spec().fields().stream().map(field -> fieldOf(field, table, root)).toList());
+        table.spec().fields().stream().map(field -> fieldOf(field, table, root)).toList(), FilePlaces.hashesNames(table));
   }
 
   static TargetTable.Version versionOf(TableMetadata table) {
