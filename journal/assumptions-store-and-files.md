@@ -76,3 +76,12 @@ stores and `If-Match` on local paths, and demands one winner on S3Proxy when wri
 The only write that uses `If-Match` is the completion of an `--overwrite` job. One live job owns a
 key, so its rivals are its own earlier uploads, which have the same bytes, and outside writers.
 `docs/promises.md` states both the assumption and the exception.
+
+## Settings that were ignored
+
+- **The object-store layout** exists to spread keys. The hash stands before each name, in the job's folder, and not in folders above it as in Iceberg's library: the sweep of a failed job needs one prefix, and a bucket needs no slash to split one.
+- **`write.data.path`** is refused. Grants, sweeps and the evidence of a commit all rest on the table's one folder, and a sweep runs when the plan is gone.
+- **SigV4** is refused, since Glue and S3 Tables also refuse staged creation, and neither could be tried. **Vended credentials** would have to reach every worker and be renewed there.
+- **Directory buckets** are known by the suffix that S3 reserves for them, and writes are refused.
+
+All were tested on stand-ins only.

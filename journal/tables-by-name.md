@@ -61,6 +61,8 @@ That a table is gone does not say who dropped it, so two `DROP`s could both succ
 A claim before the move would outlive a refused drop, and a claim after it could be for a drop under another name. Other jobs leave such a transit alone, since they may have no right to that folder.
 
 The price is that a rename is two steps. A writer that found both names free could take both, and strand the table. So a look for writing that finds no table first finishes any transit of that name, which costs a list of namespaces.
+That missed a creation which was bound earlier: under random scripts one took the old name while the new one was being refused, and the view came back only after a later drop.
+Now a rename withdraws every unpublished table that waits for its old name, and a creation closes that name's transits once its table is waiting. So one of the two always sees the other.
 
 **What no client can prevent.** Take a request that frees a name. Let the network hold it, while another engine drops the table and makes a new one. That engine closes no transit, and the request's bytes
 are those that must work if it does nothing, so the catalog acts on the newer table. A client can only choose a request whose effect can be undone, as the move is.

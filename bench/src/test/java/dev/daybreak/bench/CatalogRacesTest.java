@@ -161,6 +161,27 @@ class CatalogRacesTest {
   }
 
   @Test
+  void noLateCreationTakesTheNameThatARefusedRenameNeedsBack() throws Exception {
+    start(ScriptRig.Kind.REST);
+    CatalogIntent create = rig.intent("CREATE TABLE lake.b (n INT)");
+    List<StoreRequest> late = hold(saying("destination"));
+    assertThat(endOf(create, "creator", false)).isEqualTo(ErrorCode.STORE_UNAVAILABLE);
+    rig.run("ALTER VIEW lake.v RENAME TO b");
+    CatalogIntent rename = rig.intent("ALTER VIEW lake.b RENAME TO a");
+    rig.run("ALTER TABLE lake.t RENAME TO a");
+    rig.proxy.follow(
+        request -> {
+          var _ = saying("_back").test(request) && !late.isEmpty() ? late.removeFirst().pass() : null;
+          return request.pass();
+        });
+
+    assertThat(endOf(rename, "job", false)).isEqualTo(ErrorCode.OUTPUT_EXISTS);
+    assertThat(late).isEmpty();
+    assertThat(endOf(create, "creator", true)).isEqualTo(ErrorCode.OUTPUT_EXISTS);
+    assertThat(rig.run("SELECT a FROM lake.b")).containsExactly("1");
+  }
+
+  @Test
   void oneTrysLateRenamePublishesNoOthersLateCreation() throws Exception {
     start(ScriptRig.Kind.REST);
     CatalogIntent create = rig.intent("CREATE TABLE lake.u (n INT)");

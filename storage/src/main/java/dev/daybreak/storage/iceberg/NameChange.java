@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * A job's drop or rename of one table or view in a REST catalog. Those calls take no condition, so
  * one that came late would act on whatever had the name by then. They go through a {@link Transit}.
  *
- * <p>Invariant: a try opens its transit, closes all others of the name, and only then looks and
+ * <p>Invariant: a try opens its transit, closes all others of its names, and only then looks and
  * moves. So of any two tries, of any jobs, one has stopped the other's request before its own.
  *
  * @param to null for a drop
@@ -101,7 +101,7 @@ record NameChange(
       throw deposed;
     }
     Transit stuck = null;
-    for (Transit other : Transit.of(client, from)) {
+    for (Transit other : Transit.of(client, from, requireNonNullElse(to, from))) {
       boolean same = other.change().equals(this);
       if (!other.equals(own) && other.close(same ? beforeDrop : null).stuck() && same) {
         stuck = other;
@@ -112,6 +112,10 @@ record NameChange(
     }
     boolean actedBefore = attempt.mayHaveActed();
     boolean due = isDue.getAsBoolean();
+    if (due && to != null) {
+      // If the new name is refused, the old one must still be free.
+      NewEntry.withdrawAll(client, from);
+    }
     attempt.accepted();
     StoreException unmoved = due ? Races.refusalOf(own::enter) : null;
     // A refusal may answer a proxy's second copy of a request that worked.

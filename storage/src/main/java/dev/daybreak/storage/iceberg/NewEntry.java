@@ -28,13 +28,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class NewEntry {
   private static final String PREFIX = "daybreak_new_";
-  private static final int JOB_DIGITS = 20;
+  
   private static final String CREATED = ".created";
 
   /** Follows the name of a note whose table has been seen where nothing can publish it. */
   private static final String WITHDRAWN = ".withdrawn";
 
-  private static final Pattern UNPUBLISHED = Pattern.compile(PREFIX + "\\p{XDigit}{32}");
+  /** It has 10 digits for the wanted name, 11 for the job, 10 for the try, and then 1 if it is withdrawn. */
+ private static final Pattern UNPUBLISHED = Pattern.compile(PREFIX + "\\p{XDigit}{32}");
 
   /** The file at this URL has the UUID, a space and the name. */
   private record Note(String url, String uuid, TableIdentifier name) {}
@@ -49,21 +50,36 @@ final class NewEntry {
     this.names = names;
     this.name = name;
     this.job = job;
-    ownPrefix = PREFIX + RestNames.digitsOf(job.job()).substring(0, JOB_DIGITS);
+    ownPrefix = prefixFor(name) + RestNames.digitsOf(job.job()).substring(0, 11); }
+
+  private static String prefixFor(TableIdentifier name) {
+    return PREFIX + RestNames.digitsOf(name.name()).substring(0, 10);
+  }
+
+  /** Stops every job that is about to publish something under a name which is taken. */
+  static void withdrawAll(CatalogClient client, TableIdentifier name) {
+    for (RestNames names : RestNames.allOf(client)) {
+      for (TableIdentifier waiting : names.in(name.namespace()).toList()) {
+        if (waiting.name().startsWith(prefixFor(name)) && !waiting.equals(withdrawn(waiting))) {
+          setAside(names, waiting);
+        }
+      }
+    }
+  }
+
+  private static void setAside(RestNames names, TableIdentifier waiting) {
+    StoreException refusal = Races.refusalOf(() -> names.rename(waiting, withdrawn(waiting)));
+    if (names.load(waiting).isPresent()) {
+      throw requireNonNullElse(refusal, stillThere(waiting));
+    }
   }
 
   static boolean isUnpublished(TableIdentifier table) {
     return UNPUBLISHED.matcher(table.name()).matches();
   }
 
-  private TableIdentifier ownName(String seed) {
-    return TableIdentifier.of(
-        name.namespace(), ownPrefix + RestNames.digitsOf(seed).substring(JOB_DIGITS));
-  }
-
-  private TableIdentifier withdrawnName(Note note) {
-    return ownName(note.name.name());
-  }
+  private static TableIdentifier withdrawn(TableIdentifier own) {
+    return TableIdentifier.of(own.namespace(), own.name().replaceFirst(".$", "1")); }
 
   /**
    * Makes it under a name of the job's own, unless one has been noted under this key.
@@ -74,7 +90,15 @@ final class NewEntry {
    */
   Optional<String> create(
       Function<TableIdentifier, RestNames.Entry> creation, UUID key, Attempt attempt) {
-    StoreIo io = job.io();
+    Optional<String> uuid = findOrMake(creation, key, attempt);
+    // A table in a transit may need its name back. One that is opened later withdraws this entry.
+    for (Transit transit : Transit.of(names.client(), name)) {
+      var _ = transit.close(null);
+    }
+    return uuid;
+  }
+
+  private Optional<String> findOrMake(Function<TableIdentifier, RestNames.Entry> creation, UUID key, Attempt attempt) { StoreIo io = job.io();
     String url =
         io.urlOf(
             NextVersion.manifestPrefix(job.root(), job.job())
@@ -98,7 +122,7 @@ final class NewEntry {
     if (attempt.mayHaveActed()) {
       dropUnnoted(attempt);
     }
-    TableIdentifier own = ownName(UUID.randomUUID().toString());
+    TableIdentifier own = TableIdentifier.of(name.namespace(), ownPrefix + RestNames.digitsOf(UUID.randomUUID().toString()).substring(0, 10) + "0");
     String uuid = creation.apply(own).uuid();
     try {
       attempt.confirm();
@@ -117,7 +141,7 @@ final class NewEntry {
   /** Those of earlier tries that failed before their note. */
   private void dropUnnoted(Attempt attempt) {
     for (TableIdentifier own : ownNames()) {
-      if (notes().noneMatch(note -> own.equals(note.name) || own.equals(withdrawnName(note)))) {
+      if (notes().noneMatch(note -> own.equals(note.name) || own.equals(withdrawn(note.name)))) {
         attempt.confirm();
         names.drop(own);
       }
@@ -140,11 +164,11 @@ final class NewEntry {
         // This may have answered a proxy's second copy of a rename that worked.
         throw new StoreException(StoreException.Kind.GIVEN_UP, String.valueOf(e.getMessage()), e);
       }
-      if (Stream.of(RestNames.Kind.values())
-          .anyMatch(kind -> new RestNames(names.client(), kind).load(name).isPresent())) {
-        withdraw();
+      if (names.has(note.name, note.uuid) && RestNames.allOf(names.client()).stream().allMatch(kind -> kind.load(name).isEmpty())) {
+        throw e;
       }
-      throw e;
+      withdraw();
+      throw new StoreException(StoreException.Kind.CONDITION_FAILED, String.valueOf(e.getMessage()), e);
     }
     if (!hasLeft(note)) {
       throw new StoreException(
@@ -176,7 +200,7 @@ final class NewEntry {
   /** It looks in the order in which another leader would move the table. */
   private boolean isKeptBack(Note note) {
     return names.has(note.name, note.uuid)
-        || names.has(withdrawnName(note), note.uuid)
+        || names.has(withdrawn(note.name), note.uuid)
         || job.io().files().get(note.url + WITHDRAWN).isPresent();
   }
 
@@ -186,12 +210,9 @@ final class NewEntry {
    */
   void withdraw() {
     for (Note note : notes().toList()) {
-      TableIdentifier aside = withdrawnName(note);
+      TableIdentifier aside = withdrawn(note.name);
       if (names.has(note.name, note.uuid)) {
-        StoreException refusal = Races.refusalOf(() -> names.rename(note.name, aside));
-        if (names.has(note.name, note.uuid)) {
-          throw requireNonNullElse(refusal, stillThere(note.name));
-        }
+        setAside(names, note.name);
       }
       if (names.has(aside, note.uuid)) {
         job.io().files().put(note.url + WITHDRAWN, new byte[0], Condition.ALWAYS);

@@ -96,10 +96,7 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
 
   @Override
   public List<String> names(String schema) {
-    Namespace namespace = namespaceOf(schema);
-    Stream<TableIdentifier> views =
-        client.get().mayHaveViews() ? identifiers(RestNames.Kind.VIEW, namespace) : Stream.empty();
-    return Stream.concat(identifiers(RestNames.Kind.TABLE, namespace), views)
+    return RestNames.allOf(client.get()).stream().flatMap(names -> names.in(namespaceOf(schema)))
         .filter(table -> !NewEntry.isUnpublished(table))
         .map(table -> table.name().replaceFirst("^" + FUNCTION_PREFIX, ""))
         .filter(IcebergUrl::isNamePart)
@@ -107,9 +104,7 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
         .toList();
   }
 
-  private Stream<TableIdentifier> identifiers(RestNames.Kind kind, Namespace namespace) {
-    return new RestNames(client.get(), kind).in(namespace);
-  }
+  
 
   @Override
   public List<String> schemas(@Nullable String parent) {
@@ -206,7 +201,7 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
   private Optional<RestNames.Entry> find(RestNames.Kind kind, String uuid, Namespace namespace) {
     try {
       Stream<TableIdentifier> here =
-          namespace.isEmpty() ? Stream.empty() : identifiers(kind, namespace);
+          namespace.isEmpty() ? Stream.empty() : new RestNames(client.get(), kind).in(namespace);
       return among(here, kind, uuid)
           .or(
               () ->

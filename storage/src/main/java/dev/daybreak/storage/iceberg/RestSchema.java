@@ -73,9 +73,7 @@ final class RestSchema implements Slot<Map<String, String>> {
 
   /** A creation that came late leaves a table that no list shows, and the schema is not empty. */
   private List<Runnable> dropsOfUnpublished() {
-    return Stream.of(RestNames.Kind.values())
-        .filter(kind -> kind == RestNames.Kind.TABLE || client.mayHaveViews())
-        .map(kind -> new RestNames(client, kind))
+    return RestNames.allOf(client).stream()
         .flatMap(
             names ->
                 names

@@ -1,5 +1,6 @@
 package dev.daybreak.storage.iceberg;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.plan.ErrorCode;
@@ -65,11 +66,11 @@ record Transit(CatalogClient client, Namespace namespace, NameChange change) {
     var _ = client.post(ResourcePaths::namespaces, request, CreateNamespaceResponse.class);
   }
 
-  /** Those that lead from or to a name. */
-  static List<Transit> of(CatalogClient client, TableIdentifier name) {
+  /** Those that lead from or to any of these names. */
+  static List<Transit> of(CatalogClient client, TableIdentifier... names) {
     try {
       return client.namespaces(Namespace.empty()).orElse(List.of()).stream()
-          .filter(namespace -> is(namespace) && namespace.toString().contains(digitsOf(name)))
+          .filter(namespace -> is(namespace) && Stream.of(names).map(Transit::digitsOf).anyMatch(namespace.toString()::contains))
           .flatMap(
               namespace ->
                   new RestSchema(client, namespace)
