@@ -244,6 +244,19 @@ class CatalogCommitTest {
     assertThat(rows(name)).containsExactly("1");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCreationThatLosesToARenamedTableFails(boolean unanswered) {
+    var other = TableIdentifier.parse(name + "_other");
+    catalog.tables().buildTable(other, SCHEMA).create().newAppend().commit();
+    NEXT_COMMIT.set(
+        request -> {
+          catalog.tables().renameTable(other, TableIdentifier.parse(name));
+          return unanswered ? request.reply(504, "No reply") : request.pass();
+        });
+    assertThat(write(1, Mode.CREATE).errorCode()).isEqualTo("OUTPUT_EXISTS");
+  }
+
   @Test
   void anAppendToAWinnerThatIsThenDroppedIsNoPlainFailure() {
     var _ = holdRenameAndLose();

@@ -171,7 +171,8 @@ class CatalogRacesTest {
     rig.run("ALTER TABLE lake.t RENAME TO a");
     rig.proxy.follow(
         request -> {
-          var _ = saying("_back").test(request) && !late.isEmpty() ? late.removeFirst().pass() : null;
+          var _ =
+              saying("_back").test(request) && !late.isEmpty() ? late.removeFirst().pass() : null;
           return request.pass();
         });
 

@@ -49,7 +49,9 @@ record TableFit(Select select, TableOutput output) {
             partition,
             TableKeys.of(select, partition),
             partitioning.derived(),
-            null, List.of(), table != null && table.hashedNames()));
+            null,
+            List.of(),
+            table != null && table.hashedNames()));
   }
 
   /** A column that was left out by mistake would be null in every row, with no sign of it. */

@@ -1,6 +1,5 @@
 package dev.daybreak.script;
 
-import dev.daybreak.storage.iceberg.FilePlaces;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -25,6 +24,7 @@ import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.RowChange;
 import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.WriteSettings;
+import dev.daybreak.storage.iceberg.FilePlaces;
 import dev.daybreak.storage.iceberg.ReplacedTable;
 import dev.daybreak.storage.iceberg.WidenedTable;
 import dev.daybreak.storage.table.EditedFiles;
@@ -213,7 +213,7 @@ record RowChanges(Binding binding) {
                   .formatted(binding.tableName(create.name())));
     }
     FilePlaces.requireUsual(create.properties(), IcebergUrl.place(url));
- var creation =
+    var creation =
         new TableCreation(
             create.partitioning().stream().map(RowChanges::spelled).toList(),
             TableDefinitions.allowed(create.properties()),

@@ -75,7 +75,10 @@ final class TableFiles {
     written = new SplitReports(buckets == null ? 1 : buckets.size(), context);
     uploads =
         new FileUploads(
-            folder, context, number -> table.fileName(bucket, task.firstSplit(), number), written::add);
+            folder,
+            context,
+            number -> table.fileName(bucket, task.firstSplit(), number),
+            written::add);
     content = new PartContent(context);
   }
 

@@ -27,7 +27,8 @@ public record KeyBucket(List<String> keys, int index, int count) {
 
   private static final int MAX_KEYS = 8;
   private static final Pattern NAME =
-      Pattern.compile("(?:[01]+-)?\\d+-\\d+\\." + HASH + "-([-a-z\\d]+)\\.(\\d{1,5})of(\\d{1,5})\\.parquet");
+      Pattern.compile(
+          "(?:[01]+-)?\\d+-\\d+\\." + HASH + "-([-a-z\\d]+)\\.(\\d{1,5})of(\\d{1,5})\\.parquet");
 
   public static KeyBucket of(List<TableOutput.Column> keys, int index, int count) {
     // A name with a nested key would fix how such values are held, for as long as the file lasts.

@@ -1,17 +1,17 @@
 package dev.daybreak.plan.table;
 
-import java.nio.charset.StandardCharsets;
-import java.util.UUID;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Ids;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  * @param keys the positions of the columns whose hash decides a row's file
  * @param edit null unless the job is a statement
  * @param reads the snapshots of the table, other than the base's, that the job's input was pinned
- * at
- * @param hashedNames null unless the table asks for a hash before each file's name, so that a bucket can spread them
+ *     at
+ * @param hashedNames null unless the table asks for a hash before each file's name, so that a
+ *     bucket can spread them
  */
 public record TableOutput(
     TableWrite.Mode mode,
@@ -37,10 +38,10 @@ public record TableOutput(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TargetTable.PartitionField> derived,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RowEdit edit,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TableRead> reads,
- @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean hashedNames) {
- public static final String HASHED_NAMES_KEY = "write.object-storage.enabled";
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean hashedNames) {
+  public static final String HASHED_NAMES_KEY = "write.object-storage.enabled";
 
- public TableOutput(
+  public TableOutput(
       TableWrite.Mode mode,
       TargetTable.@Nullable Version base,
       List<Column> columns,
@@ -48,7 +49,8 @@ public record TableOutput(
       List<Integer> keys,
       @Nullable List<TargetTable.PartitionField> derived,
       @Nullable RowEdit edit,
-      @Nullable List<TableRead> reads, @Nullable Boolean hashedNames) {
+      @Nullable List<TableRead> reads,
+      @Nullable Boolean hashedNames) {
     this.mode = mode;
     this.base = base;
     this.columns = columns;
@@ -57,7 +59,11 @@ public record TableOutput(
     this.derived = Objects.requireNonNullElse(derived, List.of());
     this.edit = edit;
     this.reads = Objects.requireNonNullElse(reads, List.of());
- this.hashedNames = Boolean.TRUE.equals(hashedNames) ? hashedNames : null;
+    // A statement's own properties come before the table's.
+    String asked =
+        edit == null || edit.properties() == null ? null : edit.properties().get(HASHED_NAMES_KEY);
+    boolean hashed = asked == null ? Boolean.TRUE.equals(hashedNames) : Boolean.parseBoolean(asked);
+    this.hashedNames = hashed ? Boolean.TRUE : null;
   }
 
   public TableOutput(
@@ -70,10 +76,13 @@ public record TableOutput(
   }
 
   public TableOutput with(RowEdit other) {
-    return new TableOutput(mode, base, columns, partition, keys, derived, other, reads, hashedNames); }
+    return new TableOutput(
+        mode, base, columns, partition, keys, derived, other, reads, hashedNames);
+  }
 
   public TableOutput keyedBy(List<Integer> others) {
-    return new TableOutput(mode, base, columns, partition, others, derived, edit, reads, hashedNames);
+    return new TableOutput(
+        mode, base, columns, partition, others, derived, edit, reads, hashedNames);
   }
 
   /** Another writer may have come between the look at the table and the pinning of these. */
@@ -87,14 +96,14 @@ public record TableOutput(
         others.add(read);
       }
     }
-    return new TableOutput(mode, base, columns, partition, keys, derived, edit, others, hashedNames);
+    return new TableOutput(
+        mode, base, columns, partition, keys, derived, edit, others, hashedNames);
   }
 
-  /** The name that a data file gets in this table. A statement's own properties come first. */
+  /** The name that a data file gets in this table. */
   public String fileName(KeyBucket bucket, int split, long nth) {
     String name = bucket.fileName(split, nth);
-    String asked = edit == null || edit.properties() == null ? null : edit.properties().get(HASHED_NAMES_KEY);
-    if (asked == null ? hashedNames == null : !Boolean.parseBoolean(asked)) {
+    if (hashedNames == null) {
       return name;
     }
     // Twenty binary digits, as in Iceberg's own layout.

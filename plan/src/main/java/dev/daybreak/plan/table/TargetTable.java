@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hashedNames as {@link TableOutput#hashedNames}
  */
-public record TargetTable(Version version, List<Column> columns, List<PartitionField> partition, boolean hashedNames) {
+public record TargetTable(
+    Version version, List<Column> columns, List<PartitionField> partition, boolean hashedNames) {
   /** One of the values that it is partitioned by, which follows from the column of this id. */
   public record PartitionField(int source, Transform transform) {
     public Expr valueOf(Symbol column) {

@@ -1,6 +1,5 @@
 package dev.daybreak.storage.iceberg;
 
-import org.apache.iceberg.rest.auth.AuthProperties;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.plan.JobException;
@@ -32,6 +31,7 @@ import org.apache.iceberg.rest.RESTRequest;
 import org.apache.iceberg.rest.RESTResponse;
 import org.apache.iceberg.rest.RESTUtil;
 import org.apache.iceberg.rest.ResourcePaths;
+import org.apache.iceberg.rest.auth.AuthProperties;
 import org.apache.iceberg.rest.auth.OAuth2Properties;
 import org.apache.iceberg.rest.auth.OAuth2Util;
 import org.apache.iceberg.rest.requests.CreateTableRequest;
@@ -320,7 +320,8 @@ final class CatalogClient {
     ConfigResponse config =
         http.get(ResourcePaths.config(), own, ConfigResponse.class, headers, BY_STATUS);
     Map<String, String> merged = config.merge(own);
-    if (Boolean.parseBoolean(merged.get("rest.sigv4-enabled")) || AuthProperties.AUTH_TYPE_SIGV4.equalsIgnoreCase(merged.get(AuthProperties.AUTH_TYPE))) {
+    if (Boolean.parseBoolean(merged.get("rest.sigv4-enabled"))
+        || AuthProperties.AUTH_TYPE_SIGV4.equalsIgnoreCase(merged.get(AuthProperties.AUTH_TYPE))) {
       throw CatalogHttp.needsSignature(settings.uri());
     }
     return new Session(

@@ -38,7 +38,7 @@ final class CatalogEntry implements TableHome {
   private @Nullable NewEntry created;
   private @Nullable String preparedUuid;
   private boolean seenGone;
- private Optional<LoadedTable> seen = Optional.empty();
+  private Optional<LoadedTable> seen = Optional.empty();
 
   CatalogEntry(Supplier<CatalogClient> client, String name) {
     this.client = client;
@@ -53,19 +53,25 @@ final class CatalogEntry implements TableHome {
   @Override
   public Optional<Version> current() {
     seen = loaded();
- return seen.map(table -> new Version(table.metadata(), 0, true)); }
+    return seen.map(table -> new Version(table.metadata(), 0, true));
+  }
 
- @Override
- public void requireAccess(StoreIo io) { seen.ifPresent(table -> table.requireOwnAccess(name.toString(), io)); }
+  @Override
+  public void requireAccess(StoreIo io) {
+    seen.ifPresent(table -> table.requireOwnAccess(name.toString(), io));
+  }
 
-  Optional<LoadedTable> loaded() { return client.get().load(name); }
+  Optional<LoadedTable> loaded() {
+    return client.get().load(name);
+  }
 
- private Optional<TableMetadata> load(TableIdentifier table) {
+  private Optional<TableMetadata> load(TableIdentifier table) {
     return client.get().load(table).map(LoadedTable::metadata);
   }
 
   /** The table, for a job that reads its files. It fails if the catalog does not allow that. */
-  Optional<LoadedTable> forReading() { Optional<LoadedTable> table = loaded();
+  Optional<LoadedTable> forReading() {
+    Optional<LoadedTable> table = loaded();
     if (table.isPresent()
         && table.get().restriction(client.get().config()) instanceof String rule) {
       throw new JobException(

@@ -1,11 +1,9 @@
 package dev.daybreak.storage.iceberg;
 
-import dev.daybreak.plan.ErrorCode;
-import dev.daybreak.plan.JobException;
-import org.apache.hc.core5.http.Header;
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.Room;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -18,6 +16,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
@@ -25,6 +24,7 @@ import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
 import org.apache.hc.client5.http.utils.DateUtils;
 import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpHeaders;
 import org.apache.hc.core5.http.HttpStatus;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
@@ -55,7 +55,8 @@ final class CatalogHttp extends BaseHTTPClient {
       Set.of(HttpStatus.SC_MOVED_PERMANENTLY, HttpStatus.SC_MOVED_TEMPORARILY);
 
   /** How AWS refuses a request with no signature, or with a bearer token in its place. */
-  private static final Pattern UNSIGNED = Pattern.compile("MissingAuthenticationToken|IncompleteSignature");
+  private static final Pattern UNSIGNED =
+      Pattern.compile("MissingAuthenticationToken|IncompleteSignature");
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Reply(int status, byte[] body) {}
@@ -98,7 +99,8 @@ final class CatalogHttp extends BaseHTTPClient {
   static JobException needsSignature(String uri) {
     return new JobException(
         ErrorCode.NOT_SUPPORTED,
-        "The catalog at %s needs AWS SigV4, as Glue and S3 Tables do, and that is not supported. Use one that takes a token, or a warehouse.".formatted(uri));
+        "The catalog at %s needs AWS SigV4, as Glue and S3 Tables do, and that is not supported. Use one that takes a token, or a warehouse."
+            .formatted(uri));
   }
 
   /** The time by the catalog's clock, to about a second, as its last reply gave it. */
@@ -175,7 +177,8 @@ final class CatalogHttp extends BaseHTTPClient {
           if (DateUtils.parseStandardDate(reply, HttpHeaders.DATE) instanceof Instant now) {
             aheadMillis = now.toEpochMilli() - System.currentTimeMillis();
           }
-          if (reply.getFirstHeader("x-amzn-ErrorType") instanceof Header type && UNSIGNED.matcher(type.getValue()).lookingAt()) {
+          if (reply.getFirstHeader("x-amzn-ErrorType") instanceof Header type
+              && UNSIGNED.matcher(type.getValue()).lookingAt()) {
             throw needsSignature(uri.toString());
           }
           if (reply.getEntity() == null) {

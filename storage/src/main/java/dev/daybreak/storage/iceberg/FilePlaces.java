@@ -16,23 +16,30 @@ public final class FilePlaces {
     return table.propertyAsBoolean(TableOutput.HASHED_NAMES_KEY, false);
   }
 
-  /** Refuses to write rows elsewhere than below the table's folder, which grants and sweeps cover. */
+  /**
+   * Refuses to write rows elsewhere than below the table's folder, which grants and sweeps cover.
+   */
   public static void requireUsual(Map<String, String> properties, String root) {
-    new TreeMap<>(properties).forEach(
-        (key, value) -> {
-          if (!isUsual(key, value, root)) {
-            throw new JobException(
-                ErrorCode.NOT_SUPPORTED,
-                "Cannot write to the table at %s: it sets %s, and Daybreak writes only to its folders data and metadata. Unset that property, or use another engine."
-                    .formatted(root, key));
-          }
-        });
+    new TreeMap<>(properties)
+        .forEach(
+            (key, value) -> {
+              if (!isUsual(key, value, root)) {
+                throw new JobException(
+                    ErrorCode.NOT_SUPPORTED,
+                    "Cannot write to the table at %s: it sets %s, and Daybreak writes only to its folders data and metadata. Unset that property, or use another engine."
+                        .formatted(root, key));
+              }
+            });
   }
 
   private static boolean isUsual(String key, String value, String root) {
     return switch (key) {
-      case TableProperties.WRITE_DATA_LOCATION, "write.object-storage.path", "write.folder-storage.path" -> Catalog.isSameFolder(root + "/data", value);
-      case TableProperties.WRITE_METADATA_LOCATION -> Catalog.isSameFolder(root + "/metadata", value);
+      case TableProperties.WRITE_DATA_LOCATION,
+          "write.object-storage.path",
+          "write.folder-storage.path" ->
+          Catalog.isSameFolder(root + "/data", value);
+      case TableProperties.WRITE_METADATA_LOCATION ->
+          Catalog.isSameFolder(root + "/metadata", value);
       case TableProperties.WRITE_LOCATION_PROVIDER_IMPL -> false;
       default -> true;
     };

@@ -1,9 +1,9 @@
 package dev.daybreak.storage.iceberg;
 
-import dev.daybreak.storage.store.StoreException;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
-import com.fasterxml.jackson.databind.JsonNode;
+import dev.daybreak.storage.store.StoreException;
 import java.util.Map;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.rest.RESTCatalogProperties;
@@ -17,9 +17,12 @@ import org.jspecify.annotations.Nullable;
  * A table as a catalog gives it. The library's own reply drops {@code read-restrictions}.
  *
  * @param masked whether readers must filter its rows or mask its columns
- * @param vends whether the catalog offers its own keys for the table's files, or to sign requests for them
+ * @param vends whether the catalog offers its own keys for the table's files, or to sign requests
+ *     for them
  */
-record LoadedTable(TableMetadata metadata, Map<String, String> config, boolean masked, boolean vends) implements RESTResponse {
+record LoadedTable(
+    TableMetadata metadata, Map<String, String> config, boolean masked, boolean vends)
+    implements RESTResponse {
   private static final String RESTRICTIONS = "read-restrictions";
 
   static LoadedTable of(JsonNode reply) {
@@ -29,8 +32,11 @@ record LoadedTable(TableMetadata metadata, Map<String, String> config, boolean m
       // The filter "true" keeps every row.
       masked |= rule.isContainerNode() ? !rule.isEmpty() : !rule.isNull() && !rule.booleanValue();
     }
-    boolean vends = !table.credentials().isEmpty() || table.config().containsKey("s3.access-key-id") || Boolean.parseBoolean(table.config().get("s3.remote-signing-enabled"));
- return new LoadedTable(table.tableMetadata(), table.config(), masked, vends);
+    boolean vends =
+        !table.credentials().isEmpty()
+            || table.config().containsKey("s3.access-key-id")
+            || Boolean.parseBoolean(table.config().get("s3.remote-signing-enabled"));
+    return new LoadedTable(table.tableMetadata(), table.config(), masked, vends);
   }
 
   /** What forbids reading the table's files as they are, or null. */

@@ -28,14 +28,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class NewEntry {
   private static final String PREFIX = "daybreak_new_";
-  
+
   private static final String CREATED = ".created";
 
   /** Follows the name of a note whose table has been seen where nothing can publish it. */
   private static final String WITHDRAWN = ".withdrawn";
 
-  /** It has 10 digits for the wanted name, 11 for the job, 10 for the try, and then 1 if it is withdrawn. */
- private static final Pattern UNPUBLISHED = Pattern.compile(PREFIX + "\\p{XDigit}{32}");
+  /**
+   * It has 10 digits for the wanted name, 11 for the job, 10 for the try, and then 1 if it is
+   * withdrawn.
+   */
+  private static final Pattern UNPUBLISHED = Pattern.compile(PREFIX + "\\p{XDigit}{32}");
 
   /** The file at this URL has the UUID, a space and the name. */
   private record Note(String url, String uuid, TableIdentifier name) {}
@@ -50,7 +53,8 @@ final class NewEntry {
     this.names = names;
     this.name = name;
     this.job = job;
-    ownPrefix = prefixFor(name) + RestNames.digitsOf(job.job()).substring(0, 11); }
+    ownPrefix = prefixFor(name) + RestNames.digitsOf(job.job()).substring(0, 11);
+  }
 
   private static String prefixFor(TableIdentifier name) {
     return PREFIX + RestNames.digitsOf(name.name()).substring(0, 10);
@@ -79,7 +83,8 @@ final class NewEntry {
   }
 
   private static TableIdentifier withdrawn(TableIdentifier own) {
-    return TableIdentifier.of(own.namespace(), own.name().replaceFirst(".$", "1")); }
+    return TableIdentifier.of(own.namespace(), own.name().replaceFirst(".$", "1"));
+  }
 
   /**
    * Makes it under a name of the job's own, unless one has been noted under this key.
@@ -98,7 +103,9 @@ final class NewEntry {
     return uuid;
   }
 
-  private Optional<String> findOrMake(Function<TableIdentifier, RestNames.Entry> creation, UUID key, Attempt attempt) { StoreIo io = job.io();
+  private Optional<String> findOrMake(
+      Function<TableIdentifier, RestNames.Entry> creation, UUID key, Attempt attempt) {
+    StoreIo io = job.io();
     String url =
         io.urlOf(
             NextVersion.manifestPrefix(job.root(), job.job())
@@ -122,7 +129,10 @@ final class NewEntry {
     if (attempt.mayHaveActed()) {
       dropUnnoted(attempt);
     }
-    TableIdentifier own = TableIdentifier.of(name.namespace(), ownPrefix + RestNames.digitsOf(UUID.randomUUID().toString()).substring(0, 10) + "0");
+    TableIdentifier own =
+        TableIdentifier.of(
+            name.namespace(),
+            ownPrefix + RestNames.digitsOf(UUID.randomUUID().toString()).substring(0, 10) + "0");
     String uuid = creation.apply(own).uuid();
     try {
       attempt.confirm();
@@ -164,11 +174,13 @@ final class NewEntry {
         // This may have answered a proxy's second copy of a rename that worked.
         throw new StoreException(StoreException.Kind.GIVEN_UP, String.valueOf(e.getMessage()), e);
       }
-      if (names.has(note.name, note.uuid) && RestNames.allOf(names.client()).stream().allMatch(kind -> kind.load(name).isEmpty())) {
+      if (names.has(note.name, note.uuid)
+          && RestNames.allOf(names.client()).stream().allMatch(kind -> kind.load(name).isEmpty())) {
         throw e;
       }
       withdraw();
-      throw new StoreException(StoreException.Kind.CONDITION_FAILED, String.valueOf(e.getMessage()), e);
+      throw new StoreException(
+          StoreException.Kind.CONDITION_FAILED, String.valueOf(e.getMessage()), e);
     }
     if (!hasLeft(note)) {
       throw new StoreException(

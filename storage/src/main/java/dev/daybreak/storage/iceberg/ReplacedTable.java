@@ -36,13 +36,14 @@ public final class ReplacedTable {
           if (Targets.obstacle(found, IcebergUrl.place(url)) instanceof JobException obstacle) {
             throw obstacle;
           }
-          
- return new ReplacedTable(found.metadata());
+
+          return new ReplacedTable(found.metadata());
         });
   }
 
   /** Takes the output of a job that would create a table. Names that stay keep their ids. */
-  public TableOutput replacedBy(TableOutput created) { FilePlaces.requireUsual(table.properties(), StoreIo.folderOf(table));
+  public TableOutput replacedBy(TableOutput created) {
+    FilePlaces.requireUsual(table.properties(), StoreIo.folderOf(table));
     Schema schema =
         TypeUtil.assignFreshIds(
             NextVersion.schemaOf(created),
@@ -65,6 +66,8 @@ public final class ReplacedTable {
                     new TargetTable.PartitionField(
                         columns.get(before.indexOf(field.source())).id(), field.transform()))
             .toList(),
-        created.edit(), List.of(), FilePlaces.hashesNames(table));
+        created.edit(),
+        List.of(),
+        FilePlaces.hashesNames(table));
   }
 }

@@ -96,15 +96,14 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
 
   @Override
   public List<String> names(String schema) {
-    return RestNames.allOf(client.get()).stream().flatMap(names -> names.in(namespaceOf(schema)))
+    return RestNames.allOf(client.get()).stream()
+        .flatMap(names -> names.in(namespaceOf(schema)))
         .filter(table -> !NewEntry.isUnpublished(table))
         .map(table -> table.name().replaceFirst("^" + FUNCTION_PREFIX, ""))
         .filter(IcebergUrl::isNamePart)
         .distinct()
         .toList();
   }
-
-  
 
   @Override
   public List<String> schemas(@Nullable String parent) {

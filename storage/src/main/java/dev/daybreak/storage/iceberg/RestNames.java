@@ -38,7 +38,10 @@ record RestNames(CatalogClient client, Kind kind) {
 
   /** One for each kind that the catalog has. */
   static List<RestNames> allOf(CatalogClient client) {
-    return Stream.of(Kind.values()).filter(kind -> kind == Kind.TABLE || client.mayHaveViews()).map(kind -> new RestNames(client, kind)).toList();
+    return Stream.of(Kind.values())
+        .filter(kind -> kind == Kind.TABLE || client.mayHaveViews())
+        .map(kind -> new RestNames(client, kind))
+        .toList();
   }
 
   /** A name that Daybreak makes up has these for a text of any length and spelling. */

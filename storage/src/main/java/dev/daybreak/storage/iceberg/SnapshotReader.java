@@ -113,13 +113,13 @@ public final class SnapshotReader {
         () -> {
           if (IcebergUrl.catalogName(url) instanceof String name) {
             LoadedTable loaded = inCatalog(catalog, name);
- TableMetadata table = loaded.metadata();
+            TableMetadata table = loaded.metadata();
             // The catalog gives the metadata to anyone who asks through the pool.
             String folder = StoreIo.folderOf(table);
             var _ = Catalog.checkFolder(url, "read", () -> io.urlOf(folder + "/metadata"));
             requireFolder(url, name, folder);
- loaded.requireOwnAccess(name, io);
- return use.apply(
+            loaded.requireOwnAccess(name, io);
+            return use.apply(
                 new SnapshotReader(
                         io, PastVersion.of(table, AsOf.in(versioned), url, io), versioned)
                     .found(folder, beforeFiles));

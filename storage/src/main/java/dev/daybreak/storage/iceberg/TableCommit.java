@@ -272,7 +272,7 @@ public final class TableCommit {
               isRivals(table) || reachedNoOther(table, written)
                   ? null
                   : new Untraceable(firstWriterOf(table));
-          case NO_TABLE -> mayHaveReachedDropped() ? new Untraceable(null) : null;
+          case NO_TABLE -> mayHaveReachedAnother() ? new Untraceable(null) : null;
           case UNCOMMITTED -> null;
         };
     if (known != null) {
@@ -338,7 +338,7 @@ public final class TableCommit {
   }
 
   /** A catalog's drop leaves the job's files, so their absence cannot stop a second commit. */
-  private boolean mayHaveReachedDropped() {
+  private boolean mayHaveReachedAnother() {
     return IcebergUrl.isInCatalog(url)
         && isInDoubt()
         && sentCommits.hasAny(
@@ -381,9 +381,11 @@ public final class TableCommit {
   }
 
   private @Nullable Outcome commit(TableHome.@Nullable Version current, WrittenFiles written) {
-    if (current != null && Targets.isAnothers(current, url)) {
-      return rejectedOnceQuiet(
-          NextVersion.changed(written.table(), root, "which table has its name"));
+    if (current != null && written.table().base() == null && Targets.isAnothers(current, url)) {
+      // The job's own table has been withdrawn, so no try is under way unless it went to a winner.
+      return mayHaveReachedAnother()
+          ? new Untraceable(null)
+          : new Rejected(NextVersion.changed(written.table(), root, "which table has its name"));
     }
     if (current != null && Targets.obstacle(current, root) instanceof JobException obstacle) {
       // At a path, a try that is under way built on an earlier version, whose successor exists.

@@ -28,9 +28,12 @@ sealed interface TableHome permits TableFolder, CatalogEntry {
   Optional<Version> current();
 
   /** Fails if the files of the table that the last look found need keys that the nodes lack. */
- default void requireAccess(StoreIo io) {}
+  default void requireAccess(StoreIo io) {}
 
- /** As {@link #current} for a writer, which first finishes whatever a commit that was cut short left open. */
+  /**
+   * As {@link #current} for a writer, which first finishes whatever a commit that was cut short
+   * left open.
+   */
   Optional<Version> settled();
 
   /**

@@ -28,7 +28,7 @@ public final class TableSweep {
   private final StoreIo io;
   private final boolean inCatalog;
   private final String root;
-  
+
   private final String dataFolder;
   private final TableHome home;
   private final JobTrace trace;
@@ -39,7 +39,7 @@ public final class TableSweep {
       ObjectStore store, Catalog catalog, String url, String job, Consumer<String> check) {
     inCatalog = IcebergUrl.isInCatalog(url);
     root = IcebergUrl.place(url);
-    
+
     dataFolder = TableOutput.dataFolder(root, job);
     io = StoreIo.below(root, store, check);
     home = catalog.homeOf(url, io);

@@ -53,7 +53,10 @@ public final class Targets {
         catalog,
         url,
         check,
-        (found, io) -> { FilePlaces.requireUsual(found.metadata().properties(), IcebergUrl.place(url)); return describe(found, IcebergUrl.place(url), requireNonNull(write.mode()), io); });
+        (found, io) -> {
+          FilePlaces.requireUsual(found.metadata().properties(), IcebergUrl.place(url));
+          return describe(found, IcebergUrl.place(url), requireNonNull(write.mode()), io);
+        });
   }
 
   static <T> @Nullable T look(
@@ -76,12 +79,12 @@ public final class Targets {
           root,
           () -> {
             TableHome home = catalog.homeOf(url, io);
- if (home.current().orElse(null) instanceof TableHome.Version found) {
+            if (home.current().orElse(null) instanceof TableHome.Version found) {
               if (isAnothers(found, url)) {
                 throw Attempt.conflict(requireNonNull(IcebergUrl.catalogName(url)));
               }
               home.requireAccess(io);
- return describe.apply(found, io);
+              return describe.apply(found, io);
             }
             requireNoOtherSpelling(catalog, url);
             requireNoOtherFiles(io, root, IcebergUrl.isInCatalog(url));
@@ -194,7 +197,8 @@ public final class Targets {
     return new TargetTable(
         versionOf(table),
         table.schema().columns().stream().map(Targets::columnOf).toList(),
-        table.spec().fields().stream().map(field -> fieldOf(field, table, root)).toList(), FilePlaces.hashesNames(table));
+        table.spec().fields().stream().map(field -> fieldOf(field, table, root)).toList(),
+        FilePlaces.hashesNames(table));
   }
 
   static TargetTable.Version versionOf(TableMetadata table) {

@@ -1,6 +1,5 @@
 package dev.daybreak.storage.iceberg;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.plan.ErrorCode;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.ResourcePaths;
@@ -70,7 +70,12 @@ record Transit(CatalogClient client, Namespace namespace, NameChange change) {
   static List<Transit> of(CatalogClient client, TableIdentifier... names) {
     try {
       return client.namespaces(Namespace.empty()).orElse(List.of()).stream()
-          .filter(namespace -> is(namespace) && Stream.of(names).map(Transit::digitsOf).anyMatch(namespace.toString()::contains))
+          .filter(
+              namespace ->
+                  is(namespace)
+                      && Stream.of(names)
+                          .map(Transit::digitsOf)
+                          .anyMatch(namespace.toString()::contains))
           .flatMap(
               namespace ->
                   new RestSchema(client, namespace)

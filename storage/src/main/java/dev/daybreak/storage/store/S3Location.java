@@ -38,15 +38,17 @@ record S3Location(String root, String bucket, String key) {
   }
 
   /**
-   * The same for a write. Directory buckets take no Content-MD5 and list no key's uploads, and table
-   * buckets list nothing, so a lost reply could not be settled there. S3 reserves these suffixes.
+   * The same for a write. Directory buckets take no Content-MD5 and list no key's uploads, and
+   * table buckets list nothing, so a lost reply could not be settled there. S3 reserves these
+   * suffixes.
    */
   static S3Location forWriting(String url) {
     S3Location at = parse(url);
     if (at.bucket.matches(".*--(x|xa|table)-s3")) {
       throw new StoreException(
           StoreException.Kind.REFUSED,
-          "Cannot write %s: directory buckets and table buckets are not supported. Use a general purpose bucket.".formatted(url));
+          "Cannot write %s: directory buckets and table buckets are not supported. Use a general purpose bucket."
+              .formatted(url));
     }
     return at;
   }
