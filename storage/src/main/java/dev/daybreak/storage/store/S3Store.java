@@ -1,63 +1,51 @@
 package dev.daybreak.storage.store;
 
+import static dev.daybreak.storage.store.S3Bodies.BINARY;
+import static dev.daybreak.storage.store.S3Bodies.md5Of;
+import static dev.daybreak.storage.store.S3Bodies.sizeOf;
+import static dev.daybreak.storage.store.S3Bodies.streamOf;
 import static dev.daybreak.storage.store.S3Replies.done;
 import static dev.daybreak.storage.store.S3Replies.etag;
 import static dev.daybreak.storage.store.S3Replies.required;
+import static dev.daybreak.storage.store.S3Requests.ifMatch;
+import static dev.daybreak.storage.store.S3Requests.ifNoneMatch;
 
 import dev.daybreak.storage.store.S3Clients.Line;
 import dev.daybreak.storage.store.S3Clients.Purpose;
 import dev.daybreak.storage.store.S3Clients.Request;
 import dev.daybreak.storage.store.StoreException.Kind;
-import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Base64;
-import java.util.Enumeration;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.checksums.DefaultChecksumAlgorithm;
-import software.amazon.awssdk.checksums.SdkChecksum;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
-import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.CreateMultipartUploadRequest;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
-import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
-import software.amazon.awssdk.services.s3.model.ListPartsRequest;
-import software.amazon.awssdk.services.s3.model.Part;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
-import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 
 /** An S3-compatible store, through the AWS SDK. */
 final class S3Store implements ObjectStore {
-  private static final String OWNER_KEY = "daybreak-owner";
-  private static final String BINARY = "application/octet-stream";
+  static final String OWNER_KEY = "daybreak-owner";
 
   private static final int VERSIONS_SEARCHED = 100;
 
-  /** A store joins so few parts within seconds. */
-  private static final int FEW_PARTS = 16;
-
   private final S3Clients clients;
   private final CallWindow reads;
-  private final CallWindow uploads;
+  private final S3Uploads uploads;
+  private final S3Requests requests;
   private final S3Calls calls;
   private final StalledReads stalls = new StalledReads();
   private final Set<String> bucketsSeen = ConcurrentHashMap.newKeySet();
@@ -68,12 +56,9 @@ final class S3Store implements ObjectStore {
         settings == null ? S3Settings.DEFAULT_STALL_TIMEOUT : settings.stallTimeout();
     clients = new S3Clients(settings, stallTimeout, outage);
     calls = new S3Calls(new Throttles(stallTimeout.multipliedBy(4)));
-    uploads = new CallWindow(S3Clients.MAX_CONNECTIONS, stallTimeout);
+    requests = new S3Requests(clients, calls);
+    uploads = new S3Uploads(requests, new CallWindow(S3Clients.MAX_CONNECTIONS, stallTimeout));
     reads = new CallWindow(S3Clients.MAX_CONNECTIONS, stallTimeout);
-  }
-
-  private <T> T repeatable(Purpose purpose, String url, Request<T> request) {
-    return calls.repeatable(url, () -> clients.send(purpose, url, request));
   }
 
   @Override
@@ -129,7 +114,7 @@ final class S3Store implements ObjectStore {
             .encodingType(EncodingType.URL)
             .build();
     var page =
-        repeatable(
+        requests.repeatable(
             Purpose.LIST,
             folderUrl,
             line -> {
@@ -319,7 +304,7 @@ final class S3Store implements ObjectStore {
             .ifNoneMatch(ifNoneMatch(condition))
             .ifMatch(ifMatch(condition));
     var body = RequestBody.fromContentProvider(() -> streamOf(content.iterator()), bytes, BINARY);
-    return conditionally(
+    return requests.conditionally(
         Purpose.toPut(bytes),
         url,
         condition,
@@ -332,7 +317,7 @@ final class S3Store implements ObjectStore {
   @Override
   public void delete(String url) {
     S3Location at = S3Location.parse(url);
-    repeatable(
+    requests.repeatable(
         Purpose.WRITE,
         url,
         line -> done(line.s3().deleteObject(request -> request.bucket(at.bucket()).key(at.key()))));
@@ -342,7 +327,7 @@ final class S3Store implements ObjectStore {
   public void delete(String url, String etag) {
     S3Location at = S3Location.parse(url);
     try {
-      conditionally(
+      requests.conditionally(
           Purpose.WRITE,
           url,
           new Condition.IfMatch(etag),
@@ -360,7 +345,7 @@ final class S3Store implements ObjectStore {
 
   @Override
   public String createUpload(String url, String owner) {
-    return create(url, owner, CreateMultipartUploadRequest.builder());
+    return uploads.create(url, owner, CreateMultipartUploadRequest.builder());
   }
 
   @Override
@@ -376,16 +361,7 @@ final class S3Store implements ObjectStore {
                     .serverSideEncryption(old.serverSideEncryptionAsString())
                     .ssekmsKeyId(old.ssekmsKeyId())
                     .bucketKeyEnabled(old.bucketKeyEnabled()));
-    return create(url, owner, request);
-  }
-
-  private String create(String url, String owner, CreateMultipartUploadRequest.Builder request) {
-    S3Location at = S3Location.parse(url);
-    request.bucket(at.bucket()).key(at.key()).metadata(Map.of(OWNER_KEY, owner));
-    // A silent repeat could leave a second upload that the caller has no cause to look for.
-    Request<String> opening =
-        line -> required(line.s3().createMultipartUpload(request.build()).uploadId(), "UploadId");
-    return calls.atMostOnce(url, writing(Purpose.WRITE, url, Condition.ALWAYS, opening));
+    return uploads.create(url, owner, request);
   }
 
   @Override
@@ -395,151 +371,28 @@ final class S3Store implements ObjectStore {
       int partNumber,
       Iterable<ByteBuffer> content,
       PartPermit permit) {
-    long bytes = sizeOf(content);
-    S3Location at = S3Location.parse(url);
-    var request =
-        UploadPartRequest.builder()
-            .bucket(at.bucket())
-            .key(at.key())
-            .uploadId(uploadId)
-            .partNumber(partNumber)
-            .contentMD5(md5Of(content));
-    return calls.repeatable(
-        url,
-        () -> {
-          var part = new PartRequest(url, permit, () -> firstParts(url, uploadId));
-          var body =
-              RequestBody.fromContentProvider(
-                  () -> part.body(streamOf(content.iterator()), bytes), bytes, BINARY);
-          Request<String> sending =
-              line -> {
-                var timed = request.overrideConfiguration(line.timeoutFor(bytes)).build();
-                var reply = part.send(() -> line.s3().uploadPart(timed, body));
-                return etag(reply.eTag(), reply);
-              };
-          part.awaitPermit();
-          return uploads.run(bytes, () -> clients.send(Purpose.PART, url, sending));
-        });
+    return uploads.uploadPart(url, uploadId, partNumber, content, permit);
   }
 
   @Override
   public void completeUpload(
       String url, String uploadId, List<String> partEtags, Condition condition) {
-    S3Location at = S3Location.parse(url);
-    List<CompletedPart> parts =
-        IntStream.range(0, partEtags.size())
-            .mapToObj(i -> CompletedPart.builder().partNumber(i + 1).eTag(partEtags.get(i)).build())
-            .toList();
-    var request =
-        CompleteMultipartUploadRequest.builder()
-            .bucket(at.bucket())
-            .key(at.key())
-            .uploadId(uploadId)
-            .multipartUpload(upload -> upload.parts(parts))
-            .ifNoneMatch(ifNoneMatch(condition))
-            .ifMatch(ifMatch(condition))
-            .build();
-    Purpose purpose = parts.size() <= FEW_PARTS ? Purpose.COMPLETE : Purpose.COMPLETE_MANY;
-    conditionally(
-        purpose,
-        url,
-        condition,
-        line -> required(line.s3().completeMultipartUpload(request).eTag(), "ETag"));
+    uploads.completeUpload(url, uploadId, partEtags, condition);
   }
 
   @Override
   public void abortUpload(String url, String uploadId) {
-    S3Location at = S3Location.parse(url);
-    repeatable(
-        Purpose.WRITE,
-        url,
-        line -> {
-          try {
-            done(
-                line.s3()
-                    .abortMultipartUpload(
-                        request -> request.bucket(at.bucket()).key(at.key()).uploadId(uploadId)));
-            return true;
-          } catch (S3Exception e) {
-            // The upload has gone, perhaps with its bucket.
-            if (S3Replies.isMissingUpload(e)
-                || S3Replies.isMissingKey(e)
-                || S3Replies.isMissingBucket(e)) {
-              return false;
-            }
-            throw e;
-          }
-        });
+    uploads.abortUpload(url, uploadId);
   }
 
   @Override
   public List<String> listUploads(String url) {
-    S3Location at = S3Location.parse(url);
-    var request =
-        ListMultipartUploadsRequest.builder()
-            .bucket(at.bucket())
-            .prefix(at.key())
-            .encodingType(EncodingType.URL)
-            .build();
-    return unlessBucketIsGone(
-        Purpose.LIST,
-        url,
-        line -> {
-          List<String> ids = new ArrayList<>();
-          for (var page : line.s3().listMultipartUploadsPaginator(request)) {
-            required(page.isTruncated(), "IsTruncated");
-            page.uploads().stream()
-                .filter(upload -> upload.key().equals(at.key()))
-                .forEach(upload -> ids.add(upload.uploadId()));
-          }
-          return ids;
-        });
-  }
-
-  /** A bucket takes its uploads with it. */
-  private <T> List<T> unlessBucketIsGone(Purpose purpose, String url, Request<List<T>> listing) {
-    return repeatable(
-        purpose,
-        url,
-        line -> {
-          try {
-            return listing.send(line);
-          } catch (S3Exception e) {
-            if (S3Replies.isMissingBucket(e)) {
-              return List.of();
-            }
-            throw e;
-          }
-        });
+    return uploads.listUploads(url);
   }
 
   @Override
   public boolean hasParts(String url, String uploadId) {
-    try {
-      return !firstParts(url, uploadId).isEmpty();
-    } catch (StoreException e) {
-      if (e.kind() != Kind.UPLOAD_GONE) {
-        throw e;
-      }
-      return false;
-    }
-  }
-
-  /** Fails with {@code UPLOAD_GONE} if the bucket has no such upload. */
-  private List<Part> firstParts(String url, String uploadId) {
-    S3Location at = S3Location.parse(url);
-    var request =
-        ListPartsRequest.builder().bucket(at.bucket()).key(at.key()).uploadId(uploadId).build();
-    return unlessBucketIsGone(
-        Purpose.LOOK,
-        url,
-        line -> {
-          var page = line.s3().listParts(request);
-          if (page.parts().isEmpty()) {
-            required(page.isTruncated(), "IsTruncated");
-          }
-          return page.parts();
-        });
+    return uploads.hasParts(url, uploadId);
   }
 
   @Override
@@ -547,7 +400,7 @@ final class S3Store implements ObjectStore {
     S3Location at = S3Location.parse(url);
     try {
       // A key's own versions come before those of longer keys, the newest first.
-      return repeatable(
+      return requests.repeatable(
           Purpose.LIST,
           url,
           line -> {
@@ -580,71 +433,5 @@ final class S3Store implements ObjectStore {
 
   void close() {
     clients.close();
-  }
-
-  private <T> T conditionally(Purpose purpose, String url, Condition condition, Request<T> write) {
-    return calls.write(url, writing(purpose, url, condition, write));
-  }
-
-  private <T> S3Calls.Attempt<T> writing(
-      Purpose purpose, String url, Condition condition, Request<T> write) {
-    return () -> {
-      try {
-        return clients.send(purpose, url, write);
-      } catch (S3Exception e) {
-        if (condition instanceof Condition.IfMatch && S3Replies.isMissingKey(e)) {
-          throw StoreException.conditionFailed(url);
-        }
-        if (e.statusCode() == 409 && !S3Replies.codeOf(e).isEmpty()) {
-          throw new StoreException(
-              Kind.TRY_AGAIN, "Another write to %s is under way.".formatted(url));
-        }
-        throw e;
-      }
-    };
-  }
-
-  private static @Nullable String ifNoneMatch(Condition condition) {
-    return condition instanceof Condition.IfAbsent ? "*" : null;
-  }
-
-  private static @Nullable String ifMatch(Condition condition) {
-    return condition instanceof Condition.IfMatch(var etag) ? etag : null;
-  }
-
-  /**
-   * A bucket with Object Lock takes no bytes without a checksum. Any other kind would have to be
-   * announced with the upload, and logged for each part.
-   */
-  private static String md5Of(Iterable<ByteBuffer> content) {
-    SdkChecksum md5 = SdkChecksum.forAlgorithm(DefaultChecksumAlgorithm.MD5);
-    content.forEach(buffer -> md5.update(buffer.duplicate()));
-    return Base64.getEncoder().encodeToString(md5.getChecksumBytes());
-  }
-
-  private static long sizeOf(Iterable<ByteBuffer> content) {
-    long bytes = 0;
-    for (ByteBuffer buffer : content) {
-      bytes += buffer.remaining();
-    }
-    return bytes;
-  }
-
-  @SuppressWarnings("JdkObsolete") // SequenceInputStream takes nothing newer.
-  private static InputStream streamOf(Iterator<ByteBuffer> content) {
-    return new SequenceInputStream(
-        new Enumeration<InputStream>() {
-          @Override
-          public boolean hasMoreElements() {
-            return content.hasNext();
-          }
-
-          @Override
-          public InputStream nextElement() {
-            ByteBuffer buffer = content.next();
-            return new ByteArrayInputStream(
-                buffer.array(), buffer.arrayOffset() + buffer.position(), buffer.remaining());
-          }
-        });
   }
 }
