@@ -3,12 +3,14 @@ package dev.daybreak.wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,8 @@ final class Handshake extends ByteToMessageDecoder {
   private final Consumer<Channel> whenTrusted;
   private final byte[] ourChallenge = new byte[CHALLENGE_BYTES];
   private byte @Nullable [] theirChallenge;
+  private @Nullable ChannelFuture greeted;
+  private boolean refused;
 
   Handshake(NodeCredentials credentials, boolean server, Consumer<Channel> whenTrusted) {
     this.credentials = credentials;
@@ -43,7 +47,7 @@ final class Handshake extends ByteToMessageDecoder {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     ByteBuf greeting = context.alloc().ioBuffer().writeInt(MAGIC).writeInt(VERSION);
-    var _ = context.writeAndFlush(greeting.writeBytes(ourChallenge));
+    greeted = context.writeAndFlush(greeting.writeBytes(ourChallenge));
     Runnable giveUp =
         () -> {
           if (!context.isRemoved()) {
@@ -55,11 +59,16 @@ final class Handshake extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
-    if (!context.channel().isOpen()) {
+    if (refused || !context.channel().isOpen()) {
       in.skipBytes(in.readableBytes());
     } else if (theirChallenge == null) {
       if (in.readableBytes() >= 2 * Integer.BYTES + CHALLENGE_BYTES) {
-        checkGreeting(in.readInt(), in.readInt());
+        checkMagic(in.readInt());
+        int version = in.readInt();
+        if (version != VERSION) {
+          refuse(context.channel(), version);
+          return;
+        }
         theirChallenge = ByteBufUtil.getBytes(in.readSlice(CHALLENGE_BYTES));
         byte[] proof = proof(server, ourChallenge, theirChallenge);
         var _ = context.writeAndFlush(context.alloc().ioBuffer().writeBytes(proof));
@@ -80,16 +89,21 @@ final class Handshake extends ByteToMessageDecoder {
     Transport.closeAfter(context.channel(), cause);
   }
 
-  private static void checkGreeting(int magic, int version) {
+  private static void checkMagic(int magic) {
     if (magic != MAGIC) {
       throw new DecoderException(
           "it is not a Daybreak node, or only one end uses TLS. Check address and credentials.");
     }
-    if (version != VERSION) {
-      throw new DecoderException(
-          "it speaks protocol version %d, and this node %d. Run the same release on every node."
-              .formatted(version, VERSION));
-    }
+  }
+
+  /** TLS may still hold our greeting, without which the other node could not log the cause. */
+  private void refuse(Channel channel, int version) {
+    refused = true;
+    var cause =
+        new DecoderException(
+            "it speaks protocol version %d, and this node %d. Run the same release on every node."
+                .formatted(version, VERSION));
+    var _ = Objects.requireNonNull(greeted).addListener(_ -> Transport.closeAfter(channel, cause));
   }
 
   // The role is signed too, so that an end's own proof cannot be sent back to it.

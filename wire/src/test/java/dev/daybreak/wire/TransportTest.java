@@ -9,6 +9,9 @@ import dev.daybreak.protocol.ToWorker;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -211,6 +214,24 @@ class TransportTest {
       assertThat(socket.getInputStream().readAllBytes()).hasSize(4 + 4 + 16);
     }
     assertThat(server.opened).isEmpty();
+  }
+
+  @Test
+  void anotherVersionIsToldOursEvenIfTlsStillHoldsIt() {
+    var holding =
+        new ChannelOutboundHandlerAdapter() {
+          @Override
+          public void flush(ChannelHandlerContext context) {}
+        };
+    var channel = new EmbeddedChannel(holding, new Handshake(ours, true, _ -> {}));
+    channel.writeInbound(
+        Unpooled.buffer().writeInt(Handshake.MAGIC).writeInt(Handshake.VERSION - 1).writeZero(99));
+    assertThat(channel.isOpen()).isTrue();
+
+    channel.pipeline().remove(holding).flush();
+    assertThat(channel.outboundMessages()).hasSize(1);
+    assertThat(channel.isOpen()).isFalse();
+    channel.finishAndReleaseAll();
   }
 
   @Test
