@@ -103,6 +103,9 @@ final class Nights {
     if (Promises.brokenBy(history.events()).size() == brokenBefore) {
       awaitSweeps(tableJobs);
     }
+    tableJobs
+        .strays()
+        .forEach(file -> history.add(new Fact.LeftBehind("the table's file " + file)));
     tableJobs.readAgain();
     // This night's faults must not have cost the last night's jobs either.
     recorder.audit(prefix(night - 1));
@@ -173,7 +176,6 @@ final class Nights {
     while (!jobs.strays().isEmpty() && history.now().isBefore(end)) {
       Thread.sleep(SETTLE_POLL);
     }
-    jobs.strays().forEach(file -> history.add(new Fact.LeftBehind("the table's file " + file)));
   }
 
   private List<Fact> amissOnNodes() {

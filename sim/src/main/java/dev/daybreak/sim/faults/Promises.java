@@ -266,6 +266,7 @@ final class Promises {
     }
     boolean calm = world.faults.isEmpty() && world.tuning.lossesPerWorkerHour() == 0;
     if (calm && message instanceof ToWorker.Holders(StageId stage, List<Peer> holders)) {
+      require(!holders.isEmpty(), "%s was sent an empty list of %s's holders", worker, stage);
       for (Peer holder : holders) {
         require(
             holdersSent.add(List.of(worker, lifeOf(stage), holder)),
