@@ -79,6 +79,19 @@ class FewerMovesTest extends StagedQueries {
       delimiter = '|',
       textBlock =
           """
+          (v, n), (v, x) | 1
+          (v, n), (x)    | 2
+          """)
+  void groupingSetsStayInPlaceOnlyIfEachHasTheKey(String sets, int moves) {
+    String sql = "SELECT v, n, x, median(s) AS m FROM %s GROUP BY GROUPING SETS (%s)";
+    assertThat(hashKeys(run(sql.formatted(GROUPS, sets)))).hasSize(moves);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
           facts a FULL JOIN hours h USING (id) JOIN owners o ON o.k = a.v AND region = 7 | 1
           facts a FULL JOIN hours h USING (id) JOIN owners o ON o.k = a.v                | 0
           facts a JOIN owners o ON o.k = a.v AND region = 7                              | 0

@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WideExchangesTest extends StagedQueries {
   private static final String TOTALS =
@@ -39,6 +41,23 @@ class WideExchangesTest extends StagedQueries {
         .hasSize(7)
         .containsOnly(each.get(0))
         .allMatch(count -> count % 2 == 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          One worker                | 1  | SELECT id, max(v) AS most FROM facts GROUP BY id
+          Few rows for each worker  | 60 | SELECT id, max(v) AS most FROM facts GROUP BY id
+          Few groups                | 7  | SELECT tag, max(v) AS most FROM facts GROUP BY tag
+          Rows that nothing combines | 7 | SELECT lag(id) OVER (PARTITION BY v ORDER BY id) AS x FROM facts
+          """)
+  void otherExchangesHaveNoOwners(String why, int workers, String sql) {
+    assertThat(run(sql, workers))
+        .as(why)
+        .hasSizeGreaterThan(1)
+        .allMatch(stage -> stage.program().owners() == null);
   }
 
   private static List<Stage> run(String sql, int workers) {
