@@ -77,6 +77,14 @@ class OutputEncoderTest {
         .hasBinaryContent(rows.encode(OutputFormat.PARQUET, rows.pieces(), version));
   }
 
+  @Test
+  void soIsOneOfListsMapsAndStructs() {
+    Path sample = Path.of("src/test/resources/output-v2-nested.parquet");
+    Reading rows = Reading.of(sample);
+    files.assertSame(rows.csv(), "FROM " + quote(sample));
+    assertThat(sample).hasBinaryContent(rows.encode(OutputFormat.PARQUET, rows.pieces(), 2));
+  }
+
   private static Path saved(int version) {
     return Path.of("src/test/resources/output-v" + version + ".parquet");
   }
