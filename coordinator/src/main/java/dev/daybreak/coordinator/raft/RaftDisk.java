@@ -74,10 +74,6 @@ public final class RaftDisk implements AutoCloseable {
         .toList();
   }
 
-  public boolean hasLogOf(Generation generation) {
-    return Files.isDirectory(filesOf(generation));
-  }
-
   public boolean isEmpty() throws IOException {
     return logs().isEmpty();
   }

@@ -19,6 +19,10 @@ public final class Bytes {
 
   private Bytes() {}
 
+  public static boolean isDigit(int character) {
+    return character >= '0' && character <= '9';
+  }
+
   public static long getLong(byte[] bytes, int at) {
     return (long) LONG.get(bytes, at);
   }

@@ -1,5 +1,6 @@
 package dev.daybreak.engine.expr;
 
+import static dev.daybreak.engine.column.Bytes.isDigit;
 import static dev.daybreak.engine.text.Civil.MICROS_PER_DAY;
 import static dev.daybreak.engine.text.Civil.MICROS_PER_HOUR;
 import static dev.daybreak.engine.text.Civil.MICROS_PER_MINUTE;
@@ -343,10 +344,6 @@ final class TimeFormat {
       value = value * 10 + text.bytes()[at] - '0';
     }
     return at == start ? -1 : value;
-  }
-
-  private static boolean isDigit(byte character) {
-    return character >= '0' && character <= '9';
   }
 
   private int readName(Text[] names, boolean inFull) {

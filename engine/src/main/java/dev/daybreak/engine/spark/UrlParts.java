@@ -1,5 +1,7 @@
 package dev.daybreak.engine.spark;
 
+import static dev.daybreak.engine.column.Bytes.isDigit;
+
 import java.net.URI;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
@@ -121,9 +123,5 @@ final class UrlParts {
       at++;
     }
     return at;
-  }
-
-  private static boolean isDigit(int c) {
-    return c >= '0' && c <= '9';
   }
 }

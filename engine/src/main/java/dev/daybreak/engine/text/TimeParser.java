@@ -1,5 +1,6 @@
 package dev.daybreak.engine.text;
 
+import static dev.daybreak.engine.column.Bytes.isDigit;
 import static dev.daybreak.engine.text.Civil.MICROS_PER_DAY;
 import static dev.daybreak.engine.text.Civil.MICROS_PER_HOUR;
 import static dev.daybreak.engine.text.Civil.MICROS_PER_MINUTE;
@@ -399,9 +400,5 @@ final class TimeParser {
     }
     at += expected.length();
     return true;
-  }
-
-  private static boolean isDigit(int character) {
-    return character >= '0' && character <= '9';
   }
 }

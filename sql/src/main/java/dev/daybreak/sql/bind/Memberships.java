@@ -26,21 +26,6 @@ import java.util.stream.IntStream;
 
 /** Binds the tests of a value, or a row of values, against several: IN, ANY and LIKE ANY. */
 final class Memberships {
-  private static final Map<String, Function> COMPARISONS =
-      Map.of(
-          "=",
-          Function.EQUAL,
-          "<>",
-          Function.NOT_EQUAL,
-          "<",
-          Function.LESS,
-          "<=",
-          Function.LESS_EQUAL,
-          ">",
-          Function.GREATER,
-          ">=",
-          Function.GREATER_EQUAL);
-
   /** For each comparison, the one that is its negation. */
   static final Map<String, String> OPPOSITES =
       Map.of("=", "<>", "<>", "=", "<", ">=", "<=", ">", ">", "<=", ">=", "<");
@@ -165,7 +150,7 @@ final class Memberships {
   }
 
   private Expr any(Quantified test, String comparison) {
-    Function function = Objects.requireNonNull(COMPARISONS.get(comparison));
+    Function function = Objects.requireNonNull(Comparisons.OPERATORS.get(comparison));
     Expr value = exprs.bind(test.value());
     if (test.among() instanceof Subquery(var _, var query)) {
       return context.subqueries.any(function, value, exprs.subquery(query));

@@ -13,10 +13,29 @@ import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Comparisons. A column is cast only where it must be, because a bare column can prune a scan. */
 public final class Comparisons {
+  /** Each comparison, by its operator. */
+  public static final Map<String, Function> OPERATORS =
+      Map.of(
+          "=",
+          Function.EQUAL,
+          "<>",
+          Function.NOT_EQUAL,
+          "!=",
+          Function.NOT_EQUAL,
+          "<",
+          Function.LESS,
+          "<=",
+          Function.LESS_EQUAL,
+          ">",
+          Function.GREATER,
+          ">=",
+          Function.GREATER_EQUAL);
+
   private static final int TEXT_FRACTION_DIGITS = 18;
 
   private Comparisons() {}

@@ -248,22 +248,9 @@ public final class Functions {
   }
 
   private void defineComparisons() {
-    Map.of(
-            "=",
-            Function.EQUAL,
-            "<>,!=",
-            Function.NOT_EQUAL,
-            "<",
-            Function.LESS,
-            "<=",
-            Function.LESS_EQUAL,
-            ">",
-            Function.GREATER,
-            ">=",
-            Function.GREATER_EQUAL)
-        .forEach(
-            (names, kernel) ->
-                define(names, 2, 2, args -> Comparisons.compare(kernel, args.get(0), args.get(1))));
+    Comparisons.OPERATORS.forEach(
+        (names, kernel) ->
+            define(names, 2, 2, args -> Comparisons.compare(kernel, args.get(0), args.get(1))));
     defineTest(
         "is not distinct from,<=>",
         "is distinct from",

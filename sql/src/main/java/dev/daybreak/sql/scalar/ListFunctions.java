@@ -89,14 +89,11 @@ final class ListFunctions {
         "repeat",
         args -> takesList(args, 2),
         args ->
-            Lambdas.let(
+            unlessNull(
                 args.list(0),
                 list ->
-                    Build.onlyIf(
-                        Build.isNotNull(list),
-                        NestedExprs.flatten(
-                            NestedExprs.transform(
-                                NestedExprs.range(args.integer(1)), _ -> list)))));
+                    NestedExprs.flatten(
+                        NestedExprs.transform(NestedExprs.range(args.integer(1)), _ -> list))));
   }
 
   private static void definePositions(Functions functions) {
@@ -120,13 +117,11 @@ final class ListFunctions {
         2,
         2,
         args ->
-            Lambdas.let(
+            unlessNull(
                 args.list(0),
                 list ->
-                    Build.onlyIf(
-                        Build.isNotNull(list),
-                        NestedExprs.transform(
-                            args.list(1), position -> call("list_extract", list, position)))));
+                    NestedExprs.transform(
+                        args.list(1), position -> call("list_extract", list, position))));
     functions.define("list_resize,array_resize", 2, 3, ListFunctions::resize);
     functions.define(
         "list_position,list_indexof,array_position,array_indexof",
@@ -286,18 +281,16 @@ final class ListFunctions {
   private static Expr resize(Arguments args) {
     Expr filler =
         Coercion.to(args.list(0).type().element(), args.size() > 2 ? args.get(2) : Literals.NULL);
-    return Lambdas.let(
+    return unlessNull(
         args.list(0),
         list ->
-            Build.onlyIf(
-                Build.isNotNull(list),
-                NestedExprs.transform(
-                    NestedExprs.range(call("coalesce", args.integer(1), ZERO)),
-                    position ->
-                        Build.ifElse(
-                            call("<", position, length(list)),
-                            NestedExprs.element(list, position),
-                            filler))));
+            NestedExprs.transform(
+                NestedExprs.range(call("coalesce", args.integer(1), ZERO)),
+                position ->
+                    Build.ifElse(
+                        call("<", position, length(list)),
+                        NestedExprs.element(list, position),
+                        filler)));
   }
 
   private static Expr series(Arguments args) {
@@ -348,5 +341,9 @@ final class ListFunctions {
           "%s must be '%s' or '%s'.".formatted(args.describe(index), usual, other));
     }
     return word.equalsIgnoreCase(other);
+  }
+
+  private static Expr unlessNull(Expr value, UnaryOperator<Expr> result) {
+    return Lambdas.let(value, list -> Build.onlyIf(Build.isNotNull(list), result.apply(list)));
   }
 }

@@ -1,5 +1,6 @@
 package dev.daybreak.storage.text;
 
+import static dev.daybreak.engine.column.Bytes.isDigit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.daybreak.storage.source.LittleEndian;
@@ -115,10 +116,6 @@ record AmountShape(
         }
       }
     }
-  }
-
-  private static boolean isDigit(byte next) {
-    return next >= '0' && next <= '9';
   }
 
   /** Reads an example whose exponent is zero. */

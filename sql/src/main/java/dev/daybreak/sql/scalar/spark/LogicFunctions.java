@@ -12,10 +12,10 @@ import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Build;
+import dev.daybreak.sql.scalar.Comparisons;
 import dev.daybreak.sql.scalar.Literals;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /** Spark's comparisons, conditions and choices. */
 final class LogicFunctions {
@@ -36,20 +36,8 @@ final class LogicFunctions {
     functions.defineTest("is true", "is not true", "any", c -> c.call("<=>", c.get(0), Exprs.TRUE));
     functions.defineTest(
         "is false", "is not false", "any", c -> c.call("<=>", c.get(0), Exprs.FALSE));
-    Map.of(
-            "=",
-            Function.EQUAL,
-            "<>,!=",
-            Function.NOT_EQUAL,
-            "<",
-            Function.LESS,
-            "<=",
-            Function.LESS_EQUAL,
-            ">",
-            Function.GREATER,
-            ">=",
-            Function.GREATER_EQUAL)
-        .forEach((names, kernel) -> functions.define(names, "any any", c -> compare(kernel, c)));
+    Comparisons.OPERATORS.forEach(
+        (names, kernel) -> functions.define(names, "any any", c -> compare(kernel, c)));
     functions.defineTest(
         "<=>,is not distinct from,equal_null",
         "is distinct from",
