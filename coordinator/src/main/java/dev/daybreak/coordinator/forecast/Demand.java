@@ -25,6 +25,16 @@ public record Demand(double workS, List<Stage> stages) {
     return new Demand(workS, List.of(new Stage(0, List.of(), workS, leastS)));
   }
 
+  /** The same, taking so many times as long. No stage's least time shrinks. */
+  Demand stretched(double factor) {
+    double longer = Math.max(1, factor);
+    return new Demand(
+        factor * workS,
+        stages.stream()
+            .map(s -> new Stage(s.id(), s.inputs(), factor * s.workS(), longer * s.leastS()))
+            .toList());
+  }
+
   /** The time of its longest chain of stages, with these slots to itself. */
   public double chainS(int slots) {
     Map<Integer, Double> ends = new HashMap<>();

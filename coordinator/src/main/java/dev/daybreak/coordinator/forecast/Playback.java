@@ -1,9 +1,12 @@
 package dev.daybreak.coordinator.forecast;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -17,6 +20,8 @@ public final class Playback {
   /** As in the scheduler, a deadline that is this far out of reach earns no place. */
   private static final double OUT_OF_REACH = 2;
 
+  private static final double MOST_STRETCH = 4;
+
   /**
    * An unfinished job.
    *
@@ -24,7 +29,11 @@ public final class Playback {
    * @param dueS infinite if it has no deadline
    * @param notBeforeS a time before which it is known not to end on today's pool
    */
-  public record Job(Demand demand, List<Integer> after, double dueS, double notBeforeS) {}
+  public record Job(Demand demand, List<Integer> after, double dueS, double notBeforeS) {
+    private Job needing(Demand other) {
+      return new Job(other, after, dueS, notBeforeS);
+    }
+  }
 
   private final List<Job> jobs;
   private final List<List<Integer>> dependents = new ArrayList<>();
@@ -43,6 +52,34 @@ public final class Playback {
 
   List<Job> jobs() {
     return jobs;
+  }
+
+  /**
+   * Stretches some of the jobs alike, so that by themselves they take a time that is known from
+   * elsewhere. The others, and a pool of another size, then change that as they would any time.
+   *
+   * @param chosen by position
+   */
+  public Playback fitted(IntPredicate chosen, int slots, double seconds) {
+    var alone =
+        with(
+            i ->
+                new Job(
+                    chosen.test(i) ? jobs.get(i).demand() : Demand.NONE,
+                    jobs.get(i).after(),
+                    Double.POSITIVE_INFINITY,
+                    0));
+    double playedS = Arrays.stream(alone.endsOn(slots)).max().orElse(0);
+    if (playedS == 0) {
+      return this;
+    }
+    double factor = Math.clamp(seconds / playedS, 1 / MOST_STRETCH, MOST_STRETCH);
+    return with(
+        i -> jobs.get(i).needing(jobs.get(i).demand().stretched(chosen.test(i) ? factor : 1)));
+  }
+
+  private Playback with(IntFunction<Job> changed) {
+    return new Playback(IntStream.range(0, jobs.size()).mapToObj(changed).toList(), slotsToday);
   }
 
   /** Each job's end. Those with least left go first, unless that makes any miss its deadline. */

@@ -7,7 +7,9 @@ import static java.util.stream.Collectors.groupingBy;
 import dev.daybreak.api.StageProfile;
 import dev.daybreak.api.WorkersNeeded;
 import dev.daybreak.coordinator.forecast.Demand;
+import dev.daybreak.coordinator.forecast.ExpectedSlots;
 import dev.daybreak.coordinator.forecast.NightPace;
+import dev.daybreak.coordinator.forecast.PastNight;
 import dev.daybreak.coordinator.forecast.Playback;
 import dev.daybreak.coordinator.forecast.PoolSizing;
 import dev.daybreak.coordinator.log.Ending;
@@ -23,13 +25,15 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Says when each unfinished job will end, by playing them all forward together. A job is taken to
  * need what its last run did, scaled by today's input and pace, or else what the scheduler has
- * timed. With neither it has no forecast, and nor has any job that comes after it.
+ * timed. With neither it has no forecast, and nor has any job that comes after it. If tonight
+ * repeats an earlier night, its jobs are fitted to the time that the rest of that one took.
  *
  * <p>Invariant: the planner's guess alone never says that a deadline will be met.
  */
@@ -45,6 +49,12 @@ final class Forecasts {
 
   /** A job whose timed work is so many times what its last run had left is unlike that run. */
   private static final double OUTGROWN = 2;
+
+  /** A part of the night's work that can be ignored. */
+  private static final double MINOR = 0.1;
+
+  /** A job that has run before keeps its forecast through a stall as short as this. */
+  private static final long HITCH_MICROS = 5_000_000;
 
   private static final double FURTHEST_S = 1e10;
 
@@ -79,7 +89,8 @@ final class Forecasts {
   private record Need(Demand demand, double notBeforeS, boolean known) {}
 
   /** A job that has run before, and its stages so far. */
-  private record Rerun(LastRun last, double growth, Map<String, StageProfile> today) {}
+  private record Rerun(
+      LastRun last, double growth, Map<String, StageProfile> today, double unplacedS) {}
 
   private record Played(Insight insight, End end) {}
 
@@ -91,6 +102,13 @@ final class Forecasts {
   final InputSizes sizes;
 
   private final Map<String, Played> played = new HashMap<>();
+  private final Map<String, Long> stalledSince = new HashMap<>();
+  private final ExpectedSlots expectedSlots = new ExpectedSlots();
+  private @Nullable Nights nights;
+
+  /** When the jobs that tonight is still expected to bring will have ended. */
+  private Instant endOfComing = Instant.MIN;
+
   private NightPace ofEndedJobs = new NightPace();
   private Playback night = new Playback(List.of(), 0);
   private @Nullable WorkersNeeded needed;
@@ -110,6 +128,7 @@ final class Forecasts {
   /** Call it after each of the leader's steps. */
   void tick(Moment now) {
     overhead.sampleIfDue(now);
+    expectedSlots.note(slots(), log.unfinished() > 0, now.micros());
   }
 
   void stepped(String job, Moment now) {
@@ -118,10 +137,14 @@ final class Forecasts {
 
   void ended(LoggedJob job) {
     lastRuns.compare(job, ofEndedJobs);
-    ofEndedJobs = log.unfinished() == 0 ? new NightPace() : ofEndedJobs;
+    if (log.unfinished() == 0) {
+      ofEndedJobs = new NightPace();
+      nights = null;
+    }
     lastRuns.ended(job);
     overhead.ended(job.id());
     sizes.ended(job.id());
+    stalledSince.remove(job.id());
     outdated = true;
   }
 
@@ -142,8 +165,8 @@ final class Forecasts {
     Insight insight = Insight.of(run, view);
     outdated |= !(played.get(run.id()) instanceof Played last && last.insight() == insight);
     playIfDue(now);
-    return played.get(run.id()) instanceof Played(_, End end)
-        ? new End(end.at(), end.known() && insight != Insight.STALLED)
+    return played.get(run.id()) instanceof Played(Insight then, End end)
+        ? new End(end.at(), end.known() && (insight != Insight.STALLED || then == insight))
         : new End(now.wall(), false);
   }
 
@@ -159,11 +182,14 @@ final class Forecasts {
         run.id(), run.figures().progress(view), run.figures().slotWaitS(view), lateEnd);
   }
 
-  /** When every unfinished job will have ended; null if there is none, or that is not known. */
+  /**
+   * When the unfinished jobs will have ended, and any that are expected; null if none is
+   * unfinished, or that is not known.
+   */
   @Nullable Instant endOfAll(Moment now) {
     List<End> ends = unfinished().map(run -> endOf(run, pool.job(run.id()), now)).toList();
-    return ends.stream().allMatch(End::known)
-        ? ends.stream().map(End::at).max(Instant::compareTo).orElse(null)
+    return !ends.isEmpty() && ends.stream().allMatch(End::known)
+        ? ends.stream().map(End::at).reduce(endOfComing, BinaryOperator.maxBy(Instant::compareTo))
         : null;
   }
 
@@ -207,12 +233,15 @@ final class Forecasts {
         views.put(run.id(), view);
       }
     }
-    Map<String, Demand> asLastTime = asLastTime(all, views, now);
+    Map<JobRun, Rerun> reruns = reruns(all, views, now);
+    Map<String, Demand> asLastTime = asLastTime(all, reruns);
+    Map<String, Nights.Underway> asUsual = new HashMap<>();
     Map<String, Integer> positions = new HashMap<>();
     List<Playback.Job> jobs = new ArrayList<>();
     var insights = new Insight[all.size()];
     var known = new boolean[all.size()];
-    int slots = slots();
+    expectedSlots.note(slots(), true, now.micros());
+    int slots = expectedSlots.count();
     costMicros = 0;
     for (JobRun run : all) {
       int position = jobs.size();
@@ -222,6 +251,10 @@ final class Forecasts {
           links.stream().flatMap(id -> Stream.ofNullable(positions.get(id))).toList();
       insights[position] = Insight.of(run, view);
       Need need = needOf(run, view, asLastTime.get(run.id()), now);
+      if (reruns.get(run) instanceof Rerun rerun
+          && need.demand().equals(asLastTime.get(run.id()))) {
+        asUsual.put(run.id(), Nights.Underway.of(sizes.of(run), rerun.today(), rerun.unplacedS()));
+      }
       known[position] = slots > 0 && need.known() && after.stream().allMatch(i -> known[i]);
       double dueS =
           run.deadline() instanceof Instant due ? secondsTo(due, now) : Double.POSITIVE_INFINITY;
@@ -231,6 +264,7 @@ final class Forecasts {
           (view == null ? MICROS_A_JOB : MICROS_A_PLANNED_JOB) + MICROS_A_LINK * links.size();
     }
     night = new Playback(jobs, slots);
+    followPastNight(all, asUsual, slots, now);
     double[] ends =
         slots > 0
             ? night.endsOn(slots)
@@ -250,18 +284,49 @@ final class Forecasts {
     needed = null;
   }
 
-  /** What the jobs that have run before have left, at the pace that tonight has shown. */
-  private Map<String, Demand> asLastTime(List<JobRun> all, Map<String, JobView> views, Moment now) {
+  private void followPastNight(
+      List<JobRun> all, Map<String, Nights.Underway> asUsual, int slots, Moment now) {
+    endOfComing = Instant.MIN;
+    if (slots == 0 || asUsual.isEmpty()) {
+      return;
+    }
+    nights = nights == null ? new Nights(log, lastRuns) : nights;
+    if (!(nights.rest(asUsual, now.wall()) instanceof PastNight.Rest rest)) {
+      return;
+    }
+    costMicros += MICROS_A_JOB * rest.jobs().size();
+    if (rest.comingPart() < MINOR) {
+      night =
+          night.fitted(i -> rest.jobs().contains(all.get(i).id()), rest.slots(), rest.seconds());
+    } else {
+      // That time includes waiting for them, which says nothing of the jobs that are here.
+      endOfComing = now.wall().plusMillis((long) (1e3 * rest.seconds() * rest.slots() / slots));
+    }
+  }
+
+  private Map<JobRun, Rerun> reruns(List<JobRun> all, Map<String, JobView> views, Moment now) {
     Map<JobRun, Rerun> reruns = new LinkedHashMap<>();
-    double expectedS = 0;
     for (JobRun run : all) {
       if (run instanceof QueryRun && lastRuns.of(run.logged()) instanceof LastRun last) {
         double growth = last.growth(sizes.of(run), run.staging() == null);
         var today = LastRun.byKey(Profiles.of(run, views.get(run.id()), pool, now).stages());
-        reruns.put(run, new Rerun(last, growth, today));
-        expectedS += growth * last.slotS();
+        reruns.put(run, new Rerun(last, growth, today, run.staging() == null ? loggedS(run) : 0));
       }
     }
+    return reruns;
+  }
+
+  /** The slot time of a job's stages under earlier leaders, with those that it shares. */
+  private double loggedS(JobRun run) {
+    return log.ledger().stagesOf(run.id()).values().stream()
+        .mapToDouble(stage -> stage.slotS().used())
+        .sum();
+  }
+
+  /** What the jobs that have run before have left, at the pace that tonight has shown. */
+  private Map<String, Demand> asLastTime(List<JobRun> all, Map<JobRun, Rerun> reruns) {
+    double expectedS =
+        reruns.values().stream().mapToDouble(rerun -> rerun.growth() * rerun.last().slotS()).sum();
     Map<String, Long> readers =
         reruns.values().stream()
             .flatMap(rerun -> rerun.last().sharedStages())
@@ -273,10 +338,8 @@ final class Forecasts {
     Map<String, Demand> demands = new HashMap<>();
     reruns.forEach(
         (run, rerun) -> {
-          double unplacedS =
-              run.staging() == null ? JobFigures.slotS(log.ledger().stagesOf(run.id())).used() : 0;
           LastRun last = rerun.last().atPace(factor, rerun.growth());
-          if (last.left(factor * rerun.growth(), rerun.today(), unplacedS, readers)
+          if (last.left(factor * rerun.growth(), rerun.today(), rerun.unplacedS(), readers)
               instanceof Demand left) {
             demands.put(run.id(), left);
           }
@@ -305,6 +368,7 @@ final class Forecasts {
 
   private Need needOf(JobRun run, @Nullable JobView view, @Nullable Demand asLastTime, Moment now) {
     Insight insight = Insight.of(run, view);
+    boolean isStuck = isStuck(run, insight, now);
     // A job that the last leader found late stays so until this one has timed it.
     double lateS =
         insight != Insight.TIMED
@@ -317,7 +381,7 @@ final class Forecasts {
         || !(view.forecastMicros() instanceof Long end)) {
       return asLastTime == null
           ? new Need(Demand.NONE, lateS, false)
-          : new Need(asLastTime, lateS, insight == Insight.UNPLANNED);
+          : new Need(asLastTime, lateS, !isStuck);
     }
     JobView.Left left = view.left();
     // Near a job's end both are small, and the scheduler's is the rougher.
@@ -328,6 +392,14 @@ final class Forecasts {
         Demand.of(left.workMicros() / 1e6, left.leastMicros() / 1e6),
         Math.max(lateS, (end - now.micros()) / 1e6),
         insight == Insight.TIMED || run.deadline() == null);
+  }
+
+  private boolean isStuck(JobRun run, Insight insight, Moment now) {
+    if (insight != Insight.STALLED) {
+      stalledSince.remove(run.id());
+      return false;
+    }
+    return now.micros() - stalledSince.computeIfAbsent(run.id(), _ -> now.micros()) >= HITCH_MICROS;
   }
 
   private static double secondsTo(Instant time, Moment now) {

@@ -6,6 +6,7 @@ import dev.daybreak.api.JobProfile;
 import dev.daybreak.api.StageProfile;
 import dev.daybreak.coordinator.forecast.Demand;
 import dev.daybreak.coordinator.forecast.NightPace;
+import dev.daybreak.coordinator.forecast.StageWork;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Ending;
 import dev.daybreak.coordinator.log.LoggedJob;
@@ -15,11 +16,13 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a job took when it last succeeded, as the ground for a forecast. */
-record LastRun(List<Stage> stages, Ending.Conditions conditions) {
+record LastRun(
+    List<Stage> stages, Ending.Conditions conditions, SequencedMap<String, StageWork> work) {
   /** A task sets its stage's time if it took this many times a slot's fair part of the stage. */
   private static final double LOPSIDED = 1.5;
 
@@ -44,17 +47,24 @@ record LastRun(List<Stage> stages, Ending.Conditions conditions) {
       List<Integer> inputs,
       double slotS,
       double leastS,
-      boolean lopsided,
+      boolean dominated,
       @Nullable String shared) {}
+
+  LastRun(List<Stage> stages, Ending.Conditions conditions) {
+    this(stages, conditions, new LinkedHashMap<>());
+  }
 
   static LastRun of(LoggedJob job, Ending end) {
     if (end.conditions() instanceof Ending.Conditions conditions
         && end.profile() instanceof Blob profile) {
       List<Stage> stages = new ArrayList<>();
-      byKey(profile.decode(JobProfile.class).stages())
-          .forEach((key, stage) -> stages.add(of(key, stage, conditions.slots())));
+      SequencedMap<String, StageWork> work = new LinkedHashMap<>();
+      for (var stage : byKey(profile.decode(JobProfile.class).stages()).entrySet()) {
+        stages.add(of(stage.getKey(), stage.getValue(), conditions.slots()));
+        work.put(stage.getKey(), StageWork.of(stage.getValue()));
+      }
       if (!stages.isEmpty()) {
-        return new LastRun(stages, conditions);
+        return new LastRun(stages, conditions, work);
       }
     }
     // An older release ran it, or its profile was too large to keep.
@@ -68,16 +78,30 @@ record LastRun(List<Stage> stages, Ending.Conditions conditions) {
     boolean lopsided = stage.maxTaskS() > LOPSIDED * stage.slotS() / slots;
     double least = lopsided ? Math.max(split, stage.maxTaskS()) : split;
     return new Stage(
-        stage.id(), key, stage.inputs(), stage.slotS(), least, lopsided, stage.shared());
+        stage.id(),
+        key,
+        stage.inputs(),
+        stage.slotS(),
+        least,
+        lopsided && StageWork.of(stage).isDominated(),
+        stage.shared());
   }
 
   /** The stages that were not abandoned, each by its label and the number of like ones before. */
   static Map<String, StageProfile> byKey(List<StageProfile> stages) {
+    Map<Integer, String> labels = new HashMap<>();
     Map<String, Integer> counts = new HashMap<>();
     Map<String, StageProfile> byKey = new LinkedHashMap<>();
     for (StageProfile stage : stages) {
       if (stage.state() != StageProfile.State.SKIPPED) {
-        String kind = stage.label() + (stage.shared() == null ? "#" : "#shared");
+        labels.put(stage.id(), stage.label());
+        // Every gather has the same label, and jobs share more or fewer tables from night to night.
+        String kind =
+            stage.label()
+                + "#"
+                + (stage.shared() == null
+                    ? ""
+                    : stage.inputs().stream().map(id -> labels.getOrDefault(id, "")).toList());
         byKey.put(kind + counts.merge(kind, 1, Integer::sum), stage);
       }
     }
@@ -136,7 +160,7 @@ record LastRun(List<Stage> stages, Ending.Conditions conditions) {
 
   /** The splits that are done say little of a stage that one task dominates. */
   private static boolean isMeasured(Stage stage, StageProfile run) {
-    return run.splitsDone() == run.splits() || (run.splitsDone() > 0 && !stage.lopsided());
+    return run.splitsDone() == run.splits() || (run.splitsDone() > 0 && !stage.dominated());
   }
 
   private static double partDone(StageProfile run) {

@@ -19,7 +19,7 @@ final class LastRuns {
   private static final int MAX_KINDS = 10_000;
 
   /** What makes two jobs runs of the same. The tables of one that has a name may move each day. */
-  private record Kind(String team, @Nullable String name, String sql, List<String> tables) {
+  record Kind(String team, @Nullable String name, String sql, List<String> tables) {
     static Kind of(LoggedJob job) {
       Submission asked = job.submission();
       List<String> tables =
@@ -78,7 +78,11 @@ final class LastRuns {
     return ids.get(Kind.of(job)) instanceof String id
             && log.find(id) instanceof LoggedJob last
             && last.ending() instanceof Ending end
-        ? decoded.computeIfAbsent(id, _ -> LastRun.of(last, end))
+        ? decode(last, end)
         : null;
+  }
+
+  LastRun decode(LoggedJob job, Ending end) {
+    return decoded.computeIfAbsent(job.id(), _ -> LastRun.of(job, end));
   }
 }

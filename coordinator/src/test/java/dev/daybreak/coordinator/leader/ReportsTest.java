@@ -37,21 +37,20 @@ class ReportsTest {
   }
 
   private void submit(String id, String name, Instant deadline, String... after) {
+    world.submit(id, submission(id, name, deadline, after), null);
+  }
+
+  /** Otherwise a job is dated at the world's start. */
+  private void submitNow(String id, String name) {
+    world.propose(
+        new Change.Submitted(
+            id, submission(id, name, null), "", null, pool().now(), false, null, null));
+  }
+
+  private Submission submission(String id, String name, Instant deadline, String... after) {
     String output = root.resolve(id + ".csv").toString();
-    world.submit(
-        id,
-        new Submission(
-            "SELECT 1",
-            Map.of(),
-            Map.of(),
-            output,
-            false,
-            "a",
-            name,
-            null,
-            deadline,
-            List.of(after)),
-        null);
+    return new Submission(
+        "SELECT 1", Map.of(), Map.of(), output, false, "a", name, null, deadline, List.of(after));
   }
 
   @Test
@@ -114,6 +113,29 @@ class ReportsTest {
     assertThat(outlook().totals().unforecast()).isEqualTo(3);
     assertThat(outlook().verdict()).isEqualTo(Outlook.Verdict.WARNING);
     assertThat(pool().forecast()).isNull();
+  }
+
+  @Test
+  void aNightThatRepeatsAnotherIsForecastToTakeAsLongThoughSlotTimeShowsHalfOfIt() {
+    List<String> names = List.of("a", "b", "c");
+    world.hangs = BlockingCall.Publish.class::isInstance;
+    world.worker.holdsTasks(true);
+    names.forEach(name -> submitNow(name + "-before", name));
+    pass(20 * SECOND);
+    world.endHeldTasks();
+    pass(20 * SECOND);
+    world.hangs = _ -> false;
+    world.settle();
+    pass(SECOND);
+
+    Instant start = pool().now();
+    world.worker.holdsTasks(true);
+    names.forEach(name -> submitNow(name, name));
+    pass(4 * SECOND);
+    assertThat(pool().forecast()).isBetween(start.plusSeconds(34), start.plusSeconds(46));
+    world.crash(false);
+    pass(2 * SECOND);
+    assertThat(pool().forecast()).isBetween(start.plusSeconds(34), start.plusSeconds(46));
   }
 
   @Test
