@@ -228,6 +228,14 @@ class CatalogRacesTest {
   }
 
   @Test
+  void anAlterWhoseTableGoesFirstHasLostARace() throws Exception {
+    start(ScriptRig.Kind.REST);
+    CatalogIntent alter = rig.intent("ALTER TABLE lake.t ADD COLUMN m INT");
+    before(1, saying("add-schema"), "DROP TABLE lake.t");
+    assertThat(endOf(alter, "job", false)).isEqualTo(ErrorCode.WRITE_CONFLICT);
+  }
+
+  @Test
   void aCreationThatLosesItsNameToARenamedTableRunsAgain() throws Exception {
     start(ScriptRig.Kind.REST);
     before(1, saying("destination"), "ALTER TABLE lake.t RENAME TO u");

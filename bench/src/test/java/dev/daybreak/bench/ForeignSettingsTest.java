@@ -1,9 +1,11 @@
 package dev.daybreak.bench;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.plan.table.KeyBucket;
+import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
 import java.lang.reflect.Proxy;
@@ -102,6 +104,17 @@ class ForeignSettingsTest {
         assertThatThrownBy(() -> rig.bind(sql, rig.resourcesOver(closed)))
             .hasMessageContaining("vended credentials");
       }
+    }
+  }
+
+  @Test
+  void aDirectoryBucketIsNotWritten() throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.BUCKET, scratch)) {
+      String url = "s3://lake--use1-az4--x-s3/t.csv";
+      assertThatThrownBy(() -> rig.stores.put(url, "n".getBytes(UTF_8), Condition.ALWAYS))
+          .hasMessageContaining("directory buckets");
+      assertThatThrownBy(() -> rig.stores.createUpload(url, "job"))
+          .hasMessageContaining("directory buckets");
     }
   }
 }

@@ -202,8 +202,15 @@ final class CatalogClient {
 
   /** Makes a request that may be sent again only if the catalog surely ignored it. */
   TableMetadata commit(TableIdentifier table, UpdateTableRequest request) {
-    return call(
-            Kind.DOUBTFUL, posting(paths -> paths.table(table), request, LoadTableResponse.class))
+    Function<Session, LoadTableResponse> post =
+        posting(paths -> paths.table(table), request, LoadTableResponse.class);
+    // A table that has left its name is a lost race, and no refusal.
+    return call(Kind.DOUBTFUL, own -> unlessAbsent(() -> post.apply(own)))
+        .orElseThrow(
+            () ->
+                new StoreException(
+                    Kind.CONDITION_FAILED,
+                    "Another writer has dropped or renamed %s.".formatted(table)))
         .tableMetadata();
   }
 

@@ -294,7 +294,7 @@ final class S3Store implements ObjectStore {
   private String put(
       String url, Iterable<ByteBuffer> content, Condition condition, Map<String, String> metadata) {
     long bytes = sizeOf(content);
-    S3Location at = S3Location.parse(url);
+    S3Location at = S3Location.forWriting(url);
     var request =
         PutObjectRequest.builder()
             .bucket(at.bucket())

@@ -45,7 +45,7 @@ final class S3Uploads {
   }
 
   String create(String url, String owner, CreateMultipartUploadRequest.Builder request) {
-    S3Location at = S3Location.parse(url);
+    S3Location at = S3Location.forWriting(url);
     request.bucket(at.bucket()).key(at.key()).metadata(Map.of(S3Store.OWNER_KEY, owner));
     // A silent repeat could leave a second upload that the caller has no cause to look for.
     Request<String> opening =
