@@ -8,6 +8,11 @@ public final class Priorities {
   /** The tasks that a worker may have begun. A paused one keeps its thread and its memory. */
   public static final int MOST_BEGUN_PER_SLOT = 3;
 
+  /**
+   * Repairs, deadlines and short jobs are below this, and the brief stages of long jobs are not.
+   */
+  public static final int PRESSING_BELOW = -64;
+
   private Priorities() {}
 
   public static boolean isUrgent(int priority) {

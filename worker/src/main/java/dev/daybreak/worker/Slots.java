@@ -6,6 +6,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Traces;
 import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.protocol.Priorities;
 import dev.daybreak.worker.control.Command;
 import dev.daybreak.worker.control.Event;
 import dev.daybreak.worker.store.FileStore;
@@ -41,7 +42,8 @@ final class Slots implements AutoCloseable {
   private final Lease lease;
   private final SlotGate gate;
   private final ExecutorService threads;
-  private final ThreadPoolExecutor foldThreads;
+  private final ExecutorService pressingThreads;
+  private final ExecutorService foldThreads;
   private final Folds folds;
   private final Map<Long, SlotGroup> running = new ConcurrentHashMap<>();
 
@@ -63,14 +65,21 @@ final class Slots implements AutoCloseable {
     this.events = events;
     gate = new SlotGate(count);
     threads = Executors.newCachedThreadPool(Niceness.lowered(nice, named("slot-")));
-    // Any worker can run a scan, but only its owner a fold. So folds are not nice, and their
-    // threads
-    // start now: one that a slot's thread started would inherit its niceness.
-    foldThreads =
-        new ThreadPoolExecutor(
-            count, count, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), named("fold-"));
-    foldThreads.prestartAllCoreThreads();
+    // A nice task gets a twentieth of its core while a large exchange moves.
+    pressingThreads =
+        nice == 0 ? threads : notNice(Priorities.MOST_BEGUN_PER_SLOT * count, "slot-pressing-");
+    // Any worker can run a scan, but only its owner a fold.
+    foldThreads = notNice(count, "fold-");
     folds = new Folds(memory, store, foldThreads, events);
+  }
+
+  /** The threads start now, since one that a slot's thread started would inherit its niceness. */
+  private static ExecutorService notNice(int count, String prefix) {
+    var pool =
+        new ThreadPoolExecutor(
+            count, count, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), named(prefix));
+    pool.prestartAllCoreThreads();
+    return pool;
   }
 
   private static ThreadFactory named(String prefix) {
@@ -95,7 +104,9 @@ final class Slots implements AutoCloseable {
     SlotGroup group = new SlotGroup(members, () -> openInputs(start), Billing.through(threads));
     HeldSlot slot = group.first().slot();
     running.put(start.work().task(), group);
-    threads.execute(
+    ExecutorService runner =
+        start.priority() < Priorities.PRESSING_BELOW ? pressingThreads : threads;
+    runner.execute(
         () -> {
           Event outcome =
               Billing.to(
@@ -129,6 +140,7 @@ final class Slots implements AutoCloseable {
   public void close() {
     running.keySet().forEach(this::cancel);
     folds.cancelAll();
+    pressingThreads.close();
     threads.close();
     foldThreads.close();
   }

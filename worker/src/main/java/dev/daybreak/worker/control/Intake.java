@@ -41,7 +41,10 @@ final class Intake {
   /** The buckets that tasks have come for. */
   final BitSet read = new BitSet();
 
+  /** Of its folds. */
   int priority;
+
+  int fetchPriority;
 
   /** The sum of {@link #asking}. */
   long comingBytes;

@@ -85,7 +85,8 @@ final class Intakes {
     offers.removeIf(offer -> offer.holder().name().equals(self));
     for (Intake intake : stage.intakes.values()) {
       Collections.rotate(offers, -intake.owner);
-      // Urgent tasks of other jobs pass it on connections of their own.
+      intake.fetchPriority = order.priority();
+      // A fold pauses no task until one waits for it.
       intake.priority = Math.max(0, order.priority());
       if (intake.read.isEmpty()) {
         offers.forEach(offer -> intake.offers.put(offer.holder().name(), offer));
@@ -209,7 +210,7 @@ final class Intakes {
             request,
             offer.holder(),
             intake.stage.id,
-            intake.priority,
+            intake.fetchPriority,
             new Command.Along(
                 blob.file, taken.fromBucket, taken.toBucket, taken.splits, expected, most, had)));
   }

@@ -1,5 +1,6 @@
 package dev.daybreak.worker.transfer;
 
+import dev.daybreak.protocol.Priorities;
 import java.util.function.Consumer;
 
 /**
@@ -16,4 +17,10 @@ record Call(
     long expectedBytes,
     Consumer<Reply> onReply,
     Consumer<Incoming> onBlocks,
-    Runnable onFailure) {}
+    Runnable onFailure) {
+
+  /** Whether its task would displace the other's. */
+  boolean passes(Call other) {
+    return Priorities.displaces(priority, other.priority);
+  }
+}

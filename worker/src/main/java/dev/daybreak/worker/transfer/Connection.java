@@ -2,7 +2,6 @@ package dev.daybreak.worker.transfer;
 
 import dev.daybreak.plan.Use;
 import dev.daybreak.protocol.Peer;
-import dev.daybreak.protocol.Priorities;
 import dev.daybreak.wire.Transport;
 import dev.daybreak.worker.store.FileStore;
 import io.netty.buffer.ByteBuf;
@@ -13,7 +12,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -29,11 +30,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** A turn has as many calls as bring this much. Below it, the message is much of the cost. */
   static final int TURN_BYTES = 256 << 10;
 
-  /**
-   * Waiting for this much costs less than a message, let alone a connection, of one's own, unless a
-   * disk holds it up.
-   */
-  private static final int PASSED_FROM_BYTES = 64 << 10;
+  /** Moving this much costs less than a message does. */
+  private static final int SHORT_TURN_BYTES = 64 << 10;
+
+  /** A reply that has been silent for longer waits for more than the network. */
+  private static final int STALLED_TICKS = 1;
 
   final Peer peer;
 
@@ -46,7 +47,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final IntSupplier graceMillis;
   private final BooleanSupplier takesTurns;
   private final Consumer<Connection> whenAnsweredOrClosed;
-  private final Deque<Call> unsent = new ArrayDeque<>();
+
+  /** The urgent ones first. */
+  private final List<Call> unsent = new ArrayList<>();
+
   private final Deque<Call> sent = new ArrayDeque<>();
   private @Nullable Channel channel;
   private @Nullable Incoming incoming;
@@ -74,27 +78,56 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void add(Call call) {
-    unsent.add(call);
+    int place = unsent.size();
+    while (place > 0 && call.passes(unsent.get(place - 1))) {
+      place--;
+    }
+    unsent.add(place, call);
+  }
+
+  /** The priority of the next call to be sent if that is urgent, and otherwise zero. */
+  int urgency() {
+    return Math.min(0, unsent.getFirst().priority());
+  }
+
+  /** What its next turn counts for among those under way. One with a handshake counts in full. */
+  long turnBytes() {
+    long bytes = 0;
+    for (Call call : nextTurn()) {
+      bytes += call.expectedBytes();
+    }
+    return trusted ? Math.clamp(bytes, SHORT_TURN_BYTES, TURN_BYTES) : TURN_BYTES;
+  }
+
+  /** Calls that the first has passed go with it only while they hardly delay its next peer. */
+  private List<Call> nextTurn() {
+    Call first = unsent.getFirst();
+    long bytes = first.expectedBytes();
+    int count = 1;
+    for (; count < unsent.size(); count++) {
+      Call next = unsent.get(count);
+      bytes += next.expectedBytes();
+      if (bytes > (first.passes(next) ? SHORT_TURN_BYTES : TURN_BYTES)) {
+        break;
+      }
+    }
+    return unsent.subList(0, count);
   }
 
   boolean isIdle() {
     return unsent.isEmpty() && sent.isEmpty();
   }
 
-  /** Whether the call would wait here for one that it should pass. */
+  /**
+   * Whether the call would wait here for replies that it should pass. One turn's worth comes sooner
+   * than another connection opens, unless a disk holds it up.
+   */
   boolean holdsUp(Call call) {
-    long worthPassing = atDisk || (quietTicks > 1 && !sent.isEmpty()) ? 1 : PASSED_FROM_BYTES;
-    return Priorities.isUrgent(call.priority())
-        && bytesToPass(call, sent) + bytesToPass(call, unsent) >= worthPassing;
-  }
-
-  private static long bytesToPass(Call call, Deque<Call> line) {
     long bytes = 0;
-    for (Call earlier : line) {
-      bytes +=
-          Priorities.displaces(call.priority(), earlier.priority()) ? earlier.expectedBytes() : 0;
+    for (Call earlier : sent) {
+      bytes += call.passes(earlier) ? earlier.expectedBytes() : 0;
     }
-    return bytes;
+    return bytes > (atDisk || quietTicks > STALLED_TICKS ? 0 : TURN_BYTES);
   }
 
   /** Whether it is this worker's own disk that the reply waits for. */
@@ -118,15 +151,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (channel == null) {
       connect();
     } else if (trusted && !unsent.isEmpty() && (sent.isEmpty() || !takesTurns.getAsBoolean())) {
-      store.ledger().readerOf(unsent.element().request().stage()).accept(Use.peerRequest());
-      long room = takesTurns.getAsBoolean() ? TURN_BYTES : Long.MAX_VALUE;
+      store.ledger().readerOf(unsent.getFirst().request().stage()).accept(Use.peerRequest());
+      List<Call> calls = takesTurns.getAsBoolean() ? nextTurn() : unsent;
       ByteBuf message = channel.alloc().ioBuffer();
-      do {
-        Call call = unsent.remove();
-        sent.add(call);
-        room -= call.expectedBytes();
-        PeerFrames.write(message, call.request());
-      } while (unsent.peek() instanceof Call next && next.expectedBytes() <= room);
+      calls.forEach(call -> PeerFrames.write(message, call.request()));
+      sent.addAll(calls);
+      calls.clear();
       var _ = channel.writeAndFlush(message, channel.voidPromise());
     }
   }

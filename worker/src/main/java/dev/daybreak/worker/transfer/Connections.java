@@ -1,17 +1,15 @@
 package dev.daybreak.worker.transfer;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.daybreak.protocol.Peer;
 import dev.daybreak.wire.Timers;
 import dev.daybreak.wire.Transport;
 import dev.daybreak.worker.store.FileStore;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,10 +33,15 @@ final class Connections {
   private final int mostBusy;
   private final int mostOpen;
   private final Map<Peer, Connection> byPeer = new HashMap<>();
-  private final Set<Connection> busy = new HashSet<>();
-  private final SequencedSet<Connection> waiting = new LinkedHashSet<>();
+  private final TurnQueue waiting = new TurnQueue();
+
+  /** Those that have a turn, and its {@link Connection#turnBytes}. */
+  private final Map<Connection, Long> busy = new HashMap<>();
+
+  private long busyBytes;
   private boolean dispatchDue;
 
+  /** It has {@code mostBusy} full turns under way at once, or more that are short. */
   Connections(Transport transport, FileStore store, DiskWork disk, int mostBusy, int mostOpen) {
     this.transport = transport;
     this.store = store;
@@ -62,7 +65,7 @@ final class Connections {
                     this::takeTurns,
                     this::answeredOrClosed));
     connection.add(call);
-    if (!busy.contains(connection)) {
+    if (!busy.containsKey(connection)) {
       waiting.add(connection);
     }
     if (!dispatchDue) {
@@ -75,7 +78,7 @@ final class Connections {
   private void dispatch() {
     dispatchDue = false;
     admit();
-    List.copyOf(busy).forEach(Connection::send);
+    List.copyOf(busy.keySet()).forEach(Connection::send);
   }
 
   boolean holdsUp(Peer peer, Call call) {
@@ -99,7 +102,7 @@ final class Connections {
   }
 
   private void answeredOrClosed(Connection connection) {
-    busy.remove(connection);
+    busyBytes -= requireNonNullElse(busy.remove(connection), 0L);
     if (connection.isClosed()) {
       waiting.remove(connection);
       byPeer.remove(connection.peer, connection);
@@ -113,9 +116,11 @@ final class Connections {
   }
 
   private void admit() {
-    while (busy.size() < mostBusy && !waiting.isEmpty()) {
+    while (busyBytes < (long) mostBusy * Connection.TURN_BYTES && !waiting.isEmpty()) {
       Connection next = waiting.removeFirst();
-      busy.add(next);
+      long bytes = next.turnBytes();
+      busy.put(next, bytes);
+      busyBytes += bytes;
       next.send();
     }
   }
@@ -133,7 +138,7 @@ final class Connections {
       connection.quietTicks += connection.isAtDisk() ? 0 : 1;
       int limit =
           connection.isTrusted() ? SILENCE_TICKS + graceMillis() / TICK_MILLIS : HANDSHAKE_TICKS;
-      if (busy.contains(connection) && connection.quietTicks > limit) {
+      if (busy.containsKey(connection) && connection.quietTicks > limit) {
         LOG.warn("{} has sent nothing for {} ms", connection.peer.name(), limit * TICK_MILLIS);
         connection.close();
       } else if (connection.isIdle() && connection.quietTicks > IDLE_TICKS) {

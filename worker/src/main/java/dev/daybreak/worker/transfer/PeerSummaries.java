@@ -28,7 +28,14 @@ final class PeerSummaries {
                     : refused);
     var request =
         new Request.Summarize(order.stage(), order.share().ranges(), order.share().samples());
-    return new Call(request, -1, 0, 0, onReply, Incoming::discard, () -> events.accept(refused));
+    return new Call(
+        request,
+        -1,
+        0,
+        Connection.TURN_BYTES,
+        onReply,
+        Incoming::discard,
+        () -> events.accept(refused));
   }
 
   /** May wait for the disk. */

@@ -14,10 +14,12 @@ import dev.daybreak.worker.store.FileStore;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,7 +37,35 @@ class TurnsTest implements Host {
     assertThat(messagesFor(dir, 1000, "a1", "a2", "b1", "b2", "c1", "c2")).isEqualTo(3);
   }
 
+  @Test
+  void anUrgentCallTakesTheNextTurnAndLeavesLongOnesBehind(@TempDir Path dir) throws Exception {
+    List<Asked> calls = new ArrayList<>(ofEachPeer(1, 100_000));
+    calls.add(new Asked("b-brief", -20, 1000));
+    calls.add(new Asked("c-short", -120, 1000));
+    assertThat(messagesFor(dir, calls, "c-short", "b-brief", "a1", "c1", "b1")).isEqualTo(5);
+  }
+
+  @Test
+  void aShortCallGoesAlongWithTheUrgentOneThatPassedIt(@TempDir Path dir) throws Exception {
+    List<Asked> calls = new ArrayList<>(ofEachPeer(1, 1000));
+    calls.add(new Asked("c-short", -120, 1000));
+    assertThat(messagesFor(dir, calls, "c-short", "c1", "a1", "b1")).isEqualTo(3);
+  }
+
+  /** The name's first letter is the peer's. */
+  private record Asked(String name, int priority, long bytes) {}
+
+  private static List<Asked> ofEachPeer(int task, long bytes) {
+    return Stream.of("a", "b", "c").map(peer -> new Asked(peer + task, 0, bytes)).toList();
+  }
+
   private long messagesFor(Path dir, long bytesPerCall, String... order) throws Exception {
+    List<Asked> calls = new ArrayList<>(ofEachPeer(1, bytesPerCall));
+    calls.addAll(ofEachPeer(2, bytesPerCall));
+    return messagesFor(dir, calls, order);
+  }
+
+  private long messagesFor(Path dir, List<Asked> calls, String... order) throws Exception {
     NodeCredentials credentials = NodeCredentials.generate();
     BlockingQueue<String> answered = new LinkedBlockingQueue<>();
     try (FileStore store = new FileStore(dir, "cluster", 0);
@@ -51,20 +81,18 @@ class TurnsTest implements Host {
           .executor()
           .execute(
               () -> {
-                for (int task = 1; task <= 2; task++) {
-                  for (String name : List.of("a", "b", "c")) {
-                    String call = name + task;
-                    oneAtATime.call(
-                        new Peer(name, address.getHostString(), address.getPort()),
-                        new Call(
-                            new Request.ListRuns(PRODUCER),
-                            -1,
-                            0,
-                            bytesPerCall,
-                            _ -> answered.add(call),
-                            Incoming::discard,
-                            () -> answered.add("failed")));
-                  }
+                for (Asked call : calls) {
+                  String name = call.name.substring(0, 1);
+                  oneAtATime.call(
+                      new Peer(name, address.getHostString(), address.getPort()),
+                      new Call(
+                          new Request.ListRuns(PRODUCER),
+                          -1,
+                          call.priority,
+                          call.bytes,
+                          _ -> answered.add(call.name),
+                          Incoming::discard,
+                          () -> answered.add("failed")));
                 }
               });
       for (String expected : order) {
