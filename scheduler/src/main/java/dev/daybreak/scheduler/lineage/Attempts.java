@@ -157,6 +157,7 @@ public final class Attempts {
   public void started(Attempt attempt) {
     count(attempt, -1);
     attempt.started = true;
+    attempt.stage.inputWaits.record(1, attempt.stats.inputMicros);
     attempt.clockAtStart = attempt.worker.slotClock.read(state.now);
     attempt.blocked = false;
     attempt.restartClock(state.now);

@@ -6,6 +6,7 @@ import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.StageId;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.scheduler.blame.Suspects;
+import dev.daybreak.scheduler.forecast.CpuPace;
 import dev.daybreak.scheduler.forecast.Overdue;
 import dev.daybreak.scheduler.forecast.Pace;
 import dev.daybreak.scheduler.membership.Worker;
@@ -106,6 +107,10 @@ public final class StageState {
   /** Its ended tasks' time on the clock, over their {@link Attempt#coreMicros}. */
   public final Pace crowding = new Pace();
 
+  /** How long each of its started tasks waited for its input. */
+  public final Pace inputWaits = new Pace();
+
+  public final CpuPace cpu = new CpuPace();
   public final Overdue overdue = new Overdue();
   public final SplitOrder splitOrder = new SplitOrder(this);
   public final SplitAffinity affinity = new SplitAffinity(this);
@@ -197,6 +202,11 @@ public final class StageState {
   /** The slot time that work of this estimated cost is expected to take. */
   public double micros(long cost) {
     return cost * pace.rate(job.estimate.rate(), (double) meanSplitCost());
+  }
+
+  /** How long its tasks have taken to fetch their input; 0 until one has started. */
+  public double usualFetchMicros() {
+    return inputWaits.rate(0, 1);
   }
 
   public long meanSplitCost() {

@@ -3,6 +3,7 @@ package dev.daybreak.scheduler.membership;
 import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.scheduler.disks.DiskPressure;
+import dev.daybreak.scheduler.forecast.CoreSpeed;
 import dev.daybreak.scheduler.forecast.Slowness;
 import dev.daybreak.scheduler.lineage.Attempt;
 import dev.daybreak.scheduler.lineage.Job;
@@ -80,6 +81,7 @@ public final class Worker {
   // What each policy keeps of it.
   public final WorkerQueue queue = new WorkerQueue(this);
   public final Slowness slowness = new Slowness();
+  public final CoreSpeed speed = new CoreSpeed();
   public final DiskPressure.Gauge gauge = new DiskPressure.Gauge();
   public final WorkerStats stats = new WorkerStats();
 

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +49,7 @@ public final class Crew {
       return;
     }
     if (members.size() > 2 * width) {
-      keepHoldersOf(stages);
+      keepHoldersOf(stages, (_, bytes) -> -bytes);
     }
     members.removeIf(
         worker ->
@@ -85,14 +86,24 @@ public final class Crew {
     members.removeIf(worker -> !worker.usable());
   }
 
-  /** Before a stage starts, the crew becomes the workers that hold the most of what it reads. */
-  void gatherRound(StageState consumer) {
-    if (!consumer.inputs.isEmpty()) {
-      keepHoldersOf(consumer.inputs);
+  /**
+   * Before a stage starts, the crew becomes those holders of its input that would end their part
+   * soonest. By bytes alone, all readers of a shared table would choose its few fullest holders.
+   */
+  void gatherRound(StageState consumer, Tuning tuning) {
+    if (consumer.inputs.isEmpty()) {
+      return;
     }
+    double partMicros = consumer.micros(consumer.splits.totalCost()) / width;
+    keepHoldersOf(
+        consumer.inputs,
+        (holder, bytes) ->
+            (confined ? 0 : holder.queue.microsToEnd(partMicros))
+                - tuning.moveMicros((double) bytes / width));
   }
 
-  private void keepHoldersOf(Collection<StageState> stages) {
+  private void keepHoldersOf(
+      Collection<StageState> stages, ToDoubleBiFunction<Worker, Long> costGivenBytes) {
     Map<Worker, Long> bytes = new HashMap<>();
     for (StageState input : stages) {
       input.holders.forEach((holder, holding) -> bytes.merge(holder, holding.bytes, Long::sum));
@@ -101,7 +112,8 @@ public final class Crew {
         bytes.entrySet().stream()
             .filter(entry -> entry.getKey().usable())
             .sorted(
-                Map.Entry.<Worker, Long>comparingByValue(Comparator.reverseOrder())
+                Comparator.<Map.Entry<Worker, Long>>comparingDouble(
+                        entry -> costGivenBytes.applyAsDouble(entry.getKey(), entry.getValue()))
                     .thenComparing(Map.Entry::getKey, Worker.BY_NAME))
             .limit(width)
             .map(Map.Entry::getKey)

@@ -39,7 +39,7 @@ final class GatherShares {
     }
 
     double timeWith(long moreCost) {
-      return (double) (cost + moreCost) * worker.slowness.factor();
+      return (double) (cost + moreCost) * worker.speed.slowness();
     }
   }
 

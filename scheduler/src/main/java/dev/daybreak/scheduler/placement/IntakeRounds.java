@@ -37,7 +37,7 @@ public final class IntakeRounds {
   private static final int ROUNDS = 8;
 
   /** A round brings an owner about this fraction of its memory pool at most. */
-  private static final int MEMORY_DIVISOR = 16;
+  private static final int MEMORY_DIVISOR = 8;
 
   /** What a worker says that it was made in an earlier session. */
   private record Claim(Worker worker, ToLeader.Owning seat, long atMicros) {}

@@ -87,6 +87,10 @@ final class OwnedSplits {
   }
 
   private boolean outweighsMove(double waitMicros, StageState stage, int split) {
+    if (stage.affinity.owner(split) instanceof Worker owner
+        && stage.affinity.isTiedTo(owner, split, state)) {
+      return false;
+    }
     double leastMicros = Tuning.FAR * moveMicros(stage, split);
     return waitMicros
         >= (relievesOwner(stage, split)

@@ -50,7 +50,7 @@ public final class Placement {
 
   /** Places what it can. Urgent jobs, and those that have just become runnable, pass the queues. */
   public void place(Collection<Job> newlyRunnable) {
-    newlyRunnable.forEach(Placement::gatherCrew);
+    newlyRunnable.forEach(this::gatherCrew);
     List<Job> urgent = urgentIfDue();
     if (state.jobs.runnable.isEmpty()
         || (state.vacancies.roomy.isEmpty() && newlyRunnable.isEmpty() && urgent.isEmpty())) {
@@ -74,10 +74,10 @@ public final class Placement {
     newlyRunnable.forEach(this::overtake);
   }
 
-  private static void gatherCrew(Job job) {
+  private void gatherCrew(Job job) {
     for (StageState stage : job.runnable) {
       if (stage.stats.startedMicros == null && !stage.isRepair()) {
-        job.crew.gatherRound(stage);
+        job.crew.gatherRound(stage, state.tuning);
       }
     }
   }
@@ -225,7 +225,7 @@ public final class Placement {
     List<Worker> fastestFirst =
         free.stream()
             .filter(worker -> reaches(job, worker))
-            .sorted(Comparator.comparingDouble(worker -> worker.slowness.factor()))
+            .sorted(Comparator.comparingDouble(worker -> worker.speed.slowness()))
             .toList();
     deal(job, fastestFirst, free::contains, stage -> !hasOwners(stage) && soonerAway(stage));
   }
@@ -274,7 +274,17 @@ public final class Placement {
       return;
     }
     dealToPool(job, state.pool.usable, hasRoom);
-    for (Worker worker : state.pool.usable) {
+    if (job.crew.hasVacancy() && hasUnownedWork(job)) {
+      recruitAhead(job, hasRoom);
+    }
+  }
+
+  /** In order of name, every urgent job would fill the same few workers. */
+  private void recruitAhead(Job job, Predicate<Worker> hasRoom) {
+    List<Worker> leastBusyFirst = new ArrayList<>(state.pool.usable);
+    leastBusyFirst.sort(
+        Comparator.comparingDouble(worker -> worker.queue.microsToEnd(Tuning.GUESS_MICROS)));
+    for (Worker worker : leastBusyFirst) {
       if (!job.crew.hasVacancy() || !hasWork(job)) {
         return;
       }
@@ -291,7 +301,7 @@ public final class Placement {
       return owners.worthMoving(attempt);
     }
     return soonerAway(stage)
-        && state.vacancies.idle.stream().anyMatch(worker -> StageWidth.admits(stage, worker));
+        && state.vacancies.idle.stream().anyMatch(worker -> admits(stage, worker));
   }
 
   /** Whether a split would end sooner away from its crew's bytes than by waiting for the crew. */

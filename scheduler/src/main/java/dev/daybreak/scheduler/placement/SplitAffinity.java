@@ -3,6 +3,8 @@ package dev.daybreak.scheduler.placement;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.protocol.Range;
+import dev.daybreak.scheduler.Tuning;
+import dev.daybreak.scheduler.core.State;
 import dev.daybreak.scheduler.lineage.Splits;
 import dev.daybreak.scheduler.lineage.StageState;
 import dev.daybreak.scheduler.membership.Pool;
@@ -75,6 +77,23 @@ public final class SplitAffinity {
 
   double bytes(int split) {
     return bytesOfSplits[split];
+  }
+
+  /**
+   * Whether the split should run nowhere but on this worker, which holds its input. Sending that
+   * would cost it about as much as the split does, so a holder that is behind would fall further
+   * behind, and lose more splits. One that has long finished nothing is stuck, and keeps none.
+   */
+  boolean isTiedTo(Worker worker, int split, State state) {
+    if (ownership != Ownership.BY_HOLDER || owner(split) != worker) {
+      return false;
+    }
+    double sendMicros = state.tuning.moveMicros(bytes(split));
+    long cost = stage.splits.cost(split);
+    double cpuMicros = stage.cpu.isKnown() ? stage.cpu.micros(cost) : (double) cost;
+    return sendMicros >= Tuning.MIN_TASK_MICROS
+        && cpuMicros < Tuning.FAR * sendMicros
+        && worker.finishedAt > state.now - Tuning.RETRY_MICROS;
   }
 
   /** The worker's next split, or {@link Splits#NONE}. */

@@ -92,8 +92,11 @@ public final class Stealing {
       return true;
     }
 
+    double fetchMicros =
+        Math.max(
+            stage.usualFetchMicros(),
+            moveMicros + state.pool.usable.size() * PoolShape.MICROS_PER_PEER);
     return attempt.worker.running >= attempt.worker.slots
-        && state.now - attempt.sinceMicros
-            >= Tuning.FAR * (moveMicros + state.pool.usable.size() * PoolShape.MICROS_PER_PEER);
+        && state.now - attempt.sinceMicros >= Tuning.FAR * fetchMicros;
   }
 }

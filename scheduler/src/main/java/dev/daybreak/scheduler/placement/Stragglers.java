@@ -101,6 +101,12 @@ public final class Stragglers {
     if (attempt.alone && !(mayHang && (attempt.started || worker.running == 0))) {
       return false;
     }
+    if (!mayHang && stage.affinity.isTiedTo(worker, attempt.range.start(), state)) {
+      return false;
+    }
+    if (spare && isLastToFetch(attempt, elapsed)) {
+      return worthAnotherTry(attempt, elapsed, spare);
+    }
     // A task that has no slot though one is free is held up by a slow holder of its input.
     boolean underWay =
         attempt.started || (attempt.queued() && (worker.active <= worker.slots || mayHang));
@@ -120,6 +126,21 @@ public final class Stragglers {
       return false;
     }
     return stage.writtenOff == 0 || worthAnotherTry(attempt, elapsed, spare);
+  }
+
+  /**
+   * Whether it still waits for its input, long after most of its stage had theirs from the same
+   * holders. Its own worker or link is then the slow one.
+   */
+  private static boolean isLastToFetch(Attempt attempt, long elapsed) {
+    StageState stage = attempt.stage;
+    return attempt.queued()
+        && attempt.worker.running < attempt.worker.slots
+        && !stage.inputs.isEmpty()
+        && stage.inputsReady()
+        && !stage.isRepair()
+        && (double) stage.splits.missingCost() <= Tuning.MINOR * (double) stage.splits.totalCost()
+        && elapsed >= Tuning.LATE * (stage.usualFetchMicros() + Tuning.GRACE_MICROS);
   }
 
   /**

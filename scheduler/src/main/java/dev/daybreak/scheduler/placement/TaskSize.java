@@ -66,6 +66,16 @@ public final class TaskSize {
     readyMicros -= stage.micros(stage.splits.cost(range));
   }
 
+  /** A run has a block for each bucket, and a large pool's exchanges have many buckets. */
+  private static double forLongBlocksMicros(StageState stage) {
+    if (stage.madeBytes == 0) {
+      return 0;
+    }
+    double splitBytes = (double) stage.madeBytes / Math.max(1, stage.splits.coveredCount());
+    double runBytes = (double) stage.plan.buckets() * Tuning.LONG_BLOCK_BYTES;
+    return stage.micros(stage.meanSplitCost()) * runBytes / splitBytes;
+  }
+
   private double targetMicros(StageState stage) {
     Pool pool = state.pool;
     double evenPart =
@@ -79,7 +89,10 @@ public final class TaskSize {
         Math.min(
             Tuning.MAX_TASK_MICROS,
             Math.max(
-                Tuning.BRIEF_TASK_MICROS,
+                Math.clamp(
+                    forLongBlocksMicros(stage),
+                    Tuning.BRIEF_TASK_MICROS,
+                    Tuning.WIDE_SINK_TASK_MICROS),
                 Tuning.TASK_OF_NIGHT * ranking.nightMicros() / pool.slots()));
 
     double yielding = Math.max(Tuning.YIELDING_TASK_MICROS, ranking.latencyBudget.bearableMicros());

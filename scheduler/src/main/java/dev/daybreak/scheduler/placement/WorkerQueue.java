@@ -24,6 +24,11 @@ public final class WorkerQueue {
     return worker.usable() && worker.alone == 0 ? Math.max(0, worker.slots - worker.active) : 0;
   }
 
+  /** About when it would have done its tasks, and so much more slot time. */
+  double microsToEnd(double moreMicros) {
+    return ((double) worker.activeMicros + moreMicros) * worker.speed.slowness() / worker.slots;
+  }
+
   /** Unlike an idle slot, it does not even have a task in the background. */
   boolean hasUnwantedSlot() {
     return worker.attempts.stream().filter(attempt -> attempt.started || attempt.queued()).count()

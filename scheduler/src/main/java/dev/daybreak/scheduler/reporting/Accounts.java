@@ -83,6 +83,23 @@ public final class Accounts {
     stage.stats.tail.finished(attempt, report, newSplits, state.now);
     stage.stats.recordTask(report.slotMicros());
     learn(attempt, cost, report.slotMicros());
+    long cpuMicros = cpuMicros(stage, report);
+    if (cpuMicros > 0 && !attempt.isWide()) {
+      stage.cpu.record(cost, cpuMicros, attempt.worker.speed);
+    }
+  }
+
+  /** A task's CPU time is charged as it ends, so it comes with its last message. */
+  private static long cpuMicros(StageState stage, ToLeader.TaskFinished report) {
+    long micros = 0;
+    for (ToLeader.Charge charge : report.charges()) {
+      if (!charge.forReader()
+          && charge.stage() == stage.id.stage()
+          && charge.job().equals(stage.id.job())) {
+        micros += charge.use().cpuMicros();
+      }
+    }
+    return micros;
   }
 
   /** Notes with each of a worker's tasks how busy and how responsive the worker has been. */
