@@ -9,12 +9,17 @@ import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.plan.stage.Stager;
 import dev.daybreak.plan.stage.Step;
 import dev.daybreak.plan.stage.TableUse;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
 /** Offers a query a shared exchange for each of its scans, as if other jobs had asked for them. */
-record SharingStager(Stager stager) implements Stager {
+record SharingStager(Stager stager, int earlierReaders) implements Stager {
+  SharingStager(Stager stager) {
+    this(stager, 0);
+  }
+
   @Override
   public Remainder start(Query query) {
     return stager.start(query);
@@ -25,9 +30,11 @@ record SharingStager(Stager stager) implements Stager {
       Query query, Remainder remainder, Map<Integer, StageSummary> complete, PoolShape pool) {
     List<SharedExchange> offered =
         remainder.shared().uses().stream().map(use -> exchange(use, pool)).toList();
+    Map<String, Integer> turns = new HashMap<>();
+    offered.forEach(exchange -> turns.put(exchange.table(), earlierReaders));
     return stager.advance(
         query,
-        remainder.nextStage() == 0 ? remainder.offering(offered, null) : remainder,
+        remainder.nextStage() == 0 ? remainder.offering(offered, null) : remainder.withTurns(turns),
         complete,
         pool);
   }

@@ -108,9 +108,12 @@ abstract class StagedQueries {
 
   /** Runs a query and checks its answer, with every scan shared or with none. */
   static Run runRecorded(String sql, Sizing sizing, int workers, boolean shared) {
+    Stager plain = new AdaptiveStager(sizing);
+    return runRecorded(sql, sizing, workers, shared ? new SharingStager(plain) : plain);
+  }
+
+  static Run runRecorded(String sql, Sizing sizing, int workers, Stager real) {
     var run = new Run(new ArrayList<>(), new ArrayList<>(), new HashMap<>());
-    Stager real =
-        shared ? new SharingStager(new AdaptiveStager(sizing)) : new AdaptiveStager(sizing);
     Stager recording =
         new Stager() {
           @Override

@@ -60,6 +60,7 @@ final class SharedExchanges {
     final Deque<Candidate> seen = new ArrayDeque<>();
 
     boolean withdrawn;
+    int readersEver;
   }
 
   private final Supplier<@Nullable PoolShape> pool;
@@ -93,7 +94,9 @@ final class SharedExchanges {
     lastArrivalMicros = nowMicros;
     for (TableUse use : plan.uses()) {
       Table table = tables.computeIfAbsent(use.table(), _ -> new Table());
-      table.jobs.put(job, new Reader(team, plan));
+      if (table.jobs.put(job, new Reader(team, plan)) == null) {
+        plan.setTurn(use.table(), table.readersEver++);
+      }
       table.seen.addLast(new Candidate(job, team, use));
       if (table.seen.size() > MAX_SCANS_SEEN) {
         table.seen.removeFirst();

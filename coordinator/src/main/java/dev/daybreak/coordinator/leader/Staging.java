@@ -58,6 +58,9 @@ final class Staging {
   private final Map<Integer, StageProfile> inherited;
   private final Map<Integer, String> sharedDigests = new HashMap<>();
 
+  /** See {@link Sharing#turns}. */
+  private final Map<String, Integer> turns = new HashMap<>();
+
   /** No exchange makes it start over twice. */
   private final Set<SharedExchange> everOffered = new HashSet<>();
 
@@ -224,6 +227,10 @@ final class Staging {
     return sharedDigests.containsKey(stage);
   }
 
+  void setTurn(String table, int earlierReaders) {
+    turns.put(table, earlierReaders);
+  }
+
   /** Starts the query over to read the exchange, unless it has had that offer. */
   boolean offer(SharedExchange exchange) {
     if (alone || layout != null || !everOffered.add(exchange)) {
@@ -303,7 +310,7 @@ final class Staging {
         job,
         team,
         query,
-        before,
+        before == null ? null : before.withTurns(Map.copyOf(turns)),
         offering,
         new TreeMap<>(complete),
         pool,

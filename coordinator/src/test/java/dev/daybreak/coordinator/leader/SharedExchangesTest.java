@@ -49,6 +49,16 @@ class SharedExchangesTest {
   }
 
   @Test
+  void eachTableCountsItsOwnReadersForThePlanner() {
+    submit("ann", "large", "a");
+    submit("bob", "small", "a");
+    var next =
+        submit("cy", "large", "a").advance("cy", new PoolShape(1, 1, 1), List::of, List.of());
+
+    assertThat(next.remainder().shared().turns()).isEqualTo(Map.of("large 0 schema", 1));
+  }
+
+  @Test
   void anotherScanOfThatTableDoesNot() {
     share("large");
     endNight();

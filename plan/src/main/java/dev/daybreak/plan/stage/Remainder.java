@@ -53,6 +53,15 @@ public record Remainder(
         outputBytes);
   }
 
+  /** This, with those {@link Sharing#turns}. */
+  public Remainder withTurns(Map<String, Integer> turns) {
+    Sharing told =
+        sharing == null
+            ? null
+            : new Sharing(sharing.uses(), sharing.offered(), sharing.stages(), turns);
+    return new Remainder(node, inputs, costMicros, nextStage, nextId, told, outputBytes);
+  }
+
   /** This, with no stage numbered below that id from now on. */
   public Remainder from(int stage) {
     return new Remainder(

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 
 /**
@@ -53,10 +52,12 @@ public final class SharedStages {
 
   private final Cutter cutter;
   private final long laneRows;
+  private final Map<String, Integer> turns;
 
   public SharedStages(Cutter cutter) {
     this.cutter = cutter;
     laneRows = cutter.sizing().laneRows();
+    turns = Objects.requireNonNullElse(cutter.sharing().turns(), Map.of());
   }
 
   /** The tree after every cut of a shared stage that can be made now. */
@@ -64,8 +65,7 @@ public final class SharedStages {
     Sharing sharing = cutter.sharing();
     if (!sharing.stages().isEmpty()) {
       return Nodes.rewrite(
-          root,
-          node -> node instanceof Node.Read read && isScattered(read) ? gather(read, root) : node);
+          root, node -> node instanceof Node.Read read && isScattered(read) ? gather(read) : node);
     }
     if (sharing.offered().isEmpty()) {
       return root;
@@ -124,7 +124,7 @@ public final class SharedStages {
                 table.rows() / (laneRows * MAX_LANES_PER_BUCKET)));
     var byKey = new Sink.Hash(keyAmong(own, exchange), buckets);
     Sink sink =
-        replicaFor(scan, exchange, table).count() == 1
+        replicaFor(exchange, table).count() == 1
             ? OwnedExchanges.among(workers(exchange, table), byKey)
             : byKey;
     double micros = cutter.costs().micros(rows, sink);
@@ -145,7 +145,7 @@ public final class SharedStages {
     return Nodes.select(Nodes.filter(read, scan.filters()), scan.outputs());
   }
 
-  private Node gather(Node.Read scattered, Node query) {
+  private Node gather(Node.Read scattered) {
     Sharing.Source source =
         Objects.requireNonNull(cutter.sharing().stages().get(scattered.stage()));
     Node.Scan rows = source.rows();
@@ -155,8 +155,7 @@ public final class SharedStages {
     // A join has no more splits than its coarser side has buckets, however large the other is.
     long forJoins = Math.min(exchange.pool().slots(), total * MAX_BUCKETS_PER_LANE / laneRows);
     int buckets = Math.max(bucketRows.length, buckets(Math.max(total / laneRows, forJoins)));
-    Replica replica =
-        besideLarger(replicaFor(query, exchange, cutter.estimator().table(rows)), rows);
+    Replica replica = besideLarger(replicaFor(exchange, cutter.estimator().table(rows)), rows);
     long hotRows =
         Math.max(
             laneRows * LANES_PER_SCAN, HOT_SHARES * total / Math.max(1, exchange.pool().slots()));
@@ -210,9 +209,9 @@ public final class SharedStages {
   /**
    * Readers run where the rows lie. Were a small table spread over half of a large pool, so would
    * each of them be, and its exchanges would be mostly requests. Such a table is gathered several
-   * times, each on no more workers than a reader has work for.
+   * times, each on no more workers than a reader has work for. Readers take the replicas in turn.
    */
-  private Replica replicaFor(Node query, SharedExchange exchange, PinnedTable table) {
+  private Replica replicaFor(SharedExchange exchange, PinnedTable table) {
     int workers = workers(exchange, table);
     double readerMicros = READER_MICROS_PER_ROW * (double) table.rows();
     long fewest =
@@ -227,7 +226,15 @@ public final class SharedStages {
     // All readers become ready at once, so the replicas take the whole pool between them.
     int owners = (int) (workers / (workers / fewest));
     int count = exchange.pool().workers() / owners;
-    return new Replica(Math.floorMod(fingerprint(query), count), count, owners);
+    return new Replica(turn() % count, count, owners);
+  }
+
+  /** That of the job's largest table counts for all, so that replicas which it joins lie alike. */
+  private int turn() {
+    return cutter.sharing().stages().values().stream()
+        .max(Comparator.comparingLong(source -> cutter.estimator().table(source.rows()).rows()))
+        .map(largest -> turns.get(largest.exchange().table()))
+        .orElse(0);
   }
 
   /**
@@ -237,17 +244,10 @@ public final class SharedStages {
   private Replica besideLarger(Replica own, Node.Scan rows) {
     return cutter.sharing().stages().values().stream()
         .filter(other -> own.count() > 1 && !other.rows().equals(rows))
-        .map(other -> replicaFor(rows, other.exchange(), cutter.estimator().table(other.rows())))
+        .map(other -> replicaFor(other.exchange(), cutter.estimator().table(other.rows())))
         .filter(other -> other.count() == 1 && other.owners() > own.owners())
         .max(Comparator.comparingInt(Replica::owners))
         .orElse(own);
-  }
-
-  /** A number that differs between most queries, and is the same on every leader. */
-  private static int fingerprint(Node query) {
-    var filters =
-        Nodes.find(query, Node.Filter.class).stream().map(Node.Filter::conjuncts).toList();
-    return new SplittableRandom((query.outputs() + " " + filters).hashCode()).nextInt();
   }
 
   /** Large tables all have the whole pool, and the same owners, so joins of them move nothing. */

@@ -64,10 +64,12 @@ final class SplitLayout {
             .sum();
     double work = PoolShape.work(micros, bytes);
     PoolShape part = sizing.partOf(cutter.pool(), work);
+    int producers = shared.stream().mapToInt(read -> cutter.input(read).splits()).sum();
     // The stages that it reads are taken to have been about as wide as it is.
-    int holders =
-        Math.min(
-            shared.stream().mapToInt(read -> cutter.input(read).splits()).sum(), part.workers());
+    int holders = Math.min(producers, part.workers());
+    // Those that ran in place may lie on the whole pool. Splits long enough for all of it would
+    // save the most requests, and delay a job on an idle pool, so they go half of the way.
+    double asked = Math.sqrt((double) holders * Math.min(producers, cutter.pool().workers()));
     double slotShare = micros / Math.max(1, part.slots());
     double heldBytes = bytes / Math.max(1, holders);
     // What a holder has of a large input is on its disk.
@@ -83,7 +85,7 @@ final class SplitLayout {
         Math.clamp(
             Math.max(
                 Math.max(Math.min(slotShare / SPLITS_PER_SLOT, toFitMemory), forLongReads),
-                holders * sizing.microsPerHolder() * micros / Math.max(1, work)),
+                asked * sizing.microsPerHolder() * micros / Math.max(1, work)),
             sizing.minSplitMicros(),
             sizing.maxSplitMicros());
     return Math.max(1, rows * splitMicros / Math.max(micros, splitMicros));
