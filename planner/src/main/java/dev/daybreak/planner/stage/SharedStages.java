@@ -44,8 +44,12 @@ public final class SharedStages {
   /** A bucket is cut among gatherers once it has this many slots' shares of the rows. */
   private static final int HOT_SHARES = 2;
 
-  /** A table of which each worker would hold more is too dear to gather twice. */
-  private static final int MAX_LANES_PER_OWNER_OF_REPLICA = 16;
+  /**
+   * A table of which each worker would hold more is too dear to gather twice. The property is for a
+   * race on a large pool, where 32 halves the requests of a middling table's readers.
+   */
+  private static final int MAX_LANES_PER_OWNER_OF_REPLICA =
+      Integer.getInteger("daybreak.replicaLanes", 16);
 
   /** What a job is taken to spend on a row in the stage that reads it. */
   private static final double READER_MICROS_PER_ROW = 0.05;
