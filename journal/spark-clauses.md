@@ -42,7 +42,7 @@ A hundred levels of one row took 7 s on a busy local pool. A tree of 4 million r
 ## What parses
 
 Of the 552 statements in `hql/` of wikimedia/analytics-refinery, with their variables filled from their usage comments or with stand-ins, 551 parse. The other lacks a comma.
-Of those, 223 were then refused by name: 163 for tables over files or in text formats, and 60 for `INSERT OVERWRITE DIRECTORY`. Another 63 need Java code or a view over files.
+Of those, 232 are refused by name. Nearly all of 169 declare a table over files at a `LOCATION`, which is done once and not every night. Another 47 load Java code, and 16 define a view over files.
 
 All 25 scripts of a trial night parse. Their 33 queries ran on a local pool of two workers, with each `CREATE TABLE AS` as a job with an Iceberg output.
 The 13 scripts that need no other change of a table gave Spark's names, types and rows.

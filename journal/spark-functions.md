@@ -67,7 +67,7 @@ Spark 4.1.4's jars have 1,108 example queries for scalar, aggregate and window f
 ## Nested files, fuzzing and sizes
 
 - Forty random columns, up to four deep and with 127 leaves, were read rightly from six files: two each of pyarrow, DuckDB and Spark, one of those in Hive's old layout.
-  The three read Daybreak's copy rightly. No file came from Hive itself.
+  The three read Daybreak's copy rightly. A file of nine columns from the writer of Hive 2.3.9 was read rightly too, and is in `HiveFilesTest`.
 - Four minutes of `storage/fuzz`, whose seeds have nested columns, tried 38,905 inputs and found nothing.
 - A long run of `DamagedScriptsTest` stopped after 44 s on a bad `timeZone` option, which now has a clear error.
 - On workers of 2 GB, arrays of a million elements were stored, sorted, reduced, joined and exploded, in at most 9 s a script.

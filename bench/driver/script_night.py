@@ -2,7 +2,7 @@
 
 The engines take turns on the cores that this process may use, so pin it with taskset. In each turn a new
 cluster runs all scripts at once as a first night and as a second, and then each alone. Both read and write
-local files. At the end Spark compares the tables that they left.
+local files. At the end Spark compares the tables that they left. Where they differ, Spark without Comet decides.
 """
 
 import argparse
@@ -202,13 +202,23 @@ def print_table(runs: list[Json]) -> None:
         print(f"| {what} | {ours:.2f} | {our_cpu:.1f} | {theirs:.2f} | {their_cpu:.1f} | {theirs / ours:.1f} |")
 
 
-def check_tables(options: argparse.Namespace) -> None:
+def check_tables(options: argparse.Namespace, scripts: list[Script]) -> None:
     comet = Comet(options)
     with comet.running():
         ours, theirs = (comet.ask({"schema": f"{options.folder}/{e}/warehouse/out"}) for e in ("daybreak", "comet"))
-    if differing := sorted(name for name in ours | theirs if ours.get(name) != theirs.get(name)):
-        raise Failure(f"These tables differ: {', '.join(differing)}.")
-    print(f"All {len(theirs)} tables agree.")
+    differing = sorted(name for name in ours | theirs if ours.get(name) != theirs.get(name))
+    if not differing:
+        print(f"All {len(theirs)} tables agree.")
+        return
+    changed = {"folder": options.folder / "plain", "conf": [*options.conf, "spark.comet.enabled=false"]}
+    plain = Comet(argparse.Namespace(**vars(options) | changed))
+    with plain.running():
+        plain.clear()
+        plain.run([script for script in scripts if any(name in script.file.read_text() for name in differing)])
+        right = plain.ask({"schema": f"{plain.folder}/warehouse/out"})
+    if wrong := [name for name in differing if ours.get(name) != right.get(name)]:
+        raise Failure(f"These tables differ from Spark's: {', '.join(wrong)}.")
+    print(f"Comet differs in {', '.join(differing)}. There Daybreak agrees with Spark, and elsewhere with Comet.")
 
 
 def main() -> None:
@@ -244,7 +254,7 @@ def main() -> None:
                     print(json.dumps(runs[-1]), flush=True)
     if not options.only:
         print_table(runs)
-        check_tables(options)
+        check_tables(options, scripts)
 
 
 if __name__ == "__main__":

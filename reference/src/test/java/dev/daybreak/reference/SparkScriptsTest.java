@@ -8,12 +8,16 @@ import com.google.common.collect.Lists;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Select;
+import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.sql.scalar.Dialect;
 import dev.daybreak.sql.scalar.spark.SparkDialect;
+import dev.daybreak.sql.syntax.CatalogStatement;
 import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,6 +72,45 @@ class SparkScriptsTest {
   void qualifyFiltersByAWindow() throws IOException {
     assertThat(answer("SELECT id, rank() OVER (ORDER BY id DESC) r FROM range(3) QUALIFY r = 1"))
         .isEqualTo("id,r | bigint,int | [2,1]");
+  }
+
+  @Test
+  void aStoredNegativeZeroKeepsItsSignInText() throws IOException {
+    Path file = Files.writeString(folder.resolve("t.json"), "{\"x\": -0.0e0}\n");
+    Path output = folder.resolve("out.csv");
+    Reference.run(
+        "SELECT string(double(x)) AS v FROM t",
+        Map.of("t", TableSpec.of(file.toString())),
+        output.toString(),
+        ObjectStores.fromEnvironment(),
+        TestTable.options().withEnvironment(ENVIRONMENT));
+    KnownIssue.shows(
+        "stored-negative-zero", "0\\.0", () -> assertThat(output).hasContent("v\n-0.0"));
+  }
+
+  @Test
+  void hivesLongSpellingOfParquetDefinesATableButNotOverFiles() {
+    String table =
+        "CREATE TABLE a.t (n INT) ROW FORMAT SERDE '%1$s.serde.ParquetHiveSerDe' STORED AS INPUTFORMAT '%1$s.MapredParquetInputFormat' OUTPUTFORMAT '%1$s.MapredParquetOutputFormat'"
+            .formatted("org.apache.hadoop.hive.ql.io.parquet");
+    assertThat(new StatementText(table, 1, 1).parse(Language.SPARK, Map.of()))
+        .isInstanceOf(CatalogStatement.class);
+    assertThatThrownBy(
+            () -> new StatementText(table + " LOCATION '/t'", 1, 1).parse(Language.SPARK, Map.of()))
+        .hasMessageContaining("over files");
+  }
+
+  @Test
+  void aStatementThatNeedsAScriptSaysSo() {
+    assertThatThrownBy(() -> answer("EXECUTE IMMEDIATE 'SELECT 1'"))
+        .hasMessageContaining("needs a script");
+    assertThatThrownBy(
+            () ->
+                SqlCompiler.compile(
+                    "MERGE INTO a.t USING a.s ON true WHEN MATCHED THEN DELETE",
+                    Map.of(),
+                    Environment.at(Instant.EPOCH)))
+        .hasMessageContaining("cannot be explained");
   }
 
   private void check(String given, String script, String expected) throws IOException {

@@ -74,7 +74,7 @@ final class CsvRows {
     }
   }
 
-  private static Object value(Type type, String text, DocumentOptions options, ZoneId zone) {
+  static Object value(Type type, String text, DocumentOptions options, ZoneId zone) {
     return switch (type.kind()) {
       case VARCHAR, BINARY -> text;
       case BOOLEAN -> {

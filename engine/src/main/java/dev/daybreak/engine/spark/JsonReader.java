@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -31,6 +32,23 @@ final class JsonReader implements SparkKernels.Body {
   /** About what a value costs until it is encoded. */
   private static final int BYTES_PER_VALUE = 8;
 
+  /** By the name of its option, each leniency that a call may turn on or off. */
+  private static final Map<String, JsonReadFeature> LENIENCIES =
+      Map.of(
+          "allowcomments",
+          JsonReadFeature.ALLOW_JAVA_COMMENTS,
+          "allowunquotedfieldnames",
+          JsonReadFeature.ALLOW_UNQUOTED_PROPERTY_NAMES,
+          "allowsinglequotes",
+          JsonReadFeature.ALLOW_SINGLE_QUOTES,
+          "allownumericleadingzeros",
+          JsonReadFeature.ALLOW_LEADING_ZEROS_FOR_NUMBERS,
+          "allowbackslashescapinganycharacter",
+          JsonReadFeature.ALLOW_BACKSLASH_ESCAPING_ANY_CHARACTER,
+          "allowunquotedcontrolchars",
+          JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS);
+
+  private @Nullable JsonFactory parsers;
   private long values;
   private boolean malformed;
 
@@ -56,7 +74,15 @@ final class JsonReader implements SparkKernels.Body {
 
   private @Nullable Object parse(Args args) {
     Type type = args.resultType();
-    try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), args.text(0))) {
+    if (parsers == null) {
+      var builder = JSON.rebuild();
+      LENIENCIES.forEach(
+          (name, feature) ->
+              builder.configure(
+                  feature, DocumentOptions.of(args, 2).flag(name, JSON.isEnabled(feature))));
+      parsers = builder.build();
+    }
+    try (JsonParser parser = parsers.createParser(ObjectReadContext.empty(), args.text(0))) {
       if (parser.nextToken() == null) {
         return null;
       }

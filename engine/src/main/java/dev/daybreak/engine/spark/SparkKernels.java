@@ -54,6 +54,7 @@ public final class SparkKernels {
     defineWithState("to_json", JsonPrinter::new);
     defineWithState("from_json", JsonReader::new);
     define("json_part", new JsonPart());
+    defineWithState("from_xml", XmlReader::new);
     defineWithState("xpath", XmlPaths::new);
   }
 

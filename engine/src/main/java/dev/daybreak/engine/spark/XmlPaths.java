@@ -73,8 +73,19 @@ final class XmlPaths implements SparkKernels.Body {
             ? (texts.isEmpty() ? "" : texts.getFirst())
             : plain.takesElements() ? Arrays.asList(new String[texts.size()]) : texts;
       }
-      return evaluate(path.general, parser.parse(new InputSource(new StringReader(xml))), type);
-    } catch (SAXException | IOException | XPathExpressionException e) {
+      return evaluate(path.general, parse(args), type);
+    } catch (XPathExpressionException e) {
+      throw new Rejected(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** The document in a call's first argument. */
+  Document parse(Args args) {
+    String xml = args.text(0);
+    args.requireRoom((long) BYTES_PER_CHAR * xml.length());
+    try {
+      return parser.parse(new InputSource(new StringReader(xml)));
+    } catch (SAXException | IOException e) {
       throw new Rejected(String.valueOf(e.getMessage()));
     }
   }

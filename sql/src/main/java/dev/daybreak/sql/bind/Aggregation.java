@@ -128,22 +128,31 @@ final class Aggregation {
       }
 
       @Override
+      public Expr sumUpTo(List<Ordering> order, Expr value) {
+        requireAllRows();
+        return ranks.add(
+            Windows.Request.of(AggregateFunction.SUM, List.of(value)),
+            new Windows.Spec(
+                List.of(), order, order.isEmpty() ? Windows.WHOLE_PARTITION : Windows.UP_TO_PEERS),
+            Accumulator.resultType(AggregateFunction.SUM, List.of(value)));
+      }
+
+      @Override
       public Expr meanOfGroup(Expr value) {
         Expr count = countAmong(List.of(), value);
-        return Arithmetic.divide(
-            ranks.add(
-                Windows.Request.of(AggregateFunction.SUM, List.of(value)),
-                new Windows.Spec(List.of(), List.of(), Windows.WHOLE_PARTITION),
-                Type.DOUBLE),
-            count);
+        return Arithmetic.divide(sumUpTo(List.of(), value), count);
       }
 
       private Expr overGroup(Windows.Request request, Windows.Spec spec) {
+        requireAllRows();
+        return ranks.add(request, spec, Type.BIGINT);
+      }
+
+      private void requireAllRows() {
         if (distinct) {
           throw new JobException(
               ErrorCode.NOT_SUPPORTED, "DISTINCT is not supported in this aggregate.");
         }
-        return ranks.add(request, spec, Type.BIGINT);
       }
     };
   }
@@ -154,7 +163,11 @@ final class Aggregation {
         .forEach(
             (result, kernel) ->
                 calls.put(result, new Request(kernel.function(), kernel.args(), false)));
-    List<Symbol> keyColumns = rows.compute(written.values());
+    List<Symbol> keyColumns =
+        rows.compute(
+            context.spark
+                ? written.values().stream().map(SortedMaps::in).toList()
+                : written.values());
     Input input =
         sets.size() == 1
             ? new Input(keyColumns, UnaryOperator.identity(), List.of())

@@ -309,10 +309,16 @@ final class ExprBinder {
         && scope.matching(name).isEmpty()) {
       return invoke(Invocation.function(name.at(), "grouping_id", List.of()));
     }
-    return scope.withFields(name, start -> aliases.containsKey(Names.fold(start.toString())))
-            instanceof Member field
+    return scope.withFields(name, this::isAliasOrVariable) instanceof Member field
         ? bind(field)
         : column(name);
+  }
+
+  private boolean isAliasOrVariable(Name name) {
+    String folded = Names.fold(name.toString());
+    return aliases.containsKey(folded)
+        || (scope.names(true).noneMatch(column -> Names.fold(column).startsWith(folded + "."))
+            && context.session.variable(folded, context).isPresent());
   }
 
   Expr sortKey(Expr value) {
@@ -395,6 +401,10 @@ final class ExprBinder {
       case Text string -> string(string);
       case Invocation call -> call(call);
       case Cast cast when context.spark && cast.literal() -> sparkLiteral(cast);
+      case Cast cast when context.spark && cast.isToMonths() ->
+          context.dialect.call(
+              cast.type().toString().endsWith("YEAR") ? "cast to years" : "cast to months",
+              List.of(bind(cast.value())));
       case Cast cast when context.spark || !(cast.type() instanceof TypeName.Simple) ->
           context.dialect.cast(
               cast.lenient() ? Function.TRY_CAST : Function.CAST,

@@ -77,6 +77,8 @@ final class Shapes {
             case Text text -> number("'" + text.value());
             case Numeral number -> number(context.dialect.number(number.written()));
             case Constant _, Subquery _, Exists _ -> number(node);
+            case Cast cast when context.spark && cast.isToMonths() ->
+                ofParts(cast.type(), List.of(cast.value()));
             case Cast cast ->
                 ofParts(List.of(cast.lenient(), typeOf(cast.type())), List.of(cast.value()));
             case Case choice ->

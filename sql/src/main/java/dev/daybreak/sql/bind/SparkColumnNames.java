@@ -258,7 +258,7 @@ final class SparkColumnNames {
               .formatted(
                   cast.lenient() ? "TRY_CAST" : "CAST",
                   print(cast.value()),
-                  printType(dialect.type(cast.type())));
+                  cast.isToMonths() ? cast.type() : printType(dialect.type(cast.type())));
       case Member member -> print(member.owner()) + "." + member.name();
       case Aliased item -> print(item.value()) + " AS " + item.name();
       case AliasedColumns item -> print(item.generator());
@@ -360,7 +360,12 @@ final class SparkColumnNames {
                     !(arg instanceof Text
                         && name.matches("listagg|string_agg")
                         && startTogether(arg, call)))
-            .map(this::print)
+            .map(
+                arg ->
+                    print(
+                        call.args().size() == 1 && arg instanceof NamedArgument only
+                            ? only.value()
+                            : arg))
             .toList();
     String within =
         call.order().isEmpty()

@@ -27,6 +27,7 @@ import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Ordering;
 import dev.daybreak.sql.scalar.Timestamps;
 import dev.daybreak.sql.scalar.Unrounded;
+import dev.daybreak.sql.scalar.spark.FrameAggregates;
 import dev.daybreak.sql.scalar.spark.SparkDialect;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Name;
@@ -47,6 +48,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the calls with OVER of one SELECT. */
@@ -161,6 +163,16 @@ final class WindowBinder {
           Exprs.FALSE,
           Exprs.TRUE);
     }
+    if (exprs.context.dialect instanceof SparkDialect spark
+        && FrameAggregates.NAMES.contains(call.name())
+        && !args.isEmpty()
+        && !call.distinct()
+        && !(Aggregates.isDistinct(call) ? startsWithPartition(spec.frame()) : isWhole(spec))) {
+      Expr list =
+          aggregate(call.with("collect_list", call.args()), args.subList(0, 1), filter, spec);
+      return FrameAggregates.call(
+          spark, call.name(), Nodes.concat(List.of(list), args.subList(1, args.size())));
+    }
     boolean isEnd = call.name().equals("first") || call.name().equals("last");
     if (isEnd && filter == null && call.order().isEmpty()) {
       WindowFunction end =
@@ -177,6 +189,11 @@ final class WindowBinder {
             : order(call.order());
     return exprs.context.dialect.aggregate(
         call.name(), args, order, filter, new Frames(spec, call));
+  }
+
+  private static boolean isWhole(Windows.Spec spec) {
+    return spec.frame().equals(Windows.WHOLE_PARTITION)
+        || (spec.order().isEmpty() && !spec.frame().rows());
   }
 
   /** Whether a frame is its whole partition, or a RANGE from the start. */
@@ -303,8 +320,21 @@ final class WindowBinder {
     if (frame == null) {
       return new Windows.Spec(partition, order, Windows.UP_TO_PEERS);
     }
-    WindowCall.Bound start = bound(frame.start(), frame.rows(), order);
-    WindowCall.Bound end = bound(frame.end(), frame.rows(), order);
+    boolean months =
+        exprs.context.spark
+            && !frame.rows()
+            && order.size() == 1
+            && Stream.of(frame.start(), frame.end())
+                .anyMatch(
+                    bound ->
+                        bound.offset() != null
+                            && Intervals.hasMonths(exprs.bindOperand(bound.offset())));
+    if (months) {
+      order.replaceAll(
+          key -> key.by(MonthFrames.key(key.value(), (SparkDialect) exprs.context.dialect)));
+    }
+    WindowCall.Bound start = bound(frame.start(), frame.rows(), months, order);
+    WindowCall.Bound end = bound(frame.end(), frame.rows(), months, order);
     if (start.side() == WindowCall.Side.UNBOUNDED_FOLLOWING
         || end.side() == WindowCall.Side.UNBOUNDED_PRECEDING
         || start.side().compareTo(end.side()) > 0) {
@@ -330,13 +360,14 @@ final class WindowBinder {
         : offset;
   }
 
-  private WindowCall.Bound bound(Window.Bound bound, boolean rows, List<Ordering> order) {
+  private WindowCall.Bound bound(
+      Window.Bound bound, boolean rows, boolean months, List<Ordering> order) {
     Expression written = bound.offset();
     if (written == null) {
       return new WindowCall.Bound(bound.side(), null);
     }
     Expr amount = exprs.bindOperand(written);
-    if (Intervals.hasMonths(amount)) {
+    if (!months && Intervals.hasMonths(amount)) {
       throw text.error(
           ErrorCode.NOT_SUPPORTED,
           written,
@@ -345,11 +376,13 @@ final class WindowBinder {
     Literal offset =
         rows
             ? Build.bigint(Literals.whole(amount, "A frame's offset"))
-            : rangeOffset(
-                order.size() == 1
-                    ? asSparkTakesIt(amount, order.getFirst().value().type())
-                    : amount,
-                order);
+            : months
+                ? MonthFrames.offset(amount)
+                : rangeOffset(
+                    order.size() == 1
+                        ? asSparkTakesIt(amount, order.getFirst().value().type())
+                        : amount,
+                    order);
     if (!(offset instanceof Literal.Exact exact && exact.value().signum() >= 0)
         && !(offset instanceof Literal.Real real && real.value() >= 0)) {
       throw text.error(ErrorCode.INVALID_ARGUMENT, written, "A frame's offset must be 0 or more.");
@@ -466,16 +499,21 @@ final class WindowBinder {
     }
 
     @Override
+    public Expr sumUpTo(List<Ordering> order, Expr value) {
+      return windows.add(
+          Windows.Request.of(AggregateFunction.SUM, List.of(value)),
+          new Windows.Spec(wholePartition(), order, Windows.UP_TO_PEERS),
+          Accumulator.resultType(AggregateFunction.SUM, List.of(value)));
+    }
+
+    @Override
     public Expr meanOfGroup(Expr value) {
       Expr count = countAmong(List.of(), value);
       return Arithmetic.divide(aggregate(AggregateFunction.SUM, List.of(value)), count);
     }
 
     private List<Expr> wholePartition() {
-      boolean whole =
-          spec.frame().equals(Windows.WHOLE_PARTITION)
-              || (spec.order().isEmpty() && !spec.frame().rows());
-      if (!whole || call.distinct()) {
+      if (!isWhole(spec) || call.distinct()) {
         throw new JobException(
             ErrorCode.NOT_SUPPORTED,
             call.name() + " is supported over whole partitions only, and without DISTINCT.");

@@ -28,6 +28,9 @@ public interface Accumulator {
   /** For each row, how many values are not null among its group's rows that have the same keys. */
   Expr countAmong(List<Expr> keys, Expr value);
 
+  /** For each row, the sum over its group's rows that do not come after it in this order. */
+  Expr sumUpTo(List<Ordering> order, Expr value);
+
   /** For each row, the mean of a DOUBLE over its group's rows. */
   Expr meanOfGroup(Expr value);
 

@@ -37,6 +37,9 @@ public final class Advice {
           rule(
               "tablesample|using sample",
               "Sampling is refused: a job must give the same answer on every run. Filter on the key, as in id % 100 = 0"),
+          rule(
+              "execute immediate",
+              "EXECUTE IMMEDIATE needs a script in Spark's dialect. Give --dialect spark, and no output"),
           rule("select top", "Write LIMIT after the query, in place of TOP"),
           rule(
               "with ties",

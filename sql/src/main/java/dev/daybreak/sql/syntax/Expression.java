@@ -79,7 +79,12 @@ public sealed interface Expression extends GroupingItem
 
   /** TRY_CAST is the lenient one, and {@code DATE '2026-01-31'} is a literal. */
   record Cast(Position at, Expression value, TypeName type, boolean lenient, boolean literal)
-      implements Expression {}
+      implements Expression {
+    /** Whether it gives one of Spark's intervals of months, which have no type. */
+    public boolean isToMonths() {
+      return !lenient && type.toString().matches("INTERVAL (YEAR|(YEAR TO )?MONTH)");
+    }
+  }
 
   /** Its subject stands between CASE and the first WHEN. */
   record Case(

@@ -49,8 +49,15 @@ public final class Parser {
         return query;
       }
     }
+    boolean changes =
+        first
+            .getText()
+            .matches("(?i)with|insert|update|delete|merge|create|drop|alter|truncate|call");
     throw text.malformed(
-        Position.of(first), "A job is one SELECT query." + Advice.forSyntaxError(tokens, first));
+        Position.of(first),
+        changes
+            ? "A job with an output is one SELECT query. This statement" + Script.NEEDS_SCRIPT
+            : "A job is one SELECT query." + Advice.forSyntaxError(tokens, first));
   }
 
   /** The statements of a script. */

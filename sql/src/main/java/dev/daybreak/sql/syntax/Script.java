@@ -18,6 +18,9 @@ import java.util.Map;
 public record Script(
     Origin origin, List<Definition> defined, Map<String, Literal> variables, Query query)
     implements Syntax {
+  static final String NEEDS_SCRIPT =
+      " cannot be explained, or given an output. Submit it with no output. `daybreak explain ID` then shows the plan of a statement's job.";
+
   /** A view, a function or a variable, and where it was written. */
   public record Definition(Origin origin, Statement.Temporary statement) {}
 
@@ -30,11 +33,7 @@ public record Script(
   }
 
   private static SqlException needsScript(SqlText text, Statement statement, String what) {
-    return text.error(
-        ErrorCode.NOT_SUPPORTED,
-        statement,
-        what
-            + " cannot be explained, or given an output. Submit it with no output. `daybreak explain ID` then shows the plan of a statement's job.");
+    return text.error(ErrorCode.NOT_SUPPORTED, statement, what + NEEDS_SCRIPT);
   }
 
   /** The text of a job that has an output. The zone holds until the text sets another. */

@@ -24,34 +24,35 @@ public record SparkSettings(boolean ansi, ZoneId zone, boolean lastKeyWins) {
           "spark\\.sql\\.((adaptive|cbo|codegen|exchange|inMemoryColumnarStorage|join|objectHashAggregate|optimizer|shuffle|statistics|ui|windowExec)\\..*"
               + "|autoBroadcastJoinThreshold|broadcastTimeout|constraintPropagation\\.enabled|debug\\.maxToStringFields"
               + "|(execution|planChangeLog|sources\\.(bucketing|v2\\.bucketing))\\..*|hive\\.(convertMetastore.*|metastorePartitionPruning|manageFilesourcePartitions)"
+              + "|legacy\\.(createHiveTableByDefault|allowNonEmptyLocationInCTAS)|catalogImplementation|warehouse\\.dir"
               + "|(csv|sources)\\.compression.*|pivotMaxValues|parquet\\.outputTimestampType|subexpressionElimination\\..*"
               + "|iceberg\\.(vectorization\\.enabled|planning\\.preserve-data-grouping|distribution-mode|compression-.*|advisory-partition-size)|parquet\\.writeLegacyFormat|maxPlanStringLength"
               + "|files\\.(maxPartitionBytes|maxRecordsPerFile|openCostInBytes|m..PartitionNum)"
               + "|(parquet|orc)\\.(compression\\.codec|enableVectorizedReader|filterPushdown))");
 
+  private static final Pattern WRITES_DATES =
+      Pattern.compile("spark\\.sql\\.(legacy\\.)?parquet\\.(datetime|int96)RebaseModeInWrite");
+
   /** By name, the value that Daybreak behaves by. */
   private static final Map<String, String> DEFAULTS =
-      Map.of(
-          "spark.sql.caseSensitive",
-          "false",
-          "spark.sql.crossJoin.enabled",
-          "true",
-          "spark.sql.decimalOperations.allowPrecisionLoss",
-          "true",
-          "spark.sql.groupByAliases",
-          "true",
-          "spark.sql.groupByOrdinal",
-          "true",
-          "spark.sql.legacy.timeParserPolicy",
-          "CORRECTED",
-          "spark.sql.legacy.sizeOfNull",
-          "true",
-          "spark.sql.parquet.mergeSchema",
-          "true",
-          "spark.sql.parser.escapedStringLiterals",
-          "false",
-          "spark.sql.variable.substitute",
-          "true");
+      Map.ofEntries(
+          Map.entry("spark.sql.ansi.doubleQuotedIdentifiers", "false"),
+          Map.entry("spark.sql.caseSensitive", "false"),
+          Map.entry("spark.sql.crossJoin.enabled", "true"),
+          Map.entry("spark.sql.cteRecursionLevelLimit", "100"),
+          Map.entry("spark.sql.decimalOperations.allowPrecisionLoss", "true"),
+          Map.entry("spark.sql.files.ignoreCorruptFiles", "false"),
+          Map.entry("spark.sql.files.ignoreMissingFiles", "false"),
+          Map.entry("spark.sql.groupByAliases", "true"),
+          Map.entry("spark.sql.groupByOrdinal", "true"),
+          Map.entry("spark.sql.jsonGenerator.ignoreNullFields", "true"),
+          Map.entry("spark.sql.legacy.sizeOfNull", "true"),
+          Map.entry("spark.sql.legacy.timeParserPolicy", "CORRECTED"),
+          Map.entry("spark.sql.orderByOrdinal", "true"),
+          Map.entry("spark.sql.parquet.mergeSchema", "true"),
+          Map.entry("spark.sql.parser.escapedStringLiterals", "false"),
+          Map.entry("spark.sql.parser.quotedRegexColumnNames", "false"),
+          Map.entry("spark.sql.variable.substitute", "true"));
 
   public SparkSettings(boolean ansi, ZoneId zone) {
     this(ansi, zone, false);
@@ -87,6 +88,7 @@ public record SparkSettings(boolean ansi, ZoneId zone, boolean lastKeyWins) {
     }
     if (MAY_CHANGE_ANSWERS.matcher(name).matches()
         && !value.equalsIgnoreCase(DEFAULTS.get(name))
+        && !(WRITES_DATES.matcher(name).matches() && value.equalsIgnoreCase("CORRECTED"))
         && !ONLY_TUNE.matcher(name).matches()) {
       throw new JobException(
           ErrorCode.NOT_SUPPORTED,

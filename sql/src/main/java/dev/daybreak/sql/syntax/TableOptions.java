@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the clauses that define a table, such as USING and PARTITIONED BY, and collects them. */
@@ -29,6 +30,10 @@ final class TableOptions {
   /** These keep any value as it is, so that an Iceberg table gives the same answers. */
   private static final Set<String> FORMATS =
       Set.of("iceberg", "parquet", "parquetfile", "orc", "avro", "delta", "hive");
+
+  /** How Hive's SHOW CREATE TABLE spells STORED AS PARQUET or ORC. */
+  private static final Pattern HIVE_CLASSES =
+      Pattern.compile("org\\.apache\\.hadoop\\.hive\\.ql\\.io\\.(parquet|orc)\\..*");
 
   private final Terminals terminals;
   private final QueryReader queries;
@@ -51,7 +56,13 @@ final class TableOptions {
   private void read(TableOptionContext rule) {
     Position at = Position.of(rule);
     if (rule.ROW() != null || rule.INPUTFORMAT() != null || rule.SERDEPROPERTIES() != null) {
-      throw terminals.text().unsupported(at, "A format of rows (every table is Iceberg)");
+      if (rule.DELIMITED() != null
+          || rule.SERDEPROPERTIES() != null
+          || !rule.string().stream()
+              .allMatch(name -> HIVE_CLASSES.matcher(terminals.string(name).value()).matches())) {
+        throw terminals.text().unsupported(at, "A format of rows (every table is Iceberg)");
+      }
+      format = "hive";
     } else if (rule.USING() != null || rule.STORED() != null) {
       format = Ascii.toLowerCase(rule.getStop().getText());
       if (!FORMATS.contains(format)) {

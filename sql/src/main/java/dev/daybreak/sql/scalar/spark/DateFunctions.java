@@ -93,8 +93,12 @@ final class DateFunctions {
     functions.define("make_date", "int int int", c -> c.own(c.ansi(), Type.DATE));
     functions.define(
         "make_timestamp,make_timestamp_ltz,try_make_timestamp,try_make_timestamp_ltz",
-        "int int int int int any string?",
-        c -> make(c, INSTANT, c.or(6, c.session().zoneName())));
+        "any*",
+        c ->
+            c.size() == 1 && c.type(0).equals(Type.DATE)
+                ? c.to(INSTANT, c.get(0))
+                : makeInstant(
+                    Signature.of("int int int int int any string?").bind(c.session(), c.args())));
     functions.define(
         "make_timestamp_ntz,try_make_timestamp_ntz",
         "int int int int int any",
@@ -265,6 +269,10 @@ final class DateFunctions {
         c.get(4),
         c.to(Type.decimal(16, 6), c.get(5)),
         zone);
+  }
+
+  private static Expr makeInstant(SparkCall c) {
+    return make(c, INSTANT, c.or(6, c.session().zoneName()));
   }
 
   private static Expr parse(SparkCall c, Type type) {

@@ -22,6 +22,8 @@ import java.util.function.Predicate;
 final class DocumentFunctions {
   private static final Type TEXTS = Type.array(Type.VARCHAR);
   private static final String READING = "mode|columnNameOfCorruptRecord";
+  private static final String LENIENCIES =
+      "allow(Comments|UnquotedFieldNames|SingleQuotes|NumericLeadingZeros|BackslashEscapingAnyCharacter|UnquotedControlChars)";
   private static final String CSV =
       "sep|delimiter|quote|escape|nullValue|ignore(Leading|Trailing)WhiteSpace";
 
@@ -38,6 +40,7 @@ final class DocumentFunctions {
         "string",
         c -> kernel(true, c.name(), Type.VARCHAR, Literal.of(c.args().constantText(0))));
     functions.define("from_csv", "string string any?", DocumentFunctions::fromCsv);
+    functions.define("from_xml", "string string any?", DocumentFunctions::fromXml);
     functions.define("to_csv", "any any?", DocumentFunctions::toCsv);
     functions.define(
         "parse_url,try_parse_url",
@@ -92,11 +95,27 @@ final class DocumentFunctions {
   private static Expr fromJson(SparkCall c) {
     Type type = schema(c);
     requireJson(c, type, Type.VARCHAR::equals);
-    return read(c, type, options(c, 2, READING + "|multiLine"));
+    return read(c, type, options(c, 2, READING + "|multiLine|" + LENIENCIES));
   }
 
   private static Expr fromCsv(SparkCall c) {
     return read(c, requireRow(c, schema(c)), options(c, 2, READING + "|" + CSV));
+  }
+
+  private static Expr fromXml(SparkCall c) {
+    Type type = schema(c);
+    if (type.kind() != Type.Kind.STRUCT
+        || SparkTypes.holds(
+            type,
+            part ->
+                part.equals(Type.BINARY)
+                    || (part.kind() == Type.Kind.ARRAY
+                        && part.element().kind() == Type.Kind.ARRAY))) {
+      throw c.unsupported("for " + SparkTypes.name(type));
+    }
+    requireJson(c, type, _ -> false);
+    Map<String, String> options = options(c, 2, "mode");
+    return kernel(true, c.name(), type, c.get(0), zone(c, options), packed(options));
   }
 
   private static Expr toCsv(SparkCall c) {
@@ -143,7 +162,7 @@ final class DocumentFunctions {
     if (options.entrySet().stream()
         .anyMatch(
             option ->
-                option.getKey().matches("ignore.*|quoteall")
+                option.getKey().matches("(allow|ignore).*|quoteall")
                     && !option.getValue().matches("(?i)true|false"))) {
       throw c.unsupported("with a flag that is neither true nor false");
     }

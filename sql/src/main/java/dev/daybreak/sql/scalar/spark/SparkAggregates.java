@@ -103,7 +103,10 @@ final class SparkAggregates {
         "count_if",
         "boolean",
         (c, rows) -> rows.shared("count", Build.onlyIf(c.get(0), Exprs.TRUE)));
-    define("approx_count_distinct", "any double?", SparkAggregates::estimateDistinct);
+    define(
+        "approx_count_distinct",
+        "any double?",
+        (c, rows) -> estimateDistinct(c, mark -> rows.shared("collect_set", mark.apply(c.get(0)))));
     define(
         "mode",
         "any? boolean?",
@@ -125,9 +128,11 @@ final class SparkAggregates {
     define("median", "double", (c, rows) -> rows.shared("median", c.get(0)));
     define(
         "percentile",
-        "double any",
+        "double any integer?",
         (c, rows) ->
-            quantiles(c, rows, fraction -> rows.shared("quantile_cont", c.get(0), fraction)));
+            c.size() == 3
+                ? weighted(c, rows)
+                : quantiles(c, rows, fraction -> rows.shared("quantile_cont", c.get(0), fraction)));
     define(
         "percentile_approx,approx_percentile",
         "any any integer?",
@@ -179,6 +184,11 @@ final class SparkAggregates {
       return Call.of(
           Function.REINTERPRET, Type.DAY_AND_TIME_INTERVAL, session.to(Type.BIGINT, between));
     }
+    if (args.size() == 1
+        && args.getFirst().type().zoned()
+        && name.matches("(try_)?(sum|avg)|mean")) {
+      return call(session, name, List.of(session.to(Type.DOUBLE, args.getFirst())), rows);
+    }
     Entry entry = Objects.requireNonNull(ENTRIES.get(name), name);
     return entry.definition.apply(entry.signature.bind(session, new Arguments(name, args)), rows);
   }
@@ -189,7 +199,9 @@ final class SparkAggregates {
     }
   }
 
-  private static Expr estimateDistinct(SparkCall c, Rows rows) {
+  /** Takes what collects a function of each value into an array. */
+  static Expr estimateDistinct(
+      SparkCall c, java.util.function.Function<UnaryOperator<Expr>, Expr> collect) {
     double error =
         Literals.constant(c.or(1, Build.real(0.05)), c.args().describe(1))
                 instanceof Literal.Real real
@@ -200,20 +212,21 @@ final class SparkAggregates {
       throw c.unsupported("with an error below 0.0004 or above 0.39");
     }
     Expr registerBits = Build.bigint((long) bits);
-    Expr mark =
-        Lambdas.let(
-            c.get(0),
-            value ->
-                Build.onlyIf(
-                    Build.isNotNull(value),
-                    SparkCall.kernel(
-                        false,
-                        "distinct mark",
-                        Type.INTEGER,
-                        c.call("xxhash64", value),
-                        registerBits)));
-    return SparkCall.kernel(
-        false, "distinct estimate", Type.BIGINT, rows.shared("collect_set", mark), registerBits);
+    Expr marks =
+        collect.apply(
+            each ->
+                Lambdas.let(
+                    each,
+                    value ->
+                        Build.onlyIf(
+                            Build.isNotNull(value),
+                            SparkCall.kernel(
+                                false,
+                                "distinct mark",
+                                Type.INTEGER,
+                                c.call("xxhash64", value),
+                                registerBits))));
+    return SparkCall.kernel(false, "distinct estimate", Type.BIGINT, marks, registerBits);
   }
 
   private static Expr sum(SparkCall c, Rows rows) {
@@ -364,19 +377,86 @@ final class SparkAggregates {
     return rows.group.aggregate(AggregateFunction.MIN, List.of(Build.onlyIf(isThere, value)));
   }
 
-  /** Of a value and a fraction, or a constant array of fractions. */
-  private static Expr quantiles(SparkCall c, Rows rows, UnaryOperator<Expr> ofConstant) {
-    UnaryOperator<Expr> quantile = fraction -> ofConstant.apply(Constants.fold(fraction));
-    if (!c.type(1).nested()) {
-      return quantile.apply(c.get(1));
-    }
-    long count = Literals.whole(c.call("array_size", c.get(1)), c.args().describe(1));
-    List<Expr> values =
-        LongStream.range(0, count)
-            .mapToObj(i -> quantile.apply(NestedExprs.element(c.get(1), Build.bigint(i))))
-            .toList();
+  /** Each value counts as often as the third argument says. */
+  private static Expr weighted(SparkCall c, Rows rows) {
+    Expr times =
+        Build.onlyIf(
+            Build.isNotNull(rows.counted(c.get(0))),
+            Build.unless(
+                c.call("<", c.get(2), SparkCall.ZERO),
+                "A frequency of percentile is negative.",
+                c.get(2)));
+    Expr value = Build.onlyIf(c.call(">", times, SparkCall.ZERO), c.get(0));
+    Expr total = c.to(Type.BIGINT, rows.group.sumUpTo(List.of(), times));
+    Expr soFar =
+        c.to(Type.BIGINT, rows.group.sumUpTo(List.of(new Ordering(value, false, false)), times));
+    Expr count = rows.group.aggregate(AggregateFunction.MAX, List.of(total));
     return Build.onlyIf(
-        c.call(">", rows.shared("count", c.get(0)), SparkCall.ZERO),
-        c.session().call("array", values));
+        c.call(">", count, SparkCall.ZERO),
+        forFractions(
+            c,
+            c.get(1),
+            fraction ->
+                between(
+                    c,
+                    count,
+                    fraction,
+                    place ->
+                        rows.group.aggregate(
+                            AggregateFunction.MIN,
+                            List.of(
+                                Build.onlyIf(c.call(">", soFar, place.apply(total)), value))))));
+  }
+
+  /**
+   * The point at a fraction of so many values.
+   *
+   * @param valueAt takes what gives a value's place, from 0, for a number of values
+   */
+  static Expr between(
+      SparkCall c,
+      Expr count,
+      Expr fraction,
+      java.util.function.Function<UnaryOperator<Expr>, Expr> valueAt) {
+    UnaryOperator<Expr> place = values -> c.call("*", c.call("-", values, SparkCall.ONE), fraction);
+    Expr share = c.call("%", place.apply(count), SparkCall.ONE);
+    return Lambdas.let(
+        valueAt.apply(values -> c.call("floor", place.apply(values))),
+        valueAt.apply(values -> c.call("ceil", place.apply(values))),
+        (low, high) ->
+            Build.ifElse(
+                c.call("=", low, high),
+                low,
+                Arithmetic.add(
+                    c.call("*", low, c.call("-", SparkCall.ONE, share)),
+                    c.call("*", high, share))));
+  }
+
+  private static Expr quantiles(SparkCall c, Rows rows, UnaryOperator<Expr> quantile) {
+    Expr found = forFractions(c, c.get(1), quantile);
+    return c.type(1).nested()
+        ? Build.onlyIf(c.call(">", rows.shared("count", c.get(0)), SparkCall.ZERO), found)
+        : found;
+  }
+
+  /** Takes a constant fraction, or an array of them. */
+  static Expr forFractions(SparkCall c, Expr fractions, UnaryOperator<Expr> ofConstant) {
+    UnaryOperator<Expr> quantile =
+        fraction ->
+            ofConstant.apply(
+                Build.real(
+                    Quantiles.fraction(
+                            new Arguments(c.name(), List.of(c.get(0), Constants.fold(fraction))))
+                        .doubleValue()));
+    if (!fractions.type().nested()) {
+      return quantile.apply(fractions);
+    }
+    long count = Literals.whole(c.call("array_size", fractions), c.args().describe(1));
+    return c.session()
+        .call(
+            "array",
+            LongStream.range(0, count)
+                .mapToObj(i -> quantile.apply(NestedExprs.element(fractions, Build.bigint(i))))
+                .toList());
   }
 }

@@ -106,6 +106,8 @@ final class TimeArithmetic {
                   c.session().local(c.get(2)));
           return quarters ? c.call("div", count, Build.bigint(3)) : count;
         });
+    functions.define("cast to years", "integer", c -> amount(c, 0, "year"));
+    functions.define("cast to months", "integer", c -> amount(c, 0, "month"));
     functions.define(
         "make_ym_interval",
         "int? int?",
