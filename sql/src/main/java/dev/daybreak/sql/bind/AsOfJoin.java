@@ -88,8 +88,8 @@ final class AsOfJoin {
     Node both =
         new Node.Union(
             List.of(
-                project(left, Nodes.concat(ofLeft, keys)),
-                project(right, Nodes.concat(ofRight, others))),
+                context.project(left, Nodes.concat(ofLeft, keys)),
+                context.project(right, Nodes.concat(ofRight, others))),
             context.symbolsLike(Nodes.concat(ofLeft, keys)));
     Symbol isLeft = both.outputs().get(columns.size());
     Symbol time = both.outputs().getLast();
@@ -111,10 +111,6 @@ final class AsOfJoin {
         rows.node(),
         Nodes.concat(columns, List.of(context.symbolLike(nearest))),
         Nodes.concat(both.outputs().subList(0, columns.size()), List.of(nearest)));
-  }
-
-  private Node project(Node rows, List<Expr> values) {
-    return new Node.Project(rows, context.symbolsLike(values), values);
   }
 
   private void addKey(Expr condition, Node left, Node right) {

@@ -37,12 +37,12 @@ record ChangeBinder(Context context, ChangedTable target, Scope scope) {
     Relation rows = new Relation(context, added.node());
     List<Symbol> values = rows.compute(added.values());
     Node all =
-        target.project(
+        context.project(
             rows.node(), Nodes.concat(replaces ? ChangedTable.adding(values) : values, sortedBy));
     if (replaces) {
       ChangedTable.Rows old = target.scan(null);
       Node removed =
-          target.project(
+          context.project(
               insert.replaced() == null
                   ? Nodes.filter(old.node(), List.of(target.has(old, constants)))
                   : where(old, insert.replaced()).node(),
@@ -83,7 +83,7 @@ record ChangeBinder(Context context, ChangedTable target, Scope scope) {
                   .toList()));
     }
     return target.result(
-        target.project(rows.node(), target.removing(old.number())), true, List.of());
+        context.project(rows.node(), target.removing(old.number())), true, List.of());
   }
 
   private Table nothing() {

@@ -293,10 +293,6 @@ final class ChangedTable {
         columns.stream().map(column -> new Literal.Null(typeOf(column))).toList(), List.of(number));
   }
 
-  Node project(Node rows, List<Expr> values) {
-    return new Node.Project(rows, context.symbolsLike(values), values);
-  }
-
   /** The query's result, from a node that starts with its columns. */
   Table result(Node rows, boolean removes, List<SortKey> order) {
     List<String> names =

@@ -11,6 +11,7 @@ import dev.daybreak.plan.Ids;
 import dev.daybreak.plan.Interrupts;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSchema;
@@ -200,6 +201,11 @@ final class Context {
 
   List<Symbol> symbolsLike(List<? extends Expr> values) {
     return values.stream().map(this::symbolLike).toList();
+  }
+
+  /** These values of each row, as new columns. */
+  Node project(Node rows, List<Expr> values) {
+    return new Node.Project(rows, symbolsLike(values), values);
   }
 
   /** Counts an expression against the limits. A part that stands twice counts twice. */

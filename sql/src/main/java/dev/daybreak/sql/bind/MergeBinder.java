@@ -86,7 +86,7 @@ final class MergeBinder {
     Expr writes = isAmong(rule, each -> !each.deletes());
     List<Expr> change =
         List.copyOf(rows.compute(Nodes.concat(values(rule), List.of(writes, rule, old.number()))));
-    Node changes = target.project(rows.node(), change);
+    Node changes = context.project(rows.node(), change);
     int id = context.ids.fresh();
     Node removals = removals(new Node.Shared(id, changes, context.symbolsLike(change)));
     if (rules.stream().allMatch(Change.Rule::deletes)) {
@@ -105,12 +105,12 @@ final class MergeBinder {
     Symbol rule = rows.compute(List.of(firstRuleFor(Change.Rows.ONLY_IN_SOURCE))).getFirst();
     rows.filter(Build.isNotNull(rule));
     List<Expr> values = List.copyOf(rows.compute(values(rule)));
-    return target.result(target.project(rows.node(), values), false, List.of());
+    return target.result(context.project(rows.node(), values), false, List.of());
   }
 
   private Node written(Node changes) {
     int width = target.columns.size();
-    return target.project(
+    return context.project(
         Nodes.filter(changes, List.of(changes.outputs().get(width))),
         ChangedTable.adding(changes.outputs().subList(0, width)));
   }
@@ -135,7 +135,7 @@ final class MergeBinder {
             ? Build.unless(
                 Exprs.test(Function.GREATER, matches, Build.bigint(1)), MATCHED_TWICE, goes)
             : goes;
-    return target.project(Nodes.filter(counted, List.of(checked)), target.removing(number));
+    return context.project(Nodes.filter(counted, List.of(checked)), target.removing(number));
   }
 
   private boolean has(Change.Rows rows) {

@@ -32,7 +32,7 @@ record RecursiveQuery(Context context, Query.Definition item) {
     Table first =
         FromBinder.aliased(
             new QueryBinder(context).bind(union.left(), scope), "", item.columns(), context);
-    Node start = project(first, first.values().stream().map(Nested::part).toList());
+    Node start = context.project(first.node(), first.values().stream().map(Nested::part).toList());
     int id = context.ids.fresh();
     // This stands for any level. It never runs, and a union is not taken to have one row or unique
     // keys.
@@ -45,7 +45,8 @@ record RecursiveQuery(Context context, Query.Definition item) {
                     item.name(), new WithQuery(context, id, Table.of(anyLevel, first.names()))));
     Node next =
         context.text.at(
-            union.right(), () -> project(step, conformed(step.values(), start.outputs())));
+            union.right(),
+            () -> context.project(step.node(), conformed(step.values(), start.outputs())));
     var rows =
         new Node.Recursion(
             id, start, next, List.of(), item.mostLevels(), context.symbolsLike(start.outputs()));
@@ -79,10 +80,6 @@ record RecursiveQuery(Context context, Query.Definition item) {
           "These columns must fit the types of those before UNION ALL. Add a CAST.");
     }
     return Streams.zip(values.stream(), columns.stream().map(Symbol::type), context::cast).toList();
-  }
-
-  private Node project(Table table, List<Expr> values) {
-    return new Node.Project(table.node(), context.symbolsLike(values), values);
   }
 
   private SqlException refused(String how) {

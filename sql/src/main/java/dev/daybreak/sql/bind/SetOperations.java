@@ -47,7 +47,9 @@ final class SetOperations {
     List<Node> nodes =
         IntStream.range(0, inputs.size())
             .mapToObj(
-                i -> conform(inputs.get(i), typed.stream().map(column -> column.get(i)).toList()))
+                i ->
+                    context.project(
+                        inputs.get(i).node(), typed.stream().map(column -> column.get(i)).toList()))
             .toList();
     Node node =
         kind == SetOperator.UNION
@@ -124,10 +126,6 @@ final class SetOperations {
                       .toList());
             })
         .toList();
-  }
-
-  private Node conform(Table input, List<Expr> values) {
-    return new Node.Project(input.node(), context.symbolsLike(values), values);
   }
 
   private Node union(List<Node> inputs) {

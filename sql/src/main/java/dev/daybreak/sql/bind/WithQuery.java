@@ -32,7 +32,7 @@ final class WithQuery {
             new QueryBinder(context).bind(item.query(), scope), "", item.columns(), context);
     List<Expr> values =
         Nodes.concat(query.values(), query.order().stream().map(SortKey::symbol).toList());
-    Node rows = new Node.Project(query.node(), context.symbolsLike(values), values);
+    Node rows = context.project(query.node(), values);
     boolean copied = repeated && !Trees.freeSymbols(rows).isEmpty();
     this.table =
         new Table(copied ? Trees.withTiesSettled(rows) : rows, query.columns(), query.order());
