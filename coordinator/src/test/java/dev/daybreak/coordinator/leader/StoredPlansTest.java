@@ -61,6 +61,14 @@ class StoredPlansTest {
   }
 
   @Test
+  void theThirdVersionsStatementsAreReadWhole() throws IOException {
+    Query merge = readWhole(Path.of("src/test/resources/stored-v3/query-merge"), Query.class);
+    assertThat(Explain.of(merge)).contains("extra");
+    Query export = readWhole(Path.of("src/test/resources/stored-v3/query-export"), Query.class);
+    assertThat(Explain.of(export)).contains("Recursive", "Unnest", "lambda(");
+  }
+
+  @Test
   void whatScansMustCheckOfATextTableIsReadWhole() throws IOException {
     Query query =
         readWhole(Path.of("src/test/resources/stored-v2/query-assumed-commas"), Query.class);

@@ -18,8 +18,11 @@ import dev.daybreak.coordinator.log.Verdict;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
+import dev.daybreak.script.CatalogIntent;
+import dev.daybreak.script.ScriptTraces;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.sql.syntax.StatementText;
+import dev.daybreak.storage.iceberg.NameHistory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -103,6 +106,22 @@ class StoredScriptsTest {
     assertThat(cursor.cancelled()).isEqualTo("asked");
     assertThat(log.get("j1").submitted()).isEqualTo(changes().getFirst());
     assertThat(log.get("j1-2").submitted()).isEqualTo(statement("j1-2"));
+  }
+
+  @Test
+  void soIsEveryKindOfChangeOfTheCatalog() throws IOException {
+    assertThat(
+            StoredPlansTest.readWhole(
+                SAMPLE.resolveSibling("catalog-changes"), ScriptCalls.Intent[].class))
+        .<Class<?>>extracting(intent -> intent.change().getClass())
+        .contains(CatalogIntent.class.getPermittedSubclasses());
+  }
+
+  @Test
+  void soAreTheNamesThatItPinned() throws IOException {
+    var pins =
+        StoredPlansTest.readWhole(SAMPLE.resolveSibling("script-pins"), ScriptTraces.Pins.class);
+    assertThat(pins.byName()).containsValue(new NameHistory.Pin("uuid", "j0", 2));
   }
 
   @Test
