@@ -14,4 +14,4 @@ Only the table as a whole had to have a declared column.
 
 ## Fix
 
-`Kinship` groups the examined files by shared columns, and a CSV file outside the group is refused. A scan refuses a header that names none of the columns. JSON and Parquet files may still be disjoint: they do not parse by accident.
+`SchemaGroups` groups the examined files by shared columns, and a CSV file outside the group is refused. A scan refuses a header that names none of the columns. JSON and Parquet files may still be disjoint: they do not parse by accident.

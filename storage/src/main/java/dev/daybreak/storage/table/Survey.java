@@ -70,7 +70,7 @@ final class Survey {
   private final BitSet wholeSchemas = new BitSet();
   private int wholeFiles;
   private final FirstLines firstLines = new FirstLines();
-  private final Kinship kinship = new Kinship();
+  private final SchemaGroups kinship = new SchemaGroups();
   private final FolderConflicts conflicts = new FolderConflicts();
   private TextOptions textOptions;
 
@@ -108,7 +108,7 @@ final class Survey {
       names.add(index.name());
     }
     if (!groups.isEmpty()) {
-      addKin(file, Kinship.Form.PARQUET, names);
+      addKin(file, SchemaGroups.Form.PARQUET, names);
     }
   }
 
@@ -132,11 +132,11 @@ final class Survey {
               }
             });
     if (sample.estimatedRows() > 0) {
-      addKin(file, Kinship.Form.of(sample), sample.columns().keySet());
+      addKin(file, SchemaGroups.Form.of(sample), sample.columns().keySet());
     }
   }
 
-  private void addKin(int file, Kinship.Form form, Collection<String> columns) {
+  private void addKin(int file, SchemaGroups.Form form, Collection<String> columns) {
     List<String> keys = columns.stream().map(ScanRequest::keyOf).toList();
     if (!keys.isEmpty() && seen.keySet().containsAll(keys)) {
       kinship.add(files.get(file).url(), form, keys);

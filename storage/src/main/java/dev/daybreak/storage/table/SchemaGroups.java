@@ -14,7 +14,7 @@ import java.util.Set;
  * Groups files that share columns, to find one that is no part of the table and would add rows of
  * nulls: an export's {@code manifest.json}, an error page, or a part with another delimiter.
  */
-final class Kinship {
+final class SchemaGroups {
   /** What a file holds. */
   enum Form {
     PARQUET,
