@@ -633,6 +633,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A job that never ran can end as `OUTCOME_UNKNOWN`](unrun-job-is-unknown.md) (open)
 - [`up` took the nodes of a deleted folder for a new cluster's](up-adopts-deleted-pool.md)
 - [Two local clusters were given one port](up-shares-a-port.md)
+- [With TLS, a worker of another release did not log why it was refused](refused-worker-says-nothing.md)
 - [A job from 0.1.0 failed on a `\N` that it used to take for text](upgrade-fails-backslash-n.md)
 - [A job of 0.1.0 on a TIME of nanoseconds failed after the upgrade](upgrade-fails-nanosecond-time.md)
 - [A job from 0.1.0 failed on nanoseconds that it used to drop](upgrade-fails-nanoseconds.md)
