@@ -20,8 +20,13 @@ public final class Utf8 {
     for (; at <= end - Long.BYTES; at += Long.BYTES) {
       union |= LittleEndian.getLong(bytes, at);
     }
-    for (; at < end; at++) {
-      union |= bytes[at];
+    if (at < end && at <= bytes.length - Long.BYTES) {
+      // A loop over the last few bytes would mispredict its end.
+      union |= LittleEndian.getLong(bytes, at) << (at - end) * Byte.SIZE;
+    } else {
+      for (; at < end; at++) {
+        union |= bytes[at];
+      }
     }
     return (union & 0x8080808080808080L) == 0;
   }

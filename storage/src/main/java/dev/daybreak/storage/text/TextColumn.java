@@ -51,6 +51,9 @@ final class TextColumn {
   /** The rows of this batch that hold JSON strings, if it orders them in the belief that all do. */
   private final @Nullable BitSet strings;
 
+  /** The type holds every whole number of so many digits, as it is. */
+  private final int safeDigits;
+
   private final @Nullable NestedJson nested;
   private final NestedBuilder built = new NestedBuilder();
   private final Utf8 utf8 = new Utf8();
@@ -83,6 +86,12 @@ final class TextColumn {
     refusesStandIns = text.assumed().withoutStandIns().contains(symbol.name());
     strings = text.assumed().onlyStrings().contains(symbol.name()) ? new BitSet() : null;
     parser = type.bytes() ? null : new TextParser(type);
+    safeDigits =
+        switch (type.kind()) {
+          case BIGINT -> EightBytes.MAX_WHOLE_DIGITS;
+          case INTEGER -> 9;
+          default -> 0;
+        };
     nested = type.nested() ? new NestedJson(symbol.name(), type, request) : null;
     nulls = new boolean[capacity];
     starts = new int[type.bytes() ? capacity : 0];
@@ -141,6 +150,9 @@ final class TextColumn {
           }
         } else if (nulls[i]) {
           low[i] = 0;
+          high[i] = 0;
+        } else if (length <= safeDigits
+            && (low[i] = EightBytes.wholeNumber(cells.bytes, cellStarts[row], length)) >= 0) {
           high[i] = 0;
         } else {
           parse(parser, cells.bytes, cellStarts[row], length, csv);
