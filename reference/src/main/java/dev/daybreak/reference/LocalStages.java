@@ -51,7 +51,9 @@ final class LocalStages implements AutoCloseable {
 
   LocalStages(ObjectStore store, Reference.Options options) {
     this.options = options;
-    memory = new MemoryPool(options.memoryBytes(), options.slots());
+    // Blocks are made small only in a run that stands in for several machines.
+    double byteNanos = options.workers() > 1 ? MemoryPool.NETWORK_BYTE_NANOS : 0;
+    memory = new MemoryPool(options.memoryBytes(), options.slots(), byteNanos);
     runner = new TaskRunner(memory, store, false);
     threads = Executors.newFixedThreadPool(options.slots());
     try {
