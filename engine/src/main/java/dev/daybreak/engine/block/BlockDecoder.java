@@ -27,6 +27,7 @@ public final class BlockDecoder {
   private final @Nullable Dictionary[] dictionaries;
   private final byte[][] texts;
   private final Patterns patterns = new Patterns();
+  private final Repeats repeats = new Repeats();
   private Symbols.@Nullable Decoder symbols;
   private final DenseWords.Decoder denseWords = new DenseWords.Decoder();
   private final BlockInput in = new BlockInput();
@@ -137,7 +138,8 @@ public final class BlockDecoder {
       return;
     }
     if (forms[column] == BlockFormat.TEXT
-        || (forms[column] == BlockFormat.ENCODED && in.peek() == BlockFormat.PLAIN)) {
+        || (forms[column] == BlockFormat.ENCODED
+            && (in.peek() == BlockFormat.PLAIN || in.peek() == BlockFormat.REPEATS))) {
       strings(column, rows);
       return;
     }
@@ -164,18 +166,34 @@ public final class BlockDecoder {
     starts[column] = starts[column].length < rows ? new int[Batch.capacity(rows)] : starts[column];
     int[] own = starts[column];
     int method = forms[column] == BlockFormat.ENCODED ? in.unsigned(1) : BlockFormat.PLAIN;
+    if (method != BlockFormat.REPEATS) {
+      return new StringColumn(text(column, method, values, rows), own, values, nulls);
+    }
+    repeats.read(in, values, rows);
+    byte[] text = text(column, in.unsigned(1), repeats.lengths(), repeats.left());
+    int last = repeats.left() - 1;
+    int leftBytes = own[last] + repeats.lengths()[last] - own[0];
+    repeats.restore(own, rows);
+    var strings = new StringColumn(text, own, values, nulls);
+    decompressedBytes += (int) strings.totalBytes(rows) - leftBytes;
+    return strings;
+  }
+
+  /** Reads strings that lie end to end, and sets their starts. */
+  private byte[] text(int column, int method, int[] lengths, int count) {
+    int[] own = starts[column];
     int start = method == BlockFormat.PLAIN ? in.position() : 0;
-    for (int row = 0; row < rows; row++) {
-      own[row] = start;
-      start += values[row];
+    for (int i = 0; i < count; i++) {
+      own[i] = start;
+      start += lengths[i];
     }
     if (method == BlockFormat.PLAIN) {
       in.take(start - in.position());
-      return new StringColumn(in.bytes(), own, values, nulls);
+      return in.bytes();
     }
     texts[column] = Bytes.withRoom(texts[column], start);
-    decompress(method, values, rows, texts[column], start);
-    return new StringColumn(texts[column], own, values, nulls);
+    decompress(method, lengths, count, texts[column], start);
+    return texts[column];
   }
 
   private void decompress(int method, int[] lengths, int rows, byte[] text, int textBytes) {

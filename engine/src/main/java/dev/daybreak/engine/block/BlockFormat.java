@@ -11,8 +11,9 @@ import dev.daybreak.engine.pack.Packing;
  * field      = width:u8 [base:i64, if width has HAS_BASE]
  * word       = each row's word of the {@link Packing}, in as few whole bytes as its bits take
  * strings    = by the column's form: the rows' bytes if TEXT, or else encoded or dictionary
- * encoded    = PLAIN:u8 the rows' bytes | method:u8 bytes:u32 what its {@link TextEncoder} wrote
- * dictionary = bytes:u32 entries:u16 present:(a bit an entry) (length:varint text)*
+ * encoded    = [REPEATS:u8 {@link Repeats}] text
+ * text       = PLAIN:u8 the strings' bytes | method:u8 bytes:u32 what its {@link TextEncoder} wrote
+ * dictionary = bytes:u32 entries:u16 present:(a bit an entry) (length:varint bytes)*
  * </pre>
  *
  * The value field of a TEXT or ENCODED column is a string's length, and of a DICTIONARY column its
@@ -48,6 +49,7 @@ final class BlockFormat {
   static final int PLAIN = 0;
   static final int PATTERNS = 1;
   static final int SYMBOLS = 2;
+  static final int REPEATS = 3;
 
   static final int HAS_BASE = 0x80;
 

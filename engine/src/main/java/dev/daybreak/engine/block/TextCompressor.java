@@ -30,6 +30,9 @@ final class TextCompressor {
   /** They are tried sooner if blocks have cost this much more than the last trial foretold. */
   private static final double MAX_SURPRISE_NANOS = 4e6;
 
+  /** And on a block this many times as long, since a hot key's has little text left. */
+  private static final int MAX_GROWTH = 4;
+
   /** An earlier task's symbols are kept if they leave no more than this times what they left it. */
   private static final double MAX_DECAY = 1.06;
 
@@ -41,6 +44,7 @@ final class TextCompressor {
   private final IntFunction<BlockOutput> sampler;
   private final BlockOutput plain = new BlockOutput();
   private final Patterns patterns = new Patterns();
+  private final Repeats repeats = new Repeats();
   private @Nullable Learned learned;
   private boolean inherited;
   private @Nullable TextEncoder chosen;
@@ -48,6 +52,7 @@ final class TextCompressor {
   private double surpriseNanos;
   private long trialGapBytes = FIRST_TRIAL_GAP_BYTES;
   private long nextTrialBytes;
+  private int triedBlockBytes;
   private long writtenBytes;
 
   /**
@@ -59,6 +64,7 @@ final class TextCompressor {
     this.copier = copier;
     this.byteNanos = byteNanos;
     this.sampler = sampler;
+    expectedNanosPerByte = byteNanos;
   }
 
   boolean mayPay() {
@@ -70,30 +76,47 @@ final class TextCompressor {
    */
   void write(int bytes, int[] lengths, int rows, long seenBytes, BlockOutput out) {
     if (bytes < LEAST_BLOCK_BYTES || bytes > MOST_BLOCK_BYTES) {
-      writePlain(out);
+      out.putUnsigned(BlockFormat.PLAIN, 1);
+      copier.accept(out);
       return;
     }
-    boolean trial = writtenBytes >= nextTrialBytes || surpriseNanos > MAX_SURPRISE_NANOS;
-    if (trial || chosen != null) {
-      plain.clear();
-      copier.accept(plain);
-      plain.extend(TextEncoder.SLACK_BYTES);
-    }
+    plain.clear();
+    copier.accept(plain);
+    plain.extend(TextEncoder.SLACK_BYTES);
     byte[] text = plain.bytes();
-    if (trial) {
-      choose(text, bytes, lengths, rows, seenBytes, out);
+    if (repeats.find(text, bytes, lengths, rows, cost(), byteNanos)) {
+      out.putUnsigned(BlockFormat.REPEATS, 1);
+      repeats.remove(text, rows, out);
+      compress(text, repeats.leftBytes(), repeats.lengths(), repeats.left(), seenBytes, out);
+    } else {
+      compress(text, bytes, lengths, rows, seenBytes, out);
     }
     writtenBytes += bytes;
+  }
+
+  private void compress(
+      byte[] text, int bytes, int[] lengths, int rows, long seenBytes, BlockOutput out) {
+    if (bytes < LEAST_BLOCK_BYTES) {
+      writePlain(text, bytes, out);
+      return;
+    }
+    if (writtenBytes >= nextTrialBytes
+        || surpriseNanos > MAX_SURPRISE_NANOS
+        || bytes > MAX_GROWTH * triedBlockBytes) {
+      choose(text, bytes, lengths, rows, seenBytes, out);
+    }
     int start = out.size();
     if (chosen == null || !encode(chosen, text, bytes, lengths, rows, out)) {
-      writePlain(out);
+      writePlain(text, bytes, out);
     }
     double nanos = (out.size() - start) * byteNanos;
     surpriseNanos = Math.max(0, surpriseNanos + nanos - expectedNanosPerByte * bytes);
   }
 
   long retainedBytes() {
-    return plain.bytes().length + (learned == null ? 0 : learned.symbols.retainedBytes());
+    return plain.bytes().length
+        + repeats.retainedBytes()
+        + (learned == null ? 0 : learned.symbols.retainedBytes());
   }
 
   /** Starts with the symbols that an earlier writer of the owner's column left, if any did. */
@@ -115,6 +138,7 @@ final class TextCompressor {
     chosen = null;
     expectedNanosPerByte = byteNanos;
     surpriseNanos = 0;
+    triedBlockBytes = bytes;
     tryOut(patterns, text, bytes, lengths, rows, out);
     if (seenBytes < LEAST_BYTES_TO_LEARN) {
       if (learned != null) {
@@ -183,8 +207,8 @@ final class TextCompressor {
     return true;
   }
 
-  private void writePlain(BlockOutput out) {
+  private static void writePlain(byte[] text, int bytes, BlockOutput out) {
     out.putUnsigned(BlockFormat.PLAIN, 1);
-    copier.accept(out);
+    out.putBytes(text, 0, bytes);
   }
 }

@@ -71,6 +71,21 @@ class TextCompressionTest {
   }
 
   @Test
+  void aBlockHasEachStringOnce() {
+    List<String> keys = IntStream.range(0, 2000).mapToObj(_ -> drawn(64, 0, 256)).toList();
+    assertShare(0.02, 20_000, _ -> keys.getFirst());
+    assertShare(0.25, 20_000, row -> row % 11 == 0 ? null : keys.get(row / 20 + row % 7));
+    assertShare(0.2, 20_000, row -> row % 4 == 0 ? uuid() : keys.get(row % 3).substring(row % 2));
+  }
+
+  @Test
+  void repeatsAreFoundWhenTheyBeginLateAndDoNotSpoilTheTextAfterThem() {
+    String hot = url();
+    assertShare(0.25, 200_000, row -> row < 20_000 ? url() : hot);
+    assertShare(0.36, 80_000, row -> row < 20_000 && row % 500 > 0 ? hot : url());
+  }
+
+  @Test
   void noiseGrowsNoLarger() {
     assertShare(1.03, 20_000, _ -> drawn(64, 0, 256));
     assertShare(1.03, 20_000, _ -> drawn(random.nextInt(128), 0, 256));
