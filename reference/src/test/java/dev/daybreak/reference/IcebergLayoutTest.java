@@ -109,6 +109,29 @@ class IcebergLayoutTest {
             "00003-00000.h1-2int.3of4.parquet 274828");
   }
 
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a huge grouping by a number | SELECT i // 2 * 999 AS k, count(*) AS n FROM r GROUP BY 1
+          keys of text | SELECT concat(j) AS k, max(m) AS n FROM (SELECT i // 2 * 999 AS j, count(*) AS m FROM r GROUP BY 1) GROUP BY 1
+          """)
+  void rowsThatMovedByTheReversibleHashReachTheTablesBuckets(String what, String sql) {
+    write(sql, 1_100_000, List.of(), TestTable.options().withSizing(new Sizing(1L << 30)));
+    assertThat(stages).noneMatch(IcebergLayoutTest::isReversible);
+    List<String> files = tables.liveFiles().stream().map(f -> nameOf(f) + digestOf(f)).toList();
+    write(sql, 1_100_000, List.of(), TestTable.options().withSizing(new Sizing(70)));
+    assertThat(stages).anyMatch(IcebergLayoutTest::isReversible);
+    assertThat(tables.liveFiles().stream().map(file -> nameOf(file) + digestOf(file)))
+        .hasSize(2)
+        .containsExactlyElementsOf(files);
+  }
+
+  private static boolean isReversible(Stage stage) {
+    return stage.program().sink() instanceof Sink.Hash hash && hash.reversible();
+  }
+
   @Test
   void tooManyPartitionsAreRefused() {
     assertThatThrownBy(() -> write("SELECT i, 1 AS n FROM r", 40_000, List.of("i"), WIDE))

@@ -36,7 +36,7 @@ class RoutingTest extends StagedQueries {
   }
 
   @Test
-  void norIfTheOutputIsATable() {
+  void norIfGroupsByANumberMayStayInPlaceForATable() {
     List<Stage> stages = new ArrayList<>();
     Reference.run(
         "SELECT v, count(*) AS n FROM facts GROUP BY v",

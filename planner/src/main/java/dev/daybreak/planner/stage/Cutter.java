@@ -277,7 +277,7 @@ public final class Cutter {
   }
 
   boolean hashesReversibly() {
-    return Routing.isReversible(query, sharing);
+    return Routing.isReversible(query, this);
   }
 
   Node.Read cut(Node node, Sink sink, List<Split> splits, int maxRange, boolean shared) {

@@ -93,6 +93,13 @@ public record Sizing(long laneRows) {
     return scaled(1L << 29);
   }
 
+  /**
+   * A grouping of so many rows has ten for each of the most keys that jobs are expected to have.
+   */
+  long hugeGroupingRows() {
+    return scaled(2_000_000_000);
+  }
+
   /** A join's side of at most this many rows is copied, whatever the other's size. */
   long alwaysCopiedRows() {
     return scaled(1 << 16);

@@ -1,5 +1,6 @@
 package dev.daybreak.planner.stage;
 
+import dev.daybreak.engine.column.Columns;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Query;
@@ -60,10 +61,14 @@ public final class TableStages {
     this.query = query;
     this.table = table;
     List<Symbol> columns = query.select().columns();
-    keys = table.keys().stream().map(columns::get).distinct().toList();
+    keys = keysOf(query, table);
     partition = table.partition().stream().map(columns::get).toList();
     wholeRow = columns.stream().limit(table.columns().size()).distinct().toList();
     removals = table.removesRows() ? new Removals(query, table, cutter) : null;
+  }
+
+  static List<Symbol> keysOf(Query query, TableOutput table) {
+    return table.keys().stream().map(query.select().columns()::get).distinct().toList();
   }
 
   /** The next step, given what is left of the query. */
@@ -121,8 +126,9 @@ public final class TableStages {
     }
     double rows = Math.max(cutter.cautiousRows(flow.node()), FileLayout.SMALL_BUCKET_ROWS);
     int buckets = FileLayout.bucketsFor((long) (SPARE_BUCKETS * rows));
+    boolean otherHash = Routing.isLoneNumber(Columns.types(keys)) && cutter.hashesReversibly();
     return cutter.step(
-        flow.isSpreadBy(keys)
+        flow.isSpreadBy(keys) && !otherHash
             ? storeInPlace(flow.node(), buckets)
             : cutter.cut(flow, counted(keys, buckets)));
   }
