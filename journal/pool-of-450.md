@@ -10,3 +10,8 @@ A pool with 600 one-core workers has 664 machines, and no more than 500 could be
 
 On 46e31d92 every answer was right, and no healthy worker was given up. The first night took 67.1 s, the second 56.8, totals 56.4, and a night with 22 workers wiped and the leader killed 60.4.
 So the pool does not collapse, but a worker does only about half as much as one of 30.
+
+## Even shares, and longer blocks
+
+The traces showed that an overfull holder ended most stages, and that totals moved 430 million blocks. The changes for those could be tried only in the model, which lacks the stores and the network.
+**In turns on one pool of 450, are they faster than 46e31d92, do more replicas help, and what does the bare network give?** A smaller pool has other numbers of replicas and rounds.
