@@ -30,6 +30,7 @@ import dev.daybreak.scheduler.membership.Introductions;
 import dev.daybreak.scheduler.membership.Laggards;
 import dev.daybreak.scheduler.membership.Liveness;
 import dev.daybreak.scheduler.membership.Member;
+import dev.daybreak.scheduler.membership.Newcomers;
 import dev.daybreak.scheduler.membership.Sessions;
 import dev.daybreak.scheduler.membership.Worker;
 import dev.daybreak.scheduler.placement.IntakeRounds;
@@ -71,6 +72,7 @@ public final class Scheduler {
   private final Liveness liveness;
   private final Laggards laggards;
   private final Introductions introductions;
+  private final Newcomers newcomers;
   private final Quarantine quarantine;
   private final DiskTurns diskTurns;
   private final DiskPressure diskPressure;
@@ -106,6 +108,7 @@ public final class Scheduler {
     liveness = new Liveness(state);
     laggards = new Laggards(state, attempts);
     introductions = new Introductions(state);
+    newcomers = new Newcomers(state, introductions);
     quarantine = new Quarantine(state, attempts);
     diskTurns = new DiskTurns(state, attempts);
     diskPressure = new DiskPressure(state, runs, quarantine, diskTurns);
@@ -158,6 +161,9 @@ public final class Scheduler {
       draining.advance();
     }
     ranking.rankIfDue();
+    if (!adoption.waiting()) {
+      newcomers.review(ranking.backlogMicros());
+    }
     intakeRounds.advance(ticks);
 
     placement.place(newlyRunnable);
@@ -317,7 +323,9 @@ public final class Scheduler {
         quarantine.pardon(member);
       }
       draining.setLeaving(member, false);
-      adoption.adopt(sessions.begin(member, register), register);
+      Worker joined = sessions.begin(member, register);
+      adoption.adopt(joined, register);
+      newcomers.registered(joined, register);
       ranking.invalidate();
     }
   }
@@ -371,7 +379,10 @@ public final class Scheduler {
         state.vacancies.update(worker);
       }
       case ToLeader.Crossing() -> worker.heardAtPing = state.ping;
-      case ToLeader.Metered measured -> accounts.poolTime.metered(worker, measured);
+      case ToLeader.Metered measured -> {
+        accounts.poolTime.metered(worker, measured);
+        newcomers.metered(worker, measured);
+      }
       case ToLeader.Returned(String why) -> sessions.explain(worker, why);
       case ToLeader.Crashed(String cause) -> {
         sessions.end(worker.member, "stopped");
@@ -467,7 +478,9 @@ public final class Scheduler {
       }
     }
     quarantine.releaseDue();
-    introductions.advance();
+    if (!adoption.waiting()) {
+      introductions.advance();
+    }
     state.fetchCost.sample(state.now);
     crashes.forgetOld();
 

@@ -107,6 +107,12 @@ public record Tuning(
   /** Faults this close together are one. It is also the first quarantine. */
   public static final long HITCH_MICROS = 2 * SECOND;
 
+  /** How much longer a new process takes over its first tasks: cold-replacements.md. */
+  public static final long COLD_START_MICROS = 2 * SECOND;
+
+  /** And this for each peer, with which it shakes hands. */
+  public static final long COLD_PEER_MICROS = 15 * MILLI;
+
   /** A job keeps off a full disk, or a worker that was denied, for so long. */
   public static final long RETRY_MICROS = 5 * SECOND;
 

@@ -68,12 +68,12 @@ final class Rig {
   boolean linksStalled;
   Scheduler scheduler;
   long now;
+  int poolSize;
 
   private final Tuning tuning;
   private final int slots;
   private final Map<String, Long> incarnations = new HashMap<>();
   private long term = 1;
-  private int poolSize;
 
   Rig(int workers, int slots) {
     this(workers, slots, Tuning.DEFAULT.withLossRate(0));

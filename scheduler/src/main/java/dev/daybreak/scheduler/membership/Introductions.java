@@ -11,10 +11,10 @@ import java.util.List;
 
 /**
  * Tells the workers of an idle pool who their peers are, so that the night's first exchange finds
- * its connections open.
+ * its connections open. A worker that {@link Newcomers} holds back is told at once.
  *
- * <p>Invariant: the leader sends these at a rate that does not grow with the pool, and none while
- * it has a job.
+ * <p>Invariant: the leader sends these at a rate that does not grow with the pool, and none to
+ * another worker while it has a job.
  */
 public final class Introductions {
   /** Workers close a connection that has been idle for twice this. */
@@ -26,6 +26,7 @@ public final class Introductions {
   private final State state;
   private final Pacer pace = new Pacer();
   private final Deque<Worker> untold = new ArrayDeque<>();
+  private final Deque<Worker> newcomers = new ArrayDeque<>();
   private ToWorker peers = new ToWorker.Peers(List.of());
   private long seenVersion;
   private long dueMicros = Long.MAX_VALUE;
@@ -34,9 +35,17 @@ public final class Introductions {
     this.state = state;
   }
 
+  void introduce(Worker newcomer) {
+    newcomers.add(newcomer);
+  }
+
   /** Call at each tick. */
   public void advance() {
     Pool pool = state.pool;
+    newcomers.removeIf(worker -> !worker.live || !worker.warmingUp);
+    if (!newcomers.isEmpty()) {
+      tell(newcomers, usablePeers());
+    }
     if (seenVersion != pool.version) {
       // Workers come in bursts.
       seenVersion = pool.version;
@@ -48,12 +57,20 @@ public final class Introductions {
     }
     if (state.now >= dueMicros && untold.isEmpty()) {
       dueMicros = state.now + RENEWAL_MICROS;
-      peers = new ToWorker.Peers(pool.usable.stream().map(worker -> worker.peer).toList());
+      peers = usablePeers();
       untold.addAll(pool.usable);
     }
-    while (pace.isDue(state.now) && untold.poll() instanceof Worker worker) {
-      pace.charge(state.now, pool.usable.size() * MICROS_PER_NAME);
-      state.outbox.send(worker, peers);
+    tell(untold, peers);
+  }
+
+  private ToWorker usablePeers() {
+    return new ToWorker.Peers(state.pool.usable.stream().map(worker -> worker.peer).toList());
+  }
+
+  private void tell(Deque<Worker> waiting, ToWorker message) {
+    while (pace.isDue(state.now) && waiting.poll() instanceof Worker worker) {
+      pace.charge(state.now, state.pool.usable.size() * MICROS_PER_NAME);
+      state.outbox.send(worker, message);
     }
   }
 }

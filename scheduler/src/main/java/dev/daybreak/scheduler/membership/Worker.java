@@ -41,6 +41,9 @@ public final class Worker {
   /** It lives, but is far behind the others in answering pings. */
   public boolean lagging;
 
+  /** It has only just started, and is held back by {@link Newcomers}. */
+  boolean warmingUp;
+
   /** The most pings by which half of the pool has been behind since this worker last was not. */
   long commonLag;
 
@@ -101,7 +104,7 @@ public final class Worker {
 
   /** Whether it may be given tasks. Its runs count as long as it is live. */
   public boolean usable() {
-    return live && !lagging && !member.draining && !member.quarantined;
+    return live && !lagging && !warmingUp && !member.draining && !member.quarantined;
   }
 
   /** Its tasks that have no slot and have not been asked back, oldest first. */
