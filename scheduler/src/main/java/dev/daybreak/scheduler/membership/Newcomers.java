@@ -84,14 +84,15 @@ public final class Newcomers {
         || !isPoolWarm();
   }
 
-  /** The backlog is an estimate, and the others may be of no use to some stage. */
+  /** The backlog is only an estimate. */
   private boolean hasWaitedForSlots(long micros) {
     return state.jobs.runnable.stream()
-        .limit(Tuning.JOBS_SURVEYED)
-        .flatMap(job -> job.runnable.stream())
-        .anyMatch(
-            stage ->
-                stage.splits.pendingCost() > 0 && state.now - stage.lastHandedMicros >= micros);
+            .limit(Tuning.JOBS_SURVEYED)
+            .flatMap(job -> job.runnable.stream())
+            .anyMatch(
+                stage ->
+                    stage.splits.pendingCost() > 0 && state.now - stage.lastHandedMicros >= micros)
+        && state.pool.usable.stream().allMatch(worker -> worker.active >= worker.slots);
   }
 
   /** The workers of a pool that is starting are all equally cold. */
