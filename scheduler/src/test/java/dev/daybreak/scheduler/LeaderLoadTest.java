@@ -101,6 +101,39 @@ class LeaderLoadTest {
   }
 
   @Test
+  void aLongStageIsMostlyDescribedBeforeItsLastTaskEnds() {
+    Rig rig = new Rig(220, 1);
+    rig.submit("job", wideScan(880));
+    rig.pass(SECOND);
+    Rig.Held last = rig.tasks.getFirst();
+    rig.begin(last);
+    rig.finishWhile(task -> !task.equals(last));
+    int early = requests(rig).size();
+    assertThat(rig.commands(Command.StageComplete.class)).isEmpty();
+    rig.finish(last);
+
+    assertCounts(rig, 880);
+    assertThat(early).isBetween(32, 64);
+    assertThat(requests(rig).size() - early).isLessThanOrEqualTo(880 / 50);
+    assertThat(requests(rig).stream().flatMapToInt(LeaderLoadTest::quotas).sum())
+        .isLessThanOrEqualTo(Samples.MAX_COUNT);
+  }
+
+  @Test
+  void theHoldersOfALateMergerAreAskedDirectly() {
+    Rig rig = new Rig(220, 1);
+    rig.hungDisks.add("w0");
+    rig.submit("job", wideScan(220));
+    rig.finishAll();
+    int first = requests(rig).size();
+    rig.hungDisks.clear();
+    rig.pass(2 * SECOND);
+
+    assertCounts(rig, 220);
+    assertThat(requests(rig)).hasSize(first + 4);
+  }
+
+  @Test
   void noCountOfATablesPartitionsIsLeftOut() {
     Rig rig = new Rig(4, 1);
     rig.submit("job", scan(4, new Sink.Counted(new Sink.Hash(List.of(), 4), List.of()), 1));

@@ -44,7 +44,14 @@ public final class Summaries {
 
   /** Once a stage has all its runs, asks about those that are not described, or reports it. */
   public void advance(StageState stage) {
-    if (!stage.wanted || stage.reported || !stage.satisfied()) {
+    if (!stage.wanted || stage.reported) {
+      return;
+    }
+    if (!stage.satisfied()) {
+      if (stage.summaryRound == null && isInItsTail(stage)) {
+        stage.summaryRound = new SummaryRound(stage);
+        askAboutGaps(stage.summaryRound);
+      }
       return;
     }
     if (lateParts.mayBeSending(stage)) {
@@ -58,10 +65,26 @@ public final class Summaries {
     if (round.isComplete()) {
       report(stage, round.merged());
     } else if (round.hasGaps()) {
-      double weight = weightOfCover(stage);
-      int mostAnswers = Math.ceilDiv(state.tuning.countsPerStage(), stage.plan.countsPerSummary());
-      round.fillGaps(mostAnswers).forEach(part -> ask(part, weight));
+      askAboutGaps(round);
     }
+  }
+
+  /** Whether most holders have time to describe their runs while a long stage's last tasks end. */
+  private boolean isInItsTail(StageState stage) {
+    return stage.splits.pendingCost() == 0
+        && stage.splits.coveredCount() >= (1 - Tuning.NEGLIGIBLE) * stage.splits.count()
+        && stage.stats.startedMicros instanceof Long started
+        && state.now - started >= Tuning.STUCK_MICROS
+        && !stage.plan.uploads();
+  }
+
+  private void askAboutGaps(SummaryRound round) {
+    double weight = weightOfCover(round.stage);
+    round.fillGaps(mostAnswers(round.stage)).forEach(part -> ask(part, weight));
+  }
+
+  private int mostAnswers(StageState stage) {
+    return Math.ceilDiv(state.tuning.countsPerStage(), stage.plan.countsPerSummary());
   }
 
   private void ask(Part part, double weightOfCover) {
@@ -84,17 +107,17 @@ public final class Summaries {
         new ToWorker.Summarize(request, stage.id, own.ranges(), own.samples(), shares));
   }
 
-  /** Runs nest, so the outermost ones are an exact cover. */
+  /** Runs nest, so the outermost ones are an exact cover. A split with none counts as the mean. */
   private static double weightOfCover(StageState stage) {
     double weight = 0;
     int next = 0;
     for (Run run : stage.runs.values()) {
-      if (run.range.start() == next) {
+      if (run.range.start() >= next) {
         weight += weight(run);
         next = run.range.end();
       }
     }
-    return weight;
+    return weight * stage.splits.count() / stage.splits.coveredCount();
   }
 
   private static double weight(Run run) {
@@ -102,9 +125,10 @@ public final class Summaries {
   }
 
   public void answered(ToLeader.Summarized answer) {
-    if (requests.remove(answer.request()) instanceof Request(Part part, _)) {
+    if (requests.remove(answer.request()) instanceof Request(Part part, long ping)) {
       advanced(part.merger());
       if (part.isAwaited()) {
+        part.round.longestPings = Math.max(part.round.longestPings, state.ping - ping);
         part.round.answered(part, answer.summary(), answer.without());
         state.jobs.touch(part.round.stage.job);
       }
@@ -161,6 +185,19 @@ public final class Summaries {
     holder.heardAtPing = state.ping;
   }
 
+  /**
+   * A merger may wait for seconds behind a peer's other transfers. Its holders are then asked
+   * directly, if all that are owed are few enough.
+   */
+  private boolean isLateMerge(Request request) {
+    Part part = request.part;
+    return part.shares.size() > 1
+        && part.isAwaited()
+        && part.merger().lastPingAnswered - request.ping
+            >= Tuning.PINGS_IN_FLIGHT + 2 * part.round.longestPings
+        && part.round.holdersBehindMergers() <= mostAnswers(part.round.stage);
+  }
+
   /** A worker whose disk hangs still answers pings. Runs that it cannot describe are lost. */
   public void giveUpOverdue() {
     requests.values().removeIf(request -> !request.part.isAwaited());
@@ -168,6 +205,9 @@ public final class Summaries {
       Part part = request.part;
       Worker holder = part.merger();
       // Only pings that it has answered count, so no time on a slow link does.
+      if (isLateMerge(request)) {
+        disband(part);
+      }
       long micros =
           (holder.lastPingAnswered - Math.max(request.ping, holder.summarizedAtPing))
               * Tuning.PING_MICROS;

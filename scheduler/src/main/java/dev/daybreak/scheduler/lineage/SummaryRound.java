@@ -51,6 +51,9 @@ final class SummaryRound {
   final StageState stage;
   int unsent;
 
+  /** The longest that an answer has taken. */
+  long longestPings;
+
   private final Set<Part> parts = new LinkedHashSet<>();
   private final BitSet claimed = new BitSet();
 
@@ -70,6 +73,14 @@ final class SummaryRound {
     return awaited == 0 && !hasGaps();
   }
 
+  /** Those whose answers are awaited through a merger, with the mergers. */
+  int holdersBehindMergers() {
+    return parts.stream()
+        .filter(part -> part.answer == null && part.shares.size() > 1)
+        .mapToInt(part -> part.shares.size())
+        .sum();
+  }
+
   boolean hasGaps() {
     return claimed.nextClearBit(0) < stage.splits.count();
   }
@@ -79,10 +90,7 @@ final class SummaryRound {
         parts.stream().map(part -> Objects.requireNonNull(part.answer)).toList());
   }
 
-  /**
-   * Makes parts of the splits that none has: at most so many, but for loners. Every split must have
-   * a run.
-   */
+  /** Makes parts of the splits that have a run and no part: at most so many, but for loners. */
   List<Part> fillGaps(int mostAnswers) {
     Map<Worker, List<Run>> shares = new TreeMap<>(Worker.BY_NAME);
     for (Run run : runsInGaps()) {
@@ -115,7 +123,9 @@ final class SummaryRound {
       int next = claimed.nextSetBit(split);
       var widest =
           stage.runs.ceilingEntry(new Range(split, next < 0 ? stage.splits.count() : next));
-      if (widest != null && widest.getKey().start() == split) {
+      if (!stage.splits.covered(split)) {
+        split = claimed.nextClearBit(split + 1);
+      } else if (widest != null && widest.getKey().start() == split) {
         found.add(widest.getValue());
         split = claimed.nextClearBit(widest.getKey().end());
       } else {
