@@ -6,6 +6,7 @@ import dev.daybreak.bench.oracle.Oracle;
 import dev.daybreak.bench.workload.Shop;
 import dev.daybreak.bench.workload.Workload;
 import dev.daybreak.cli.io.ClusterFile.Node;
+import dev.daybreak.cli.local.LocalCluster;
 import dev.daybreak.cli.node.NodeJvm;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.testkit.DuckDb;
@@ -50,6 +51,7 @@ public final class Training {
   private static void train(Workload night, EmbeddedS3 store, Path dir)
       throws IOException, InterruptedException {
     Map<String, String> environment = new HashMap<>(store.environment());
+    environment.put("DAYBREAK_OPTS", "-D" + LocalCluster.TLS + "=true");
     for (Role role : Role.values()) {
       // A JVM that reads a cache cannot record one.
       Files.deleteIfExists(NodeJvm.cache(role));

@@ -33,6 +33,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A cluster in one folder: {@code pool.json}, {@code cluster.json}, a folder a node, and logs. */
 public final class LocalCluster {
+  /**
+   * A system property that gives a new cluster TLS. It is off because loopback needs none. The
+   * training of the nodes' caches turns it on, so that they have its classes and profiles. See
+   * journal/cold-replacements.md.
+   */
+  public static final String TLS = "daybreak.loopbackTls";
+
+  private static final String AUTHORITY = "credentials/ca.pem";
   private static final String HOST = "127.0.0.1";
   private static final int DEFAULT_COORDINATORS = 3;
   private static final PoolConfig.Workers DEFAULT_WORKERS =
@@ -147,7 +155,7 @@ public final class LocalCluster {
           running.stream().filter(old -> old.name().equals(node.name())).findAny();
       after.add(found.isPresent() ? found.get() : start(node, pool, preTouch));
     }
-    ClusterFile file = pool.clusterFile(null, after);
+    ClusterFile file = pool.clusterFile(hasTls() ? AUTHORITY : null, after);
     // The operator's token may have been replaced.
     UserFiles.writePrivateJson(
         clusterFile(),
@@ -185,6 +193,10 @@ public final class LocalCluster {
             .redirectOutput(ProcessBuilder.Redirect.appendTo(log(node.name()).toFile()))
             .start();
     return new Node(node.name(), node.role(), process.pid(), node.dir());
+  }
+
+  private boolean hasTls() {
+    return Files.exists(dir.resolve(AUTHORITY));
   }
 
   private Path poolFile() {
@@ -260,7 +272,7 @@ public final class LocalCluster {
       members.add(new Member("coordinator-" + i, HOST, ports.next(), ports.next(), ports.next()));
     }
     Path credentials = dir.resolve("credentials");
-    NodeCredentials.create(credentials, List.of());
+    NodeCredentials.create(credentials, Boolean.getBoolean(TLS) ? List.of(HOST) : List.of());
     return new PoolConfig(
         PoolConfig.VERSION,
         credentials.toString(),
