@@ -181,6 +181,9 @@ public sealed interface ToLeader {
    */
   record Crossing() implements ToLeader {}
 
+  /** Follows a {@link Heartbeat}, if a busy store has turned a call away since the last. */
+  record Throttled() implements ToLeader {}
+
   /** Its disk is slow, but it is getting on with the summaries that it was asked for. */
   record Summarizing() implements ToLeader {}
 

@@ -378,6 +378,7 @@ public final class Scheduler {
         worker.cores = Math.clamp(count, 1, worker.slots);
         state.vacancies.update(worker);
       }
+      case ToLeader.Throttled() -> worker.member.throttledAt = state.now;
       case ToLeader.Crossing() -> worker.heardAtPing = state.ping;
       case ToLeader.Metered measured -> {
         accounts.poolTime.metered(worker, measured);

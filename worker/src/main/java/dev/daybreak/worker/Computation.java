@@ -34,6 +34,11 @@ interface Computation {
     return List.of();
   }
 
+  /** Whether a busy store has turned a call away since this was last asked. */
+  default boolean takeThrottled() {
+    return false;
+  }
+
   /** The job has ended, and none of its tasks is running. */
   void release(String job);
 }

@@ -9,6 +9,7 @@ import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.protocol.StageId;
 import dev.daybreak.storage.parquet.Footers;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.task.Inputs;
 import dev.daybreak.task.Task;
 import dev.daybreak.task.TaskRunner;
@@ -62,6 +63,11 @@ final class SqlComputation implements Computation {
   @Override
   public List<byte[]> footers(List<PinnedFile> files) {
     return Footers.fetch(store, files);
+  }
+
+  @Override
+  public boolean takeThrottled() {
+    return store instanceof ObjectStores real && real.outage().takeThrottled();
   }
 
   @Override

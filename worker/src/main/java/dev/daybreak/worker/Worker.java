@@ -4,6 +4,7 @@ import dev.daybreak.engine.memory.Billing;
 import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.engine.memory.MemoryPool;
 import dev.daybreak.protocol.Peer;
+import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.storage.store.NativeCode;
 import dev.daybreak.storage.store.ObjectStore;
@@ -227,7 +228,12 @@ public final class Worker implements AutoCloseable {
 
   private void execute(Command command) {
     switch (command) {
-      case Command.Send send -> leader.send(send);
+      case Command.Send send -> {
+        leader.send(send);
+        if (send.message() instanceof ToLeader.Heartbeat && computation.takeThrottled()) {
+          leader.send(new Command.Send(send.link(), new ToLeader.Throttled()));
+        }
+      }
       case Command.ListRuns list -> peers.list(list);
       case Command.Fetch fetch -> peers.fetch(fetch);
       case Command.Copy copy -> peers.copy(copy);

@@ -1,5 +1,6 @@
 package dev.daybreak.scheduler.membership;
 
+import dev.daybreak.scheduler.Tuning;
 import org.jspecify.annotations.Nullable;
 
 /** What is remembered of a worker's name from one session to the next. */
@@ -42,11 +43,18 @@ public final class Member {
 
   public boolean suspectedOfDenials;
 
+  /** When it last said that the store had turned a call away. */
+  public long throttledAt = NEVER;
+
   /** When its last session ended. */
   long lostAt = Long.MIN_VALUE / 2;
 
   Member(String name) {
     this.name = name;
+  }
+
+  public boolean isThrottled(long now) {
+    return now - throttledAt < Tuning.HITCH_MICROS;
   }
 
   public @Nullable Worker live() {

@@ -165,6 +165,9 @@ final class S3Clients implements AutoCloseable {
       } else {
         outage.forget();
       }
+      if (Throttles.isBusy(e.statusCode())) {
+        outage.throttled();
+      }
       waiting.answered(url, System.nanoTime() - start);
       throw e;
     } catch (IOException | RuntimeException e) {

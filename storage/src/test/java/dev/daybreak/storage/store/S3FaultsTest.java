@@ -178,6 +178,8 @@ class S3FaultsTest {
               .toList();
       assertThat(reads).allSatisfy(Future::get);
     }
+    assertThat(store.outage().takeThrottled()).isTrue();
+    assertThat(store.outage().takeThrottled()).isFalse();
     List<HttpHandler> longWait = new ArrayList<>(Collections.nCopies(10, error(429, "Busy")));
     longWait.add(reply(200, "", -1, ""));
     play(longWait.toArray(HttpHandler[]::new));
