@@ -65,6 +65,22 @@ class StragglersTest {
     }
   }
 
+  @Test
+  void aLastScanHasNoDuplicateWhileTheStoreTurnsItsWorkerAway() {
+    Rig rig = new Rig(WORKERS, 1);
+    rig.submit("job", Rig.scan(0, 1));
+    Rig.Held scan = rig.tasks.getFirst();
+    rig.begin(scan);
+    for (int second = 0; second < 40; second++) {
+      rig.say(scan.worker(), new ToLeader.Throttled());
+      rig.pass(Micros.SECOND);
+    }
+    assertThat(rig.tasks).hasSize(1);
+
+    rig.pass(2 * Micros.SECOND);
+    assertThat(rig.tasks).hasSize(2);
+  }
+
   private static int duplicatesIfLateOn(int workers) {
     return duplicatesIfLateOn(workers, Use.NONE, 5);
   }

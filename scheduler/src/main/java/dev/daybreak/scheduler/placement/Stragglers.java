@@ -41,7 +41,8 @@ public final class Stragglers {
       }
       boolean sourceIsSlow =
           attempt.started
-              ? (storeIsFull && mayStillQueueAtStore(attempt))
+              ? isTurnedAway(attempt)
+                  || (storeIsFull && mayStillQueueAtStore(attempt))
                   || (!late(attempt, false)
                       && slowStore.computeIfAbsent(attempt.stage, this::waitsForStore))
               : heldUp.computeIfAbsent(attempt.stage, this::waitsForHolders);
@@ -80,6 +81,13 @@ public final class Stragglers {
             .distinct()
             .count();
     return (double) workers > Math.max(Tuning.SAMPLES, Tuning.MINOR * state.pool.usable.size());
+  }
+
+  /** One full server among many holds up only a scan's last few tasks. */
+  private boolean isTurnedAway(Attempt attempt) {
+    return attempt.worker.member.isThrottled(state.now)
+        && state.now - attempt.sinceMicros < Tuning.PATIENCE_MICROS
+        && (attempt.stage.inputs.isEmpty() || attempt.stage.stats.use.storeWaitMicros() > 0);
   }
 
   /** A full store keeps tasks of every job waiting, for many times as long as they should take. */
