@@ -121,8 +121,19 @@ final class SharedExchanges {
     boolean waits =
         until > nowMicros
             && plan.uses().stream().anyMatch(use -> mayFindSharers(team, plan, use))
+            && !isMostlyServed(plan)
             && !open().isEmpty();
     return waits ? until - nowMicros : 0;
+  }
+
+  /** Such a job's wait would keep back a larger scan than it could save, and the pool idle. */
+  private static boolean isMostlyServed(Staging plan) {
+    long served =
+        plan.uses().stream()
+            .filter(use -> isServed(use, plan.exchanges()))
+            .mapToLong(plan::bytesOf)
+            .sum();
+    return 2 * served > plan.uses().stream().mapToLong(plan::bytesOf).sum();
   }
 
   private boolean mayFindSharers(String team, Staging plan, TableUse use) {

@@ -21,6 +21,7 @@ import dev.daybreak.plan.table.TextSchema;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** When a table's first readers share it, or wait for others, so that no scan is given up. */
@@ -98,6 +99,18 @@ class SharedExchangesTest {
   }
 
   @Test
+  void norOnceMostOfItsBytesAreShared() {
+    share("small");
+    submit("ann", List.of("huge", "large"), "a");
+    submit("bob", List.of("small", "large"), "a");
+    assertThat(isHeld("ann")).isTrue();
+
+    share("huge");
+    assertThat(isHeld("ann")).isFalse();
+    assertThat(isHeld("bob")).isTrue();
+  }
+
+  @Test
   void butNoEndlessOne() {
     share("small");
     submit("ann", "large", "a");
@@ -141,6 +154,10 @@ class SharedExchangesTest {
 
   /** Each team has one job, of its own name. */
   private Staging submit(String team, String url, String column) {
+    return submit(team, List.of(url), column);
+  }
+
+  private static PinnedTable table(String url) {
     var schema =
         new TableSchema(
             List.of(),
@@ -155,19 +172,27 @@ class SharedExchangesTest {
             Map.of(),
             TextSchema.PLAIN,
             null);
-    var file = new PinnedFile(url, url.equals("large") ? 1 << 30 : 1 << 20, "");
+    long bytes = Map.of("huge", 1L << 32, "large", 1L << 30).getOrDefault(url, 1L << 20);
+    return new PinnedTable(schema, List.of(new PinnedFile(url, bytes, "")), 1, Map.of());
+  }
+
+  private Staging submit(String team, List<String> urls, String column) {
     var query =
         new Query(
             new Select(NOTHING, List.of(), List.of(), List.of(), 0),
-            Map.of("t", new PinnedTable(schema, List.of(file), 1, Map.of())),
+            urls.stream().collect(Collectors.toMap(url -> url, SharedExchangesTest::table)),
             OutputFormat.CSV);
-    var use =
-        new TableUse(
-            "%s %d schema".formatted(url, night),
-            List.of("key", column),
-            List.of(),
-            List.of("key"));
-    var sharing = new Sharing(List.of(use), List.of(), Map.of());
+    var uses =
+        urls.stream()
+            .map(
+                url ->
+                    new TableUse(
+                        "%s %d schema".formatted(url, night),
+                        List.of("key", column),
+                        List.of(),
+                        List.of("key")))
+            .toList();
+    var sharing = new Sharing(uses, List.of(), Map.of());
     var step = new Step(List.of(), new Remainder(NOTHING, List.of(), 0, 1, 1, sharing, null));
     var logged = new BlockingCall.LoggedStep(step, List.of());
     var plan = new Staging(team, Blob.of(query), new BlockingCall.Loaded(query, "", List.of()));
