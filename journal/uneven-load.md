@@ -77,3 +77,16 @@ Three workers on a busy machine, forced to 16,384 buckets, moved 0.74 and 0.78 m
 The scan's CPU was lost in the noise.
 
 Owners' rounds were bounded by a sixteenth of the memory pool, which on 450 made 4,000 requests a worker, of 140 kB. The bound is now an eighth. That was not timed alone.
+
+The 450 waited 11 s for the scan's last tasks, and their aggregate then took 4.5 s at its slowest owner, mostly over rows that had long been there. So an owner with no task now folds sooner. That was not timed alone either.
+
+## On one machine
+
+Four workers with links of 50 MB/s shared four cores of a busy machine, at scale 0.3. Old and new code took two turns each, and every answer was right. The new build had other changes too, and only it had the nodes' caches.
+So this shows only that a small pool lost nothing.
+
+| s | 29283232 | 33606445 |
+|---|---|---|
+| The second night | 23.7, 20.1 | 16.9, 17.4 |
+| Its small jobs' p95 | 12.7, 10.3 | 8.4, 8.2 |
+| With a worker wiped and the leader killed | 28.8, 26.3 | 25.8, 26.7 |

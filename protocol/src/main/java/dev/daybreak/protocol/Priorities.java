@@ -8,15 +8,18 @@ public final class Priorities {
   /** The tasks that a worker may have begun. A paused one keeps its thread and its memory. */
   public static final int MOST_BEGUN_PER_SLOT = 3;
 
-  /**
-   * Repairs, deadlines and short jobs are below this, and the brief stages of long jobs are not.
-   */
-  public static final int PRESSING_BELOW = -64;
+  /** Each of the scheduler's tiers has so many. */
+  public static final int PER_TIER = 64;
 
   private Priorities() {}
 
   public static boolean isUrgent(int priority) {
     return priority < 0;
+  }
+
+  /** Their tier is the last but one of the urgent. */
+  public static boolean isOfShortJob(int priority) {
+    return Math.floorDiv(priority, PER_TIER) == -2;
   }
 
   /** Whether a running task is paused, between two batches, for one that waits for a slot. */

@@ -8,6 +8,7 @@ import dev.daybreak.plan.Use;
 import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.protocol.Priorities;
 import dev.daybreak.protocol.StageId;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.scheduler.Rig.Held;
@@ -86,6 +87,18 @@ class UnevenLoadTest {
   void aTaskTakesMoreSplitsIfItsBlocksWouldBeShort() {
     assertThat(mostSplitsInTask("long", 64 * 4000)).isEqualTo(1);
     assertThat(mostSplitsInTask("short", 64 * 500)).isEqualTo(4);
+  }
+
+  @Test
+  void workersCanTellAShortJobsTasksByTheirPriority() {
+    rig.submit("long", Rig.scan(0, 10_000));
+    rig.submit("short", Rig.scan(0, 2));
+    rig.pass(SECOND / 5);
+
+    assertThat(rig.tasks)
+        .filteredOn(task -> Priorities.isOfShortJob(task.order().priority()))
+        .map(Held::job)
+        .containsExactly("short", "short");
   }
 
   private int mostSplitsInTask(String job, long splitBytes) {

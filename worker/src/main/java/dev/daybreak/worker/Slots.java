@@ -42,7 +42,7 @@ final class Slots implements AutoCloseable {
   private final Lease lease;
   private final SlotGate gate;
   private final ExecutorService threads;
-  private final ExecutorService pressingThreads;
+  private final ExecutorService shortJobThreads;
   private final ExecutorService foldThreads;
   private final Folds folds;
   private final Map<Long, SlotGroup> running = new ConcurrentHashMap<>();
@@ -66,8 +66,8 @@ final class Slots implements AutoCloseable {
     gate = new SlotGate(count);
     threads = Executors.newCachedThreadPool(Niceness.lowered(nice, named("slot-")));
     // A nice task gets a twentieth of its core while a large exchange moves.
-    pressingThreads =
-        nice == 0 ? threads : notNice(Priorities.MOST_BEGUN_PER_SLOT * count, "slot-pressing-");
+    shortJobThreads =
+        nice == 0 ? threads : notNice(Priorities.MOST_BEGUN_PER_SLOT * count, "slot-short-");
     // Any worker can run a scan, but only its owner a fold.
     foldThreads = notNice(count, "fold-");
     folds = new Folds(memory, store, foldThreads, events);
@@ -104,8 +104,7 @@ final class Slots implements AutoCloseable {
     SlotGroup group = new SlotGroup(members, () -> openInputs(start), Billing.through(threads));
     HeldSlot slot = group.first().slot();
     running.put(start.work().task(), group);
-    ExecutorService runner =
-        start.priority() < Priorities.PRESSING_BELOW ? pressingThreads : threads;
+    ExecutorService runner = Priorities.isOfShortJob(start.priority()) ? shortJobThreads : threads;
     runner.execute(
         () -> {
           Event outcome =
@@ -140,7 +139,7 @@ final class Slots implements AutoCloseable {
   public void close() {
     running.keySet().forEach(this::cancel);
     folds.cancelAll();
-    pressingThreads.close();
+    shortJobThreads.close();
     threads.close();
     foldThreads.close();
   }

@@ -5,6 +5,7 @@
  *   <li>{@code Forecast}: each job's {@code Estimate}.
  *   <li>{@code Pace}: how real time compares with the planner's cost. {@code Slowness} is the same
  *       for one worker.
+ *   <li>{@code CpuPace} and {@code CoreSpeed}: those two by CPU time, which load does not change.
  *   <li>{@code FetchCost}: the time that fetching has been measured to take.
  *   <li>{@code Lateness}: how late a task is.
  * </ul>

@@ -30,7 +30,7 @@ public enum Tier {
   /** Its team holds more than its share of the slots with tasks that do not end. */
   HOGGING;
 
-  private static final int PRIORITIES = 64;
+  private static final int PRIORITIES = Priorities.PER_TIER;
 
   /**
    * Repairs go before every tier, since the rest of their job waits for them. They and the first

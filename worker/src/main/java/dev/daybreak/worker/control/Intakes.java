@@ -38,6 +38,9 @@ final class Intakes {
    */
   private static final double MOST_UNFOLDED = 0.6;
 
+  /** A worker with no task folds this part of the room, if that is twice the last fold's bytes. */
+  private static final double LEAST_FOLDED_IF_IDLE = 1.0 / 16;
+
   /** Keys repeat more among more rows, so a fold that failed is tried again with so many. */
   private static final double RETRY_GROWTH = 1.5;
 
@@ -160,13 +163,13 @@ final class Intakes {
   }
 
   /** Call after every event. No fold starts beside a task that must run alone. */
-  void advance(BooleanSupplier anyAlone) {
+  void advance(BooleanSupplier anyAlone, boolean idle) {
     for (Intake intake : all) {
       ask(intake);
       List<Need> readers = intake.readers();
       if (!readers.isEmpty()) {
         serve(intake, readers);
-      } else if (isDueToFold(intake) && !anyAlone.getAsBoolean()) {
+      } else if (isDueToFold(intake, idle) && !anyAlone.getAsBoolean()) {
         fold(intake);
       }
     }
@@ -234,7 +237,7 @@ final class Intakes {
     }
   }
 
-  private boolean isDueToFold(Intake intake) {
+  private boolean isDueToFold(Intake intake, boolean idle) {
     double fresh = (double) intake.unfoldedBytes;
     if (!intake.folds
         || intake.folding != null
@@ -245,7 +248,14 @@ final class Intakes {
     double share = (double) mostBytes / all.size();
     double folded = (double) intake.foldedBytes;
     boolean lacksRoom = !intake.offers.isEmpty() && intake.asking.isEmpty();
+    // While the pool waits for a stage's last tasks, this shortens the stage that follows.
+    boolean usesIdleTime =
+        idle
+            && folded > 0
+            && intake.asking.isEmpty()
+            && fresh > Math.max(LEAST_FOLDED_IF_IDLE * share, 2 * folded);
     return lacksRoom
+        || usesIdleTime
         || fresh
             > Math.min(
                 MOST_UNFOLDED * (share - folded),

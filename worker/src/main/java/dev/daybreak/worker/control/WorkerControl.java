@@ -123,7 +123,7 @@ public final class WorkerControl {
       case Event.SummaryRefused(long request) -> summaries.refused(request);
       case Event.SummaryFailed(long request, long file) -> summaries.failed(request, file);
     }
-    intakes.advance(tasks::anyAlone);
+    intakes.advance(tasks::anyAlone, tasks.count() == 0);
     tasks.advance();
     if (leaving && !stopOrdered && isEmpty()) {
       stopOrdered = true;

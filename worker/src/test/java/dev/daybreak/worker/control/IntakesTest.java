@@ -17,12 +17,15 @@ import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.RunId;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
+import dev.daybreak.worker.Orders;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scenes with the owner of buckets 0 to 4 of a stage of eight splits. It may take in 300 kB. */
 class IntakesTest {
@@ -122,6 +125,20 @@ class IntakesTest {
         new ToWorker.RunTask(1, new RunId(CONSUMER, r(0, 1)), List.of(piece), 0, false));
     step(new Event.Listed(one(Command.ListRuns.class).request(), List.of(r(0, 2), r(4, 8))));
     assertThat(one(Command.Fetch.class).ranges()).containsExactly(r(0, 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLittleMoreIsFoldedOnlyByAnIdleWorker(boolean idle) {
+    take(A, 100, r(0, 2));
+    step(new Event.Folded(one(Command.Fold.class).file(), KB, 0, 1, 0));
+    if (!idle) {
+      order(Orders.produce(1, new RunId(PRODUCER, r(4, 5)), 0, false));
+    }
+
+    take(B, 30, r(2, 4));
+
+    assertThat(all(Command.Fold.class)).hasSize(idle ? 1 : 0);
   }
 
   @Test
