@@ -9,17 +9,12 @@ import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
-import dev.daybreak.plan.Type;
 import dev.daybreak.sql.SqlException;
 import dev.daybreak.sql.scalar.Aggregates;
 import dev.daybreak.sql.scalar.Coercion;
-import dev.daybreak.sql.scalar.Comparisons;
-import dev.daybreak.sql.scalar.Functions;
 import dev.daybreak.sql.scalar.Intervals;
 import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Ordering;
-import dev.daybreak.sql.scalar.spark.SparkDialect;
-import dev.daybreak.sql.syntax.Advice;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Aliased;
 import dev.daybreak.sql.syntax.Expression.AliasedColumns;
@@ -45,41 +40,30 @@ import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Limits;
 import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.Query;
-import dev.daybreak.sql.syntax.SparkHint;
 import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.Syntax;
 import dev.daybreak.sql.syntax.SyntaxTrees;
 import dev.daybreak.sql.syntax.TypeName;
-import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Binds the expressions of one SELECT, over the columns of its FROM. An aggregate, a window or a
  * subquery becomes a symbol, whose operator is added later.
  */
 final class ExprBinder {
-
-  private static final Set<String> SPECIAL_FUNCTIONS = Set.of("grouping", "grouping_id");
-
-  private static final Set<String> COMPARE_ROWS =
-      Set.of("=", "<>", "<", "<=", ">", ">=", "<=>", "is distinct from", "is not distinct from");
-
   final Aggregation aggregation;
   final Windows windows;
   final WindowBinder windowBinder;
+  final CallBinder calls;
   final List<Ordering> rowOrder;
   final Shapes shapes;
-  final List<LateGenerator> lateGenerators = new ArrayList<>();
 
   final Context context;
   private final SqlText text;
@@ -105,8 +89,6 @@ final class ExprBinder {
 
   private Aliases aliasRule = Aliases.AFTER_COLUMNS;
 
-  private boolean mayUnnest;
-  private @Nullable Table unnested;
   private boolean afterGrouping;
   private int columnsNamed;
   private int ownColumnsNamed;
@@ -130,21 +112,12 @@ final class ExprBinder {
     this.aggregation = new Aggregation(context);
     this.windows = new Windows(context);
     this.windowBinder = new WindowBinder(text, windows, this);
+    this.calls = new CallBinder(this, scope, tests, nested);
   }
 
   /** Lets later expressions use an output column by its alias, where no column has that name. */
   void addAlias(String name, Expr value, Expr perRow) {
     aliases.put(Names.fold(name), new Alias(value, perRow));
-  }
-
-  /**
-   * Binds a select list, and gives the rows that its one UNNEST makes of each row, if it has one.
-   */
-  @Nullable Table allowingUnnest(Runnable bindList) {
-    mayUnnest = true;
-    bindList.run();
-    mayUnnest = false;
-    return unnested;
   }
 
   /** From now on an alias also hides a column that is no key, outside aggregates. */
@@ -263,12 +236,12 @@ final class ExprBinder {
         : column.value();
   }
 
-  private boolean seesKeys() {
+  boolean seesKeys() {
     return aggregateDepth == 0 && !aggregation.keys().isEmpty();
   }
 
   /** A call that repeats a key is that key, whatever aliases have the names in it. */
-  private Expr bindKeyOrOperand(Expression node) {
+  Expr bindKeyOrOperand(Expression node) {
     if (!(node instanceof Name || node instanceof Constant)
         && seesKeys()
         && !nested.usesParameter(node)
@@ -307,7 +280,7 @@ final class ExprBinder {
     if (context.spark
         && NameCase.same(name.toString(), "grouping__id")
         && scope.matching(name).isEmpty()) {
-      return invoke(Invocation.function(name.at(), "grouping_id", List.of()));
+      return calls.invoke(Invocation.function(name.at(), "grouping_id", List.of()));
     }
     return scope.withFields(name, this::isAliasOrVariable) instanceof Member field
         ? bind(field)
@@ -325,8 +298,7 @@ final class ExprBinder {
     return context.dialect.sortKey(value);
   }
 
-  private Expr column(Name name) {
-
+  Expr column(Name name) {
     String folded = Names.fold(name.toString());
     Optional<Expr> alias =
         Optional.ofNullable(name.isSimple() ? visibleAliases().get(folded) : null)
@@ -399,7 +371,7 @@ final class ExprBinder {
       case Truth truth -> Literal.of(truth.value());
       case Numeral number -> context.dialect.number(number.written());
       case Text string -> string(string);
-      case Invocation call -> call(call);
+      case Invocation call -> calls.call(call);
       case Cast cast when context.spark && cast.literal() -> sparkLiteral(cast);
       case Cast cast when context.spark && cast.isToMonths() ->
           context.dialect.call(
@@ -427,7 +399,7 @@ final class ExprBinder {
       case Quantified test -> tests.quantified(test);
       case LikeAny test -> tests.like(test);
       case Row row ->
-          invoke(
+          calls.invoke(
               Invocation.function(
                   row.at(),
                   context.dialect.functions().contains("row") ? "row" : "struct",
@@ -441,7 +413,7 @@ final class ExprBinder {
     };
   }
 
-  private SqlException misplaced(Expression node, String message) {
+  SqlException misplaced(Expression node, String message) {
     return text.error(ErrorCode.SYNTAX_ERROR, node, message);
   }
 
@@ -464,194 +436,7 @@ final class ExprBinder {
     return string;
   }
 
-  private Expr call(Invocation call) {
-    List<Expression> args = call.args();
-    if (context.spark
-        && call.isOperator()
-        && call.name().equals("not")
-        && SyntaxTrees.find(call, In.class).anyMatch(in -> in.among() instanceof Subquery)) {
-      return bindCondition(Memberships.negated(args.getFirst()));
-    }
-    if (call.isConnective() && context.spark) {
-      return context.dialect.call(call.name(), bindAll(withKeyAtStart(call)));
-    }
-    if (call.isConnective()) {
-      // In DuckDB a part of the chain is no key of GROUP BY, even in parentheses.
-      return context.dialect.call(
-          call.name(),
-          args.stream()
-              .map(
-                  term ->
-                      term instanceof Invocation part && part.name().equals(call.name())
-                          ? call(part)
-                          : bind(term))
-              .toList());
-    }
-    return !context.spark
-            && call.isOperator()
-            && COMPARE_ROWS.contains(call.name())
-            && args.stream().allMatch(Row.class::isInstance)
-        ? Comparisons.ofRows(call.name(), tests.row(args.getFirst()), tests.row(args.getLast()))
-        : invoke(call);
-  }
-
-  /**
-   * Spark reads {@code a AND b AND c} as {@code (a AND b) AND c}, so a chain's start may be a key.
-   */
-  private List<Expression> withKeyAtStart(Invocation chain) {
-    List<Expression> terms = chain.args();
-    for (int end = terms.size() - 1; end > 1 && seesKeys(); end--) {
-      Expression start = chain.with(chain.name(), terms.subList(0, end));
-      if (aggregation.keys().withShape(shapes.of(start)).isPresent()) {
-        return Nodes.concat(List.of(start), terms.subList(end, terms.size()));
-      }
-    }
-    return terms;
-  }
-
-  Expr invoke(Invocation call) {
-    if (call.window() != null || Generators.generates(call)) {
-      nested.requireNoParameter(call);
-    }
-    Optional<Expr> ofList =
-        nested.special(call).or(() -> context.session.call(call, this, context));
-    if (ofList.isPresent()) {
-      return ofList.get();
-    }
-    if (Generators.generates(call)) {
-      List<Column> columns = generate(call);
-      if (columns.size() > 1) {
-        throw misplaced(call, call.name() + " gives several columns here, so it must stand alone.");
-      }
-      return columns.getFirst().value();
-    }
-    if (context.spark && call.name().equals(TimeWindows.NAME)) {
-      if (!context.timeWindows.contains(call)) {
-        throw text.unsupported(
-            call, "A window outside the select list and GROUP BY (use the column window)");
-      }
-      return column(new Name(call.at(), TimeWindows.NAME));
-    }
-    Optional<String> advice = Advice.forFunction(call.name());
-    if (advice.isPresent() && !context.spark) {
-      throw text.error(ErrorCode.NOT_SUPPORTED, call, advice.get());
-    }
-    String name = call.name();
-    List<Expression> args = call.args();
-    if (call.ignoreNulls() && call.window() == null) {
-      if (context.spark && name.matches("(first|last)(_value)?|any_value")) {
-        return aggregate(call.with(name, Nodes.concat(args, List.of(new Truth(call.at(), true)))));
-      }
-      throw text.unsupported(call, "IGNORE NULLS outside a window function");
-    }
-    if (call.window() != null || context.dialect.aggregates().contains(name)) {
-      Expr result =
-          call.window() == null ? aggregate(call) : windowBinder.bind(call, call.window());
-      return context.spark && name.equals("collect_set") ? withEveryNaN(call, result) : result;
-    }
-    if (WindowBinder.FUNCTIONS.contains(name)) {
-      throw text.error(ErrorCode.SYNTAX_ERROR, call, name + " needs an OVER clause.");
-    }
-    Optional<Expr> clock = context.clock(name).filter(_ -> args.isEmpty());
-    if (clock.isEmpty()
-        && !context.dialect.functions().contains(name)
-        && !SPECIAL_FUNCTIONS.contains(name)) {
-      throw call.isOperator()
-          ? text.unsupported(call, "The operator " + name.toUpperCase(Locale.ROOT))
-          : unknownFunction(call, name);
-    }
-    call.requirePlain();
-
-    if (name.equals("age") && args.size() == 1) {
-      return Functions.call(
-          name, List.of(context.clock("today").orElseThrow(), bind(args.getFirst())));
-    }
-    if (name.equals("grouping") || name.equals("grouping_id")) {
-      Expr bits =
-          aggregation.grouping(
-              args.stream()
-                  .map(arg -> requirePerRow(bindKeyOrOperand(arg), arg, "GROUPING"))
-                  .toList());
-      return context.spark && name.equals("grouping") ? Coercion.to(Type.TINYINT, bits) : bits;
-    }
-    if (clock.isPresent()) {
-      return clock.get();
-    }
-    if (context.spark) {
-      return context.dialect.call(name, nested.arguments(call, this::bindOperand));
-    }
-    return DigitColumns.call(
-        context,
-        nested.arguments(call, Functions.takesMonths(name) ? this::bindOperand : this::bind),
-        values -> Functions.callWritten(name, values));
-  }
-
-  /** To Spark's {@code collect_set}, no NaN equals another. */
-  private Expr withEveryNaN(Invocation call, Expr set) {
-    if (!set.type().element().floating()) {
-      return set;
-    }
-    Expr nans =
-        invoke(
-            new Invocation(
-                    call.at(),
-                    "collect_list",
-                    false,
-                    call.args(),
-                    false,
-                    false,
-                    call.order(),
-                    call.filter(),
-                    call.window())
-                .filteredBy(Invocation.function(call.at(), "isnan", call.args())));
-    Expr numbers =
-        context.dialect.call(
-            "array_remove", List.of(set, new Literal.Real(set.type().element(), Double.NaN)));
-    return context.dialect.call("concat", List.of(numbers, nans));
-  }
-
-  /** The columns of a select list's one generator. */
-  List<Column> generate(Invocation call) {
-    if (!mayUnnest) {
-      throw text.error(
-          ErrorCode.NOT_SUPPORTED,
-          call,
-          call.name() + " of one list may stand in FROM, or once among a SELECT's columns.");
-    }
-    mayUnnest = false;
-    if (context.spark && !call.name().equals("unnest")) {
-      lateGenerators.add(
-          text.at(
-              call,
-              () -> LateGenerator.of(context, call.name(), bindAll(Generators.arguments(call)))));
-      mayUnnest = true;
-      return lateGenerators.getLast().items().columns();
-    }
-    Table items = text.at(call, () -> new TableFunctions(context).bind(call, scope));
-    unnested = items;
-    return items.columns();
-  }
-
-  private SqlException unknownFunction(Invocation call, String name) {
-    SqlException refusal = text.unknown(call, "function", name, functionNames());
-    return !context.spark && BuiltIns.has(name, new SparkDialect(true, ZoneOffset.UTC))
-        ? SparkHint.addedTo(refusal)
-        : refusal;
-  }
-
-  /** Without the operators, whose names are symbols or several words. */
-  private List<String> functionNames() {
-    return Stream.of(
-            context.dialect.functions(),
-            context.dialect.aggregates(),
-            WindowBinder.FUNCTIONS,
-            SPECIAL_FUNCTIONS)
-        .flatMap(Set::stream)
-        .filter(name -> name.matches("\\w+"))
-        .toList();
-  }
-
-  private Expr aggregate(Invocation call) {
+  Expr aggregate(Invocation call) {
     // Spark's way to ask for a value that is not null.
     if (!context.spark
         && call.name().equals("first")

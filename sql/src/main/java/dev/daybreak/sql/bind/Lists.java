@@ -70,7 +70,7 @@ final class Lists {
     requirePlainSplit(call);
     if (call.name().equals("sort_array") && list.name().equals("array_agg")) {
       return Optional.of(
-          exprs.invoke(
+          exprs.calls.invoke(
               call.with(
                   call.name(),
                   Nodes.concat(
@@ -123,7 +123,7 @@ final class Lists {
         .map(
             made -> {
               Expr count =
-                  exprs.invoke(
+                  exprs.calls.invoke(
                       made.with(
                           inSpark || made.name().startsWith("collect_")
                               ? "count"
@@ -134,7 +134,7 @@ final class Lists {
               }
               // No rows make a null list, but in Spark an empty one.
               Expr rows =
-                  exprs.invoke(
+                  exprs.calls.invoke(
                       new Invocation(
                           call.at(),
                           "count",

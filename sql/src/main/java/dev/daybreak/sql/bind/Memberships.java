@@ -78,7 +78,7 @@ final class Memberships {
       return Lists.contain(exprs.bindAll(list), values.getFirst());
     }
     if (!(test.among() instanceof Row)) {
-      return exprs.invoke(
+      return exprs.calls.invoke(
           Invocation.function(test.at(), "contains", List.of(test.among(), test.value())));
     }
     if (values.size() == 1) {

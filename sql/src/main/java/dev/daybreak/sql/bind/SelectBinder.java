@@ -160,7 +160,7 @@ final class SelectBinder {
     if (qualify != null) {
       rows.filter(perGroup.apply(qualify));
     }
-    for (LateGenerator generator : exprs.lateGenerators) {
+    for (LateGenerator generator : exprs.calls.lateGenerators) {
       if (!Collections.disjoint(
           Trees.freeSymbols(rows.node()), generator.items().node().outputs())) {
         throw context.text.unsupported(
@@ -182,7 +182,7 @@ final class SelectBinder {
   /** Binds the output columns, and gives the items of their UNNEST, if they have one. */
   private @Nullable Table bindList(Query.Block select) {
     select.windows().forEach(exprs.windowBinder::declare);
-    Table unnested = exprs.allowingUnnest(() -> select.items().forEach(outputs::add));
+    Table unnested = exprs.calls.allowingUnnest(() -> select.items().forEach(outputs::add));
     if (outputs.columns().isEmpty()) {
       throw context.text.error(
           ErrorCode.SYNTAX_ERROR, select, "EXCLUDE leaves this SELECT no columns.");

@@ -91,7 +91,7 @@ final class SelectList {
         exprs.shapes.addAlias(name, shapes.getLast());
       }
       case AliasedColumns(var _, Invocation call, var names) when Generators.generates(call) -> {
-        List<Column> made = exprs.generate(call);
+        List<Column> made = exprs.calls.generate(call);
         if (made.size() != names.size()) {
           throw text.error(
               ErrorCode.SYNTAX_ERROR, item, "This needs %d name(s).".formatted(made.size()));
@@ -102,7 +102,7 @@ final class SelectList {
         }
       }
       case Invocation call when Generators.generates(call) -> {
-        List<Column> made = exprs.generate(call);
+        List<Column> made = exprs.calls.generate(call);
         for (Column column : made) {
           put(
               column.name().equals("unnest")

@@ -1,0 +1,262 @@
+package dev.daybreak.sql.bind;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Type;
+import dev.daybreak.sql.SqlException;
+import dev.daybreak.sql.scalar.Coercion;
+import dev.daybreak.sql.scalar.Comparisons;
+import dev.daybreak.sql.scalar.Functions;
+import dev.daybreak.sql.scalar.spark.SparkDialect;
+import dev.daybreak.sql.syntax.Advice;
+import dev.daybreak.sql.syntax.Expression;
+import dev.daybreak.sql.syntax.Expression.In;
+import dev.daybreak.sql.syntax.Expression.Name;
+import dev.daybreak.sql.syntax.Expression.Row;
+import dev.daybreak.sql.syntax.Expression.Subquery;
+import dev.daybreak.sql.syntax.Expression.Truth;
+import dev.daybreak.sql.syntax.Invocation;
+import dev.daybreak.sql.syntax.SparkHint;
+import dev.daybreak.sql.syntax.SqlText;
+import dev.daybreak.sql.syntax.SyntaxTrees;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds what a call is, such as an operator, a generator or an aggregate, and binds it as that. */
+final class CallBinder {
+  private static final Set<String> SPECIAL_FUNCTIONS = Set.of("grouping", "grouping_id");
+
+  private static final Set<String> COMPARE_ROWS =
+      Set.of("=", "<>", "<", "<=", ">", ">=", "<=>", "is distinct from", "is not distinct from");
+
+  final List<LateGenerator> lateGenerators = new ArrayList<>();
+
+  private final ExprBinder exprs;
+  private final Context context;
+  private final SqlText text;
+  private final Scope scope;
+  private final Memberships tests;
+  private final NestedBinder nested;
+  private boolean mayUnnest;
+  private @Nullable Table unnested;
+
+  CallBinder(ExprBinder exprs, Scope scope, Memberships tests, NestedBinder nested) {
+    this.exprs = exprs;
+    this.context = exprs.context;
+    this.text = context.text;
+    this.scope = scope;
+    this.tests = tests;
+    this.nested = nested;
+  }
+
+  /**
+   * Binds a select list, and gives the rows that its one UNNEST makes of each row, if it has one.
+   */
+  @Nullable Table allowingUnnest(Runnable bindList) {
+    mayUnnest = true;
+    bindList.run();
+    mayUnnest = false;
+    return unnested;
+  }
+
+  Expr call(Invocation call) {
+    List<Expression> args = call.args();
+    if (context.spark
+        && call.isOperator()
+        && call.name().equals("not")
+        && SyntaxTrees.find(call, In.class).anyMatch(in -> in.among() instanceof Subquery)) {
+      return exprs.bindCondition(Memberships.negated(args.getFirst()));
+    }
+    if (call.isConnective() && context.spark) {
+      return context.dialect.call(call.name(), exprs.bindAll(withKeyAtStart(call)));
+    }
+    if (call.isConnective()) {
+      // In DuckDB a part of the chain is no key of GROUP BY, even in parentheses.
+      return context.dialect.call(
+          call.name(),
+          args.stream()
+              .map(
+                  term ->
+                      term instanceof Invocation part && part.name().equals(call.name())
+                          ? call(part)
+                          : exprs.bind(term))
+              .toList());
+    }
+    return !context.spark
+            && call.isOperator()
+            && COMPARE_ROWS.contains(call.name())
+            && args.stream().allMatch(Row.class::isInstance)
+        ? Comparisons.ofRows(call.name(), tests.row(args.getFirst()), tests.row(args.getLast()))
+        : invoke(call);
+  }
+
+  /**
+   * Spark reads {@code a AND b AND c} as {@code (a AND b) AND c}, so a chain's start may be a key.
+   */
+  private List<Expression> withKeyAtStart(Invocation chain) {
+    List<Expression> terms = chain.args();
+    for (int end = terms.size() - 1; end > 1 && exprs.seesKeys(); end--) {
+      Expression start = chain.with(chain.name(), terms.subList(0, end));
+      if (exprs.aggregation.keys().withShape(exprs.shapes.of(start)).isPresent()) {
+        return Nodes.concat(List.of(start), terms.subList(end, terms.size()));
+      }
+    }
+    return terms;
+  }
+
+  Expr invoke(Invocation call) {
+    if (call.window() != null || Generators.generates(call)) {
+      nested.requireNoParameter(call);
+    }
+    Optional<Expr> ofList =
+        nested.special(call).or(() -> context.session.call(call, exprs, context));
+    if (ofList.isPresent()) {
+      return ofList.get();
+    }
+    if (Generators.generates(call)) {
+      List<Column> columns = generate(call);
+      if (columns.size() > 1) {
+        throw exprs.misplaced(
+            call, call.name() + " gives several columns here, so it must stand alone.");
+      }
+      return columns.getFirst().value();
+    }
+    if (context.spark && call.name().equals(TimeWindows.NAME)) {
+      if (!context.timeWindows.contains(call)) {
+        throw text.unsupported(
+            call, "A window outside the select list and GROUP BY (use the column window)");
+      }
+      return exprs.column(new Name(call.at(), TimeWindows.NAME));
+    }
+    Optional<String> advice = Advice.forFunction(call.name());
+    if (advice.isPresent() && !context.spark) {
+      throw text.error(ErrorCode.NOT_SUPPORTED, call, advice.get());
+    }
+    String name = call.name();
+    List<Expression> args = call.args();
+    if (call.ignoreNulls() && call.window() == null) {
+      if (context.spark && name.matches("(first|last)(_value)?|any_value")) {
+        return exprs.aggregate(
+            call.with(name, Nodes.concat(args, List.of(new Truth(call.at(), true)))));
+      }
+      throw text.unsupported(call, "IGNORE NULLS outside a window function");
+    }
+    if (call.window() != null || context.dialect.aggregates().contains(name)) {
+      Expr result =
+          call.window() == null
+              ? exprs.aggregate(call)
+              : exprs.windowBinder.bind(call, call.window());
+      return context.spark && name.equals("collect_set") ? withEveryNaN(call, result) : result;
+    }
+    if (WindowBinder.FUNCTIONS.contains(name)) {
+      throw text.error(ErrorCode.SYNTAX_ERROR, call, name + " needs an OVER clause.");
+    }
+    Optional<Expr> clock = context.clock(name).filter(_ -> args.isEmpty());
+    if (clock.isEmpty()
+        && !context.dialect.functions().contains(name)
+        && !SPECIAL_FUNCTIONS.contains(name)) {
+      throw call.isOperator()
+          ? text.unsupported(call, "The operator " + name.toUpperCase(Locale.ROOT))
+          : unknownFunction(call, name);
+    }
+    call.requirePlain();
+
+    if (name.equals("age") && args.size() == 1) {
+      return Functions.call(
+          name, List.of(context.clock("today").orElseThrow(), exprs.bind(args.getFirst())));
+    }
+    if (name.equals("grouping") || name.equals("grouping_id")) {
+      Expr bits =
+          exprs.aggregation.grouping(
+              args.stream()
+                  .map(arg -> exprs.requirePerRow(exprs.bindKeyOrOperand(arg), arg, "GROUPING"))
+                  .toList());
+      return context.spark && name.equals("grouping") ? Coercion.to(Type.TINYINT, bits) : bits;
+    }
+    if (clock.isPresent()) {
+      return clock.get();
+    }
+    if (context.spark) {
+      return context.dialect.call(name, nested.arguments(call, exprs::bindOperand));
+    }
+    return DigitColumns.call(
+        context,
+        nested.arguments(call, Functions.takesMonths(name) ? exprs::bindOperand : exprs::bind),
+        values -> Functions.callWritten(name, values));
+  }
+
+  /** The columns of a select list's one generator. */
+  List<Column> generate(Invocation call) {
+    if (!mayUnnest) {
+      throw text.error(
+          ErrorCode.NOT_SUPPORTED,
+          call,
+          call.name() + " of one list may stand in FROM, or once among a SELECT's columns.");
+    }
+    mayUnnest = false;
+    if (context.spark && !call.name().equals("unnest")) {
+      lateGenerators.add(
+          text.at(
+              call,
+              () ->
+                  LateGenerator.of(
+                      context, call.name(), exprs.bindAll(Generators.arguments(call)))));
+      mayUnnest = true;
+      return lateGenerators.getLast().items().columns();
+    }
+    Table items = text.at(call, () -> new TableFunctions(context).bind(call, scope));
+    unnested = items;
+    return items.columns();
+  }
+
+  private SqlException unknownFunction(Invocation call, String name) {
+    SqlException refusal = text.unknown(call, "function", name, functionNames());
+    return !context.spark && BuiltIns.has(name, new SparkDialect(true, ZoneOffset.UTC))
+        ? SparkHint.addedTo(refusal)
+        : refusal;
+  }
+
+  /** Without the operators, whose names are symbols or several words. */
+  private List<String> functionNames() {
+    return Stream.of(
+            context.dialect.functions(),
+            context.dialect.aggregates(),
+            WindowBinder.FUNCTIONS,
+            SPECIAL_FUNCTIONS)
+        .flatMap(Set::stream)
+        .filter(name -> name.matches("\\w+"))
+        .toList();
+  }
+
+  /** To Spark's {@code collect_set}, no NaN equals another. */
+  private Expr withEveryNaN(Invocation call, Expr set) {
+    if (!set.type().element().floating()) {
+      return set;
+    }
+    Expr nans =
+        invoke(
+            new Invocation(
+                    call.at(),
+                    "collect_list",
+                    false,
+                    call.args(),
+                    false,
+                    false,
+                    call.order(),
+                    call.filter(),
+                    call.window())
+                .filteredBy(Invocation.function(call.at(), "isnan", call.args())));
+    Expr numbers =
+        context.dialect.call(
+            "array_remove", List.of(set, new Literal.Real(set.type().element(), Double.NaN)));
+    return context.dialect.call("concat", List.of(numbers, nans));
+  }
+}
