@@ -31,10 +31,6 @@ public final class TaskRunner {
   private final Scanner scanner;
   private final BroadcastTables broadcasts;
 
-  public TaskRunner(MemoryPool memory, ObjectStore store) {
-    this(memory, store, true);
-  }
-
   /** {@code shareScans} lets jobs that run at the same time read and decode a file only once. */
   public TaskRunner(MemoryPool memory, ObjectStore store, boolean shareScans) {
     this.memory = memory;

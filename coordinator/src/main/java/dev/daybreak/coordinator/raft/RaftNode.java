@@ -56,7 +56,6 @@ public final class RaftNode implements AutoCloseable {
   }
 
   private final Generation generation;
-  private final long baseVersion;
   private final LogMachine machine;
   private final RaftServer server;
   private final RaftServer.Division division;
@@ -76,7 +75,6 @@ public final class RaftNode implements AutoCloseable {
       Runnable onRoleChange)
       throws IOException {
     this.generation = generation;
-    baseVersion = base.position().version();
     machine = new LogMachine(generation, base, onRoleChange);
     group = RaftGroupId.valueOf(disk.raftGroup(generation.group()));
     disk.prepareFor(generation);
@@ -116,11 +114,6 @@ public final class RaftNode implements AutoCloseable {
 
   public Generation generation() {
     return generation;
-  }
-
-  /** The version of the job log that the generation began with. */
-  public long baseVersion() {
-    return baseVersion;
   }
 
   /** False once Ratis has shut itself down, or has failed to write its log. */
