@@ -10,7 +10,7 @@
 
 ## Cause
 
-`Look` took both for words, so their columns had no doubt.
+`ApparentType` took both for words, so their columns had no doubt.
 
 ## Fix
 

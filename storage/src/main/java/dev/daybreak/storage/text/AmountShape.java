@@ -81,7 +81,7 @@ record AmountShape(
       return;
     }
     if (meaning == null) {
-      if (!Look.isStandIn(bytes, start, length)) {
+      if (!ApparentType.isStandIn(bytes, start, length)) {
         sum.addWord();
       }
     } else if (meaning.digits <= DIGITS_IN_LONG && meaning.exponentAt == length) {

@@ -70,7 +70,7 @@ final class AmountSum {
       signs |= 1 << (amount.signum() + 1);
       addTerms(Math.abs(amount.signum()), amount.doubleValue());
     } else if (!hasWords) {
-      hasWords = Look.of(value) != Look.STAND_IN;
+      hasWords = ApparentType.of(value) != ApparentType.STAND_IN;
     }
   }
 

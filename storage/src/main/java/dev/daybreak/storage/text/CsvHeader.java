@@ -97,7 +97,8 @@ record CsvHeader(
       require(unnamed * 2 < fields.size(), TITLE + ". " + DECLARE);
       // Most files need no further look: their first record has a number below a name.
       boolean plain =
-          evident && below.getFirst().stream().anyMatch(field -> Look.of(field).isMeasure());
+          evident
+              && below.getFirst().stream().anyMatch(field -> ApparentType.of(field).isMeasure());
       require(
           plain || !FirstLine.hasHeaderBelow(fields, nextLines.apply(RECORDS_SEARCHED)),
           """

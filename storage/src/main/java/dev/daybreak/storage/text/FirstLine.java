@@ -38,11 +38,11 @@ final class FirstLine {
     return IntStream.range(0, fields.size())
         .anyMatch(
             i -> {
-              List<Look> looks = valuesOf(below, i).map(Look::of).toList();
+              List<ApparentType> looks = valuesOf(below, i).map(ApparentType::of).toList();
               return !fields.get(i).isEmpty()
-                  && Look.of(fields.get(i)) == Look.TEXT
-                  && looks.stream().anyMatch(look -> look != Look.STAND_IN)
-                  && !looks.contains(Look.TEXT);
+                  && ApparentType.of(fields.get(i)) == ApparentType.TEXT
+                  && looks.stream().anyMatch(look -> look != ApparentType.STAND_IN)
+                  && !looks.contains(ApparentType.TEXT);
             });
   }
 
@@ -64,7 +64,7 @@ final class FirstLine {
         setApart = true;
         continue;
       }
-      if (line.stream().noneMatch(field -> Look.of(field).isMeasure())) {
+      if (line.stream().noneMatch(field -> ApparentType.of(field).isMeasure())) {
         List<List<String>> below = lines.subList(i + 1, lines.size());
         boolean named = nameless && !evident && line.stream().anyMatch(FirstLine::isUsualName);
         boolean apart = setApart && below.stream().limit(2).noneMatch(List::isEmpty);
@@ -85,17 +85,19 @@ final class FirstLine {
   private static boolean headsAColumn(
       List<String> line, List<List<String>> above, List<List<String>> below) {
     return IntStream.range(0, line.size())
-        .filter(i -> !line.get(i).isEmpty() && Look.of(line.get(i)) == Look.TEXT)
-        .filter(i -> looksOf(below, i).allMatch(Look::isMeasure))
+        .filter(i -> !line.get(i).isEmpty() && ApparentType.of(line.get(i)) == ApparentType.TEXT)
+        .filter(i -> looksOf(below, i).allMatch(ApparentType::isMeasure))
         .anyMatch(
             i -> {
-              List<Look> first = looksOf(below, i).limit(2).toList();
+              List<ApparentType> first = looksOf(below, i).limit(2).toList();
               return first.size() == 2 && looksOf(above, i).noneMatch(first::contains);
             });
   }
 
-  private static Stream<Look> looksOf(List<List<String>> records, int column) {
-    return valuesOf(records, column).map(Look::of).filter(look -> look != Look.STAND_IN);
+  private static Stream<ApparentType> looksOf(List<List<String>> records, int column) {
+    return valuesOf(records, column)
+        .map(ApparentType::of)
+        .filter(look -> look != ApparentType.STAND_IN);
   }
 
   /** A single letter is as usual a value. */
@@ -147,9 +149,9 @@ final class FirstLine {
     if (field.isEmpty()) {
       return column > 0 && valuesOf(below, column).findAny().isPresent();
     }
-    if (Look.of(field) == Look.STAND_IN) {
+    if (ApparentType.of(field) == ApparentType.STAND_IN) {
       return field.equals(Spelling.DUMPED_NULL)
-          || valuesOf(below, column).anyMatch(value -> Look.of(value).isMeasure());
+          || valuesOf(below, column).anyMatch(value -> ApparentType.of(value).isMeasure());
     }
     return Stream.of(CODE, ADDRESS)
         .anyMatch(
@@ -205,7 +207,7 @@ final class FirstLine {
     if (field.isEmpty()) {
       return Kind.BLANK;
     }
-    return switch (Look.of(field)) {
+    return switch (ApparentType.of(field)) {
       case BOOLEAN -> Kind.BOOLEAN;
       case MOMENT, ODD_MOMENT -> Kind.MOMENT;
       case NUMBER, ODD_NUMBER, FORMATTED_NUMBER, QUOTED_NUMBER -> {

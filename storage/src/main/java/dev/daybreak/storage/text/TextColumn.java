@@ -233,7 +233,7 @@ final class TextColumn {
   }
 
   private void requireNoStandIn(byte[] bytes, int start, int length) {
-    if (Look.isStandIn(bytes, start, length) && !spelling.isNoValue(bytes, start, length)) {
+    if (ApparentType.isStandIn(bytes, start, length) && !spelling.isNoValue(bytes, start, length)) {
       String value = new String(bytes, start, length, UTF_8).strip();
       throw new MalformedException(
           """
@@ -244,7 +244,7 @@ final class TextColumn {
   }
 
   private static void requireNoNumber(String value) {
-    if (Look.of(value).isMeasure()) {
+    if (ApparentType.of(value).isMeasure()) {
       throw new MalformedException(
           """
           %s is a number among strings, so as text it may be out of order. Convert the column with \
@@ -261,7 +261,7 @@ final class TextColumn {
     }
     if (!same) {
       String value = new String(bytes, start, length, UTF_8);
-      if (Look.of(value).isMeasure() && !shape.equals(TextValues.shapeOf(value))) {
+      if (ApparentType.of(value).isMeasure() && !shape.equals(TextValues.shapeOf(value))) {
         throw new MalformedException(
             """
             %s is not written like the values at the start of the files, so as text it may be out \
@@ -325,7 +325,7 @@ final class TextColumn {
           .formatted(Utf8.show(value));
     }
     String option =
-        switch (Look.of(value)) {
+        switch (ApparentType.of(value)) {
           case STAND_IN -> "null_text=" + value.strip();
           case FORMATTED_NUMBER -> "decimal_mark";
           case ODD_MOMENT -> Spelling.YEAR_LAST.matcher(value).matches() ? "date_order" : "";

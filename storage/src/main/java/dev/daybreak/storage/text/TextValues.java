@@ -31,7 +31,7 @@ public final class TextValues {
   /** The first value of some kind, as a message shows it. */
   private record Example(String value, String url) {}
 
-  private final Map<Look, Example> examples = new EnumMap<>(Look.class);
+  private final Map<ApparentType, Example> examples = new EnumMap<>(ApparentType.class);
   private final Set<String> words = new HashSet<>();
   private final Set<DateOrder> dateOrders = EnumSet.allOf(DateOrder.class);
   private final Set<String> dateSeparators = new HashSet<>();
@@ -123,14 +123,15 @@ public final class TextValues {
       String value, boolean string, @Nullable String mark, @Nullable DateOrder order, String url) {
     String plain = mark == null ? value : Spelling.number(value, mark);
     TypeGuess own = plain == null ? TypeGuess.TEXT : TypeGuess.of(plain);
-    Look look = Look.of(value, own);
-    if (look == Look.ODD_MOMENT) {
+    ApparentType look = ApparentType.of(value, own);
+    if (look == ApparentType.ODD_MOMENT) {
       own = guessDate(value, order);
     }
     if (string) {
       own = own.merge(TypeGuess.QUOTED);
-      boolean number = look.isMeasure() && look != Look.MOMENT && look != Look.ODD_MOMENT;
-      look = number ? Look.QUOTED_NUMBER : look;
+      boolean number =
+          look.isMeasure() && look != ApparentType.MOMENT && look != ApparentType.ODD_MOMENT;
+      look = number ? ApparentType.QUOTED_NUMBER : look;
     }
     examples.computeIfAbsent(look, _ -> new Example(value, url));
     if (!",".equals(mark)) {
@@ -148,9 +149,9 @@ public final class TextValues {
       if (shapes.size() < 2) {
         shapes.add(shapeOf(value));
       }
-    } else if (look == Look.QUOTED_NUMBER) {
+    } else if (look == ApparentType.QUOTED_NUMBER) {
       quotedCount++;
-    } else if (look == Look.TEXT) {
+    } else if (look == ApparentType.TEXT) {
       wordCount++;
       if (words.size() <= MAX_REMARKS) {
         words.add(value.substring(0, Math.min(value.length(), TypeGuess.MAX_LENGTH)));
@@ -164,7 +165,7 @@ public final class TextValues {
 
   /** The text with each digit as a 9. A duration's fraction is left out, and keeps the order. */
   static String shapeOf(String value) {
-    Matcher duration = Look.DURATION.matcher(value);
+    Matcher duration = ApparentType.DURATION.matcher(value);
     char[] shape = (duration.matches() ? value.substring(0, duration.end(1)) : value).toCharArray();
     for (int i = 0; i < shape.length; i++) {
       shape[i] = shape[i] >= '0' && shape[i] <= '9' ? '9' : shape[i];
@@ -267,9 +268,9 @@ public final class TextValues {
     if (!type().equals(Type.VARCHAR)) {
       return null; // Other files disagree with this type, for which the column is refused.
     }
-    Example standIn = dumpedNull != null ? dumpedNull : examples.get(Look.STAND_IN);
+    Example standIn = dumpedNull != null ? dumpedNull : examples.get(ApparentType.STAND_IN);
     boolean measures = areMeasures();
-    boolean booleans = examples.containsKey(Look.BOOLEAN) && wordCount == 0;
+    boolean booleans = examples.containsKey(ApparentType.BOOLEAN) && wordCount == 0;
     boolean unknown = !whole && wordCount + quotedCount == 0;
     if (standIn != null && (dumpedNull != null || measures || booleans || unknown)) {
       return doubt(
@@ -333,7 +334,7 @@ public final class TextValues {
     TextValues values = new TextValues();
     texts.forEach(text -> values.add(text, false, null, null, ""));
     return values.areMeasures()
-        && !(values.haveOneSortableShape() && !values.examples.containsKey(Look.STAND_IN));
+        && !(values.haveOneSortableShape() && !values.examples.containsKey(ApparentType.STAND_IN));
   }
 
   private Doubt.Extent extentOfValues() {
@@ -347,7 +348,7 @@ public final class TextValues {
 
   /** Whether they are numbers or dates and no words, so that a later N/A would be in doubt. */
   boolean areOnlyMeasures() {
-    return measureCount > 0 && wordCount == 0 && !examples.containsKey(Look.STAND_IN);
+    return measureCount > 0 && wordCount == 0 && !examples.containsKey(ApparentType.STAND_IN);
   }
 
   /** Whether they are JSON strings that hold numbers, so that a later number would be in doubt. */
@@ -367,7 +368,7 @@ public final class TextValues {
   }
 
   private @Nullable Doubt doubtOfMeasures(String column) {
-    Example formatted = examples.getOrDefault(Look.FORMATTED_NUMBER, maybeThousands());
+    Example formatted = examples.getOrDefault(ApparentType.FORMATTED_NUMBER, maybeThousands());
     if (formatted != null) {
       return doubt(
           extentOfValues(),
@@ -377,7 +378,7 @@ public final class TextValues {
           has no sure reading as a number. Declare the option decimal_mark as "." or "," to read groups of \
           thousands and decimal commas, or convert it with replace and CAST,""");
     }
-    Example moment = examples.get(Look.ODD_MOMENT);
+    Example moment = examples.get(ApparentType.ODD_MOMENT);
     if (moment != null
         && !dateSeparators.isEmpty()
         && !dateOrders.isEmpty()
@@ -392,7 +393,11 @@ public final class TextValues {
       return doubtOfSpelling(column);
     }
     Example odd =
-        Stream.of(examples.get(Look.TEXT), examples.get(Look.QUOTED_NUMBER), spoiler, moment)
+        Stream.of(
+                examples.get(ApparentType.TEXT),
+                examples.get(ApparentType.QUOTED_NUMBER),
+                spoiler,
+                moment)
             .filter(Objects::nonNull)
             .findFirst()
             .orElseThrow();
@@ -415,7 +420,7 @@ public final class TextValues {
 
   /** Dates and times of one shape sort rightly, but only among themselves. */
   private @Nullable Doubt doubtOfSpelling(String column) {
-    Example moment = examples.get(Look.ODD_MOMENT);
+    Example moment = examples.get(ApparentType.ODD_MOMENT);
     return moment == null
         ? null
         : new Doubt(

@@ -132,7 +132,7 @@ final class TotalRow {
   /** Whether the row has a label and a number. */
   private boolean isLabelled() {
     return !TotalLabels.in(row).isEmpty()
-        && row.stream().anyMatch(field -> Look.of(field).isMeasure());
+        && row.stream().anyMatch(field -> ApparentType.of(field).isMeasure());
   }
 
   /** Whether the row has only numbers, and leaves a column empty that all others have filled. */
@@ -162,7 +162,7 @@ final class TotalRow {
     return IntStream.range(0, row.size())
         .filter(
             i ->
-                Look.of(row.get(i)).isMeasure()
+                ApparentType.of(row.get(i)).isMeasure()
                     && ordinary.of(i).stream().anyMatch(sum -> sum.terms() > 0))
         .allMatch(i -> ordinary.of(i).stream().anyMatch(sum -> sum.comesTo(row.get(i))));
   }

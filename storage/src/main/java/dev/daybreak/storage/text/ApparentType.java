@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /** What a person would take a value for, whether or not a type can hold it. */
-enum Look {
+enum ApparentType {
   NUMBER,
   BOOLEAN,
   MOMENT,
@@ -66,11 +66,11 @@ enum Look {
           |\\d{1,3}:\\d\\d(?::\\d\\d(?:\\.\\d+)?)?(?:\\h?(?:[ap]m|z|[-+]\\d\\d(?::?\\d\\d)?))?"""
               .formatted(MONTH));
 
-  static Look of(String value) {
+  static ApparentType of(String value) {
     return of(value, TypeGuess.of(value));
   }
 
-  static Look of(String value, TypeGuess guess) {
+  static ApparentType of(String value, TypeGuess guess) {
     String text = value.strip();
     if (isStandIn(text)) {
       return STAND_IN;
