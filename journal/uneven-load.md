@@ -74,7 +74,8 @@ On 450 workers a block had 590 bytes, and the scan took 8.3 s of each worker's C
 Fewer buckets would slow keys that never repeat ([owners](owners.md#buckets)), so a task may now take up to 3 s to make its blocks 2 KiB long.
 
 Three workers on a busy machine, forced to 16,384 buckets, moved 0.74 and 0.78 million blocks with that, and 1.04 and 1.32 million without. The aggregate that read them took 5.3 and 4.3 s of CPU against 7.0 and 7.2.
-The scan's CPU was lost in the noise.
+The scan's CPU was lost in the noise. At first any job got such tasks. In the model's short night of two teams, one then ended 15% of the night later than by its share, against 6%.
+So only a job with nine tenths of the pool's work does.
 
 Owners' rounds were bounded by a sixteenth of the memory pool, which on 450 made 4,000 requests a worker, of 140 kB. The bound is now an eighth. That was not timed alone.
 

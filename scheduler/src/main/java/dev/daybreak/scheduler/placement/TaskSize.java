@@ -66,9 +66,13 @@ public final class TaskSize {
     readyMicros -= stage.micros(stage.splits.cost(range));
   }
 
-  /** A run has a block for each bucket, and a large pool's exchanges have many buckets. */
-  private static double forLongBlocksMicros(StageState stage) {
-    if (stage.madeBytes == 0) {
+  /**
+   * A run has a block for each bucket, and a large pool's exchanges have many buckets. Only a job
+   * that has the pool to itself gets longer tasks for that, as others would wait behind them.
+   */
+  private double forLongBlocksMicros(StageState stage) {
+    if (stage.madeBytes == 0
+        || stage.job.estimate.remainingMicros < (1 - Tuning.MINOR) * ranking.backlogMicros()) {
       return 0;
     }
     double splitBytes = (double) stage.madeBytes / Math.max(1, stage.splits.coveredCount());
