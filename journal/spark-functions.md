@@ -52,6 +52,9 @@ Queries that were aimed at how Spark computes found the others, for far less wor
 
 An interval's type now has Spark's first and last field, which decide its text and its number.
 
+Another 108 trial scripts found one more wrong answer: `GROUP BY` kept maps apart whose entries were in another order.
+`percentile_approx` stays exact. Spark's is less so in groups of thousands, but it depends on how their rows were split.
+
 ## Spark's own examples
 
 Spark 4.1.4's jars have 1,108 example queries for scalar, aggregate and window functions. At `f23b263b`, before `VARIANT`, 889 were right (80.2%).

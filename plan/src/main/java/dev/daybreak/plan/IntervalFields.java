@@ -1,26 +1,25 @@
 package dev.daybreak.plan;
 
-import static java.util.concurrent.TimeUnit.DAYS;
-import static java.util.concurrent.TimeUnit.HOURS;
-import static java.util.concurrent.TimeUnit.MINUTES;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.time.temporal.ChronoUnit.DAYS;
+import static java.time.temporal.ChronoUnit.HOURS;
+import static java.time.temporal.ChronoUnit.MINUTES;
+import static java.time.temporal.ChronoUnit.SECONDS;
 
 import dev.daybreak.plan.Type.Variant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collections;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /**
  * The ends of one of Spark's intervals, as in {@code INTERVAL HOUR TO SECOND}. They decide its
  * text, and the last is the unit of its number.
  */
-public record IntervalFields(TimeUnit first, TimeUnit last) {
+public record IntervalFields(ChronoUnit first, ChronoUnit last) {
+  private static final List<ChronoUnit> UNITS = List.of(DAYS, HOURS, MINUTES, SECONDS);
   private static final Map<IntervalFields, Variant> VARIANTS =
       Map.of(
           new IntervalFields(DAYS, DAYS),
@@ -54,7 +53,7 @@ public record IntervalFields(TimeUnit first, TimeUnit last) {
   /** From the longest to the shortest unit that a text names, if it names any. */
   public static Optional<IntervalFields> namedIn(String text) {
     String words = text.toUpperCase(Locale.ROOT).replace("WEEK", "DAY");
-    return Stream.of(DAYS, HOURS, MINUTES, SECONDS)
+    return UNITS.stream()
         .filter(unit -> words.contains(word(unit)))
         .map(unit -> new IntervalFields(unit, unit))
         .reduce(IntervalFields::and);
@@ -71,8 +70,12 @@ public record IntervalFields(TimeUnit first, TimeUnit last) {
   }
 
   /** From the first to the last. */
-  public List<TimeUnit> units() {
-    return List.copyOf(EnumSet.range(last, first)).reversed();
+  public List<ChronoUnit> units() {
+    return UNITS.subList(UNITS.indexOf(first), UNITS.indexOf(last) + 1);
+  }
+
+  public static long micros(ChronoUnit unit) {
+    return unit.getDuration().toNanos() / 1000;
   }
 
   @Override
@@ -80,7 +83,7 @@ public record IntervalFields(TimeUnit first, TimeUnit last) {
     return first == last ? word(first) : word(first) + " TO " + word(last);
   }
 
-  private static String word(TimeUnit unit) {
+  private static String word(ChronoUnit unit) {
     return unit.name().substring(0, unit.name().length() - 1);
   }
 }

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.plan.IntervalFields;
 import java.math.BigDecimal;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -28,14 +28,14 @@ final class IntervalTexts {
   static String print(IntervalFields fields, long micros) {
     StringBuilder out = new StringBuilder(micros < 0 ? "-" : "");
     long rest = micros;
-    for (TimeUnit unit : fields.units()) {
-      long amount = Math.abs(rest / unit.toMicros(1));
+    for (ChronoUnit unit : fields.units()) {
+      long amount = Math.abs(rest / IntervalFields.micros(unit));
       out.append(unit == fields.first() ? "" : separatorBefore(unit))
-          .append(amount < 10 && unit != TimeUnit.DAYS ? "0" : "")
+          .append(amount < 10 && unit != ChronoUnit.DAYS ? "0" : "")
           .append(amount);
-      rest %= unit.toMicros(1);
+      rest %= IntervalFields.micros(unit);
     }
-    if (fields.last() == TimeUnit.SECONDS) {
+    if (fields.last() == ChronoUnit.SECONDS) {
       out.append(
           BigDecimal.valueOf(Math.abs(rest), 6).stripTrailingZeros().toPlainString().substring(1));
     }
@@ -54,7 +54,7 @@ final class IntervalTexts {
       return (requireNonNull(literal.group(1)).equals("-") ? -1 : 1)
           * parse(fields, requireNonNull(literal.group(2)));
     }
-    List<TimeUnit> units = fields.units();
+    List<ChronoUnit> units = fields.units();
     Matcher parts =
         Pattern.compile(
                 units.stream()
@@ -63,14 +63,15 @@ final class IntervalTexts {
                             (unit == fields.first()
                                     ? "[+-]?(\\d{1,13}"
                                     : separatorBefore(unit) + "(\\d{1,2}")
-                                + (unit == TimeUnit.SECONDS ? "(?:\\.\\d{1,9})?)" : ")"))
+                                + (unit == ChronoUnit.SECONDS ? "(?:\\.\\d{1,9})?)" : ")"))
                     .collect(Collectors.joining()))
             .matcher(text);
     Rejected.unless(parts.matches(), "the text is no such interval");
     long micros = 0;
     for (int i = 0; i < units.size(); i++) {
       long part = micros(new BigDecimal(requireNonNull(parts.group(i + 1))), units.get(i));
-      Rejected.unless(i == 0 || part < units.get(i - 1).toMicros(1), "a field is too large");
+      Rejected.unless(
+          i == 0 || part < IntervalFields.micros(units.get(i - 1)), "a field is too large");
       micros = Math.addExact(micros, part);
     }
     return text.startsWith("-") ? -micros : micros;
@@ -92,17 +93,25 @@ final class IntervalTexts {
         case "MONTH" -> months += amount.intValueExact();
         case "WEEK" -> days += 7L * amount.intValueExact();
         case "DAY" -> days += amount.intValueExact();
-        default -> micros = Math.addExact(micros, micros(amount, TimeUnit.valueOf(unit + "S")));
+        default ->
+            micros =
+                Math.addExact(
+                    micros,
+                    micros(
+                        amount, ChronoUnit.valueOf(unit.replaceFirst("(?<=.)SECOND", "") + "S")));
       }
     } while (part.end() < text.length());
     return List.of((long) Math.toIntExact(months), (long) Math.toIntExact(days), micros);
   }
 
-  private static long micros(BigDecimal amount, TimeUnit unit) {
-    return amount.multiply(BigDecimal.valueOf(unit.toMicros(1))).toBigInteger().longValueExact();
+  private static long micros(BigDecimal amount, ChronoUnit unit) {
+    return amount
+        .multiply(BigDecimal.valueOf(IntervalFields.micros(unit)))
+        .toBigInteger()
+        .longValueExact();
   }
 
-  private static String separatorBefore(TimeUnit unit) {
-    return unit == TimeUnit.HOURS ? " " : ":";
+  private static String separatorBefore(ChronoUnit unit) {
+    return unit == ChronoUnit.HOURS ? " " : ":";
   }
 }

@@ -14,9 +14,9 @@ import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Arithmetic;
 import dev.daybreak.sql.scalar.Build;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -192,8 +192,8 @@ record SparkCasts(Mode mode, SparkDialect session) {
       return null;
     }
     SparkCasts strict = new SparkCasts(mode == Mode.TRY ? mode : Mode.ANSI, session);
-    boolean seconds = fields.get().last() == TimeUnit.SECONDS;
-    Literal unit = Build.bigint(fields.get().last().toMicros(1));
+    boolean seconds = fields.get().last() == ChronoUnit.SECONDS;
+    Literal unit = Build.bigint(IntervalFields.micros(fields.get().last()));
     if (!from.interval()) {
       Expr product =
           Arithmetic.multiply(cast(value, Type.decimal(Type.MAX_PRECISION, from.scale())), unit);
