@@ -1,5 +1,6 @@
 """Answers a listing from all the stores."""
 
+import re
 import threading
 import time
 from bisect import bisect_right
@@ -13,6 +14,7 @@ from .pool import Pool
 from .s3 import BUCKET, PAGE_ENTRIES, Bucket, Entry
 
 INPUTS = "in/"
+JOB_FOLDER = re.compile(r"(?P<run>out/[^/]+/)[^/]+/")
 # About what S3 takes for a page. Merging the stores' pages in Python for every request would take seconds.
 LEAST_S = 0.03
 
@@ -29,6 +31,7 @@ class Listings:
         self.stores = [Bucket(pool, host) for host in pool.stores]
         self.threads = ThreadPoolExecutor(4 * len(self.stores))
         self.latest: defaultdict[tuple[str, str, str, int], Latest] = defaultdict(Latest)
+        self.seen: set[str] = set()
         self.inputs: dict[str, list[list[Entry]]] = {}
         self.aliases: dict[tuple[str, str], list[Entry]] = {}
         self.asking: defaultdict[str, threading.Lock] = defaultdict(threading.Lock)
@@ -37,16 +40,31 @@ class Listings:
         """A continuation token is the last key of the page before it."""
         after = query.get("continuation-token") or query.get("start-after", "")
         most = min(int(query.get("max-keys", PAGE_ENTRIES)), PAGE_ENTRIES)
-        request = query.get("prefix", ""), query.get("delimiter", ""), after, most
+        prefix, arrived = query.get("prefix", ""), time.monotonic()
+        if self.is_absent(prefix, arrived):
+            page = xml(prefix, [], more=False)
+        else:
+            page = self.fresh_page((prefix, query.get("delimiter", ""), after, most), arrived)
+        time.sleep(max(0, arrived + LEAST_S - time.monotonic()))
+        return page
+
+    def is_absent(self, prefix: str, arrived: float) -> bool:
+        """Each new job lists its own folder. A burst shares one look above them, or 45 stores take 10 s a night."""
+        if prefix in self.seen or not (folder := JOB_FOLDER.fullmatch(prefix)):
+            return False
+        above = self.fresh_page((folder["run"], "/", "", PAGE_ENTRIES), arrived).decode()
+        if f"<Prefix>{escape(prefix)}<" in above or "<IsTruncated>true<" in above:
+            self.seen.add(prefix)
+        return prefix not in self.seen
+
+    def fresh_page(self, request: tuple[str, str, str, int], arrived: float) -> bytes:
         # A listing that began after this request came is as fresh as its own would be. Inputs never change in a step.
-        arrived, latest = time.monotonic(), self.latest[request]
+        latest = self.latest[request]
         with latest.lock:
             if latest.began < (0 if request[0].startswith(INPUTS) else arrived):
                 began = time.monotonic()
                 latest.xml, latest.began = self.page(*request), began
-            page = latest.xml
-        time.sleep(max(0, arrived + LEAST_S - time.monotonic()))
-        return page
+            return latest.xml
 
     def page(self, prefix: str, delimiter: str, after: str, most: int) -> bytes:
         if alias := alias_in(prefix):

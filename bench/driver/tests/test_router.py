@@ -69,6 +69,14 @@ class RouterTest(unittest.TestCase):
         self.assertEqual([entry.key for entry in self.routed.page("in/w/", "/")[0]], ["in/w/t/"])
         self.assertEqual([entry.key for entry in self.routed.page("in/w/as-3/", "/")[0]], ["in/w/as-3/t/"])
 
+    def test_a_new_jobs_folder_is_not_asked_for_until_any_store_has_it(self) -> None:
+        folder = "out/run9/j0_a/"
+        with patch.object(self.router.listings, "page", wraps=self.router.listings.page) as page:
+            self.assertEqual(self.keys(folder, 100), [])
+        self.assertEqual([call.args[0] for call in page.call_args_list], ["out/run9/"])
+        Bucket(self.pool, self.pool.stores[1]).put(f"{folder}data/x/1.parquet", b"x")
+        self.assertEqual(self.keys(folder, 100), [f"{folder}data/x/1.parquet"])
+
     def test_copies_have_names_and_etags_of_their_own(self) -> None:
         prefix = "in/w/as-3/times-4/t/"
         self.assertEqual(
