@@ -27,6 +27,9 @@ final class PartialAggregation implements BatchStream {
   /** Deferring pays if a key is expected this often in a million rows, about a task's worth. */
   private static final double MIN_REPEATS_PER_MILLION_ROWS = 2;
 
+  /** Or this often, if each row that it saves would have crossed a network. */
+  private static final double MIN_REPEATS_IF_SENT_FAR = 1;
+
   /** Deferring is given up if it did not shrink the rows by this much. */
   private static final double MIN_REDUCTION = 1.4;
 
@@ -92,14 +95,16 @@ final class PartialAggregation implements BatchStream {
       draining = full || (table.size() >= TRIAL_GROUPS && hitRate < MIN_HIT_RATE);
       bypassNext =
           draining && !shape.keyTypes.isEmpty() && (hitRate < MIN_HIT_RATE || !deferringFailed);
-      if (bypassNext
-          && !deferringFailed
-          && repeats.perMillionRows() >= MIN_REPEATS_PER_MILLION_ROWS) {
+      if (bypassNext && !deferringFailed && repeats.perMillionRows() >= leastRepeats()) {
         deferred = new DeferredRows(shape, task);
       }
       windowRows = 0;
       groupsBeforeWindow = table.size();
     }
+  }
+
+  private double leastRepeats() {
+    return task.pool().sentByteNanos() > 0 ? MIN_REPEATS_IF_SENT_FAR : MIN_REPEATS_PER_MILLION_ROWS;
   }
 
   /** Empties the table, and then the deferred rows unless they have only just begun. */

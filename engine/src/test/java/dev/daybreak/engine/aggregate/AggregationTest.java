@@ -283,6 +283,23 @@ class AggregationTest {
     assertEquals(new HashSet<>(rows).size(), passed.size());
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {0, MemoryPool.NETWORK_BYTE_NANOS})
+  void keysThatSeldomRepeatAreCombinedOnlyForANetwork(double byteNanos) {
+    RandomRows data = new RandomRows(0);
+    List<Symbol> keys = data.symbols(List.of(Type.BIGINT));
+    List<List<Object>> rows =
+        IntStream.range(0, 100_000)
+            .mapToObj(_ -> List.<Object>of(BigInteger.valueOf(data.random.nextInt(700_000))))
+            .toList();
+    var node = new Node.Aggregate(RandomRows.leaf(keys), keys, List.of(), true);
+    TaskContext task = new MemoryPool(1 << 28, 1, byteNanos).openTask(folder);
+    BatchStream output = Aggregation.open(node, data.stream(Columns.types(keys), rows), task);
+
+    int passed = RandomRows.collect(Columns.types(keys), output).size();
+    assertEquals(byteNanos > 0, passed == new HashSet<>(rows).size());
+  }
+
   @Test
   void onlyTheFinalTotalOfASumCanOverflow() {
     Type type = Type.decimal(38, 0);
