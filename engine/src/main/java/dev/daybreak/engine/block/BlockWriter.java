@@ -32,6 +32,9 @@ public final class BlockWriter implements AutoCloseable {
   private static final int FIRST_ROWS_IN_ALL = 1 << 15;
   private static final int GROWTH = 4;
 
+  /** Writing, moving and reading one more block costs about what room for so many rows does. */
+  private static final int ROOM_PER_BLOCK = 2048;
+
   /** Blocks are as long as this many waiting rows allow, within the next two figures. */
   private static final int WANTED_ROWS_IN_ALL = 1 << 19;
 
@@ -82,6 +85,7 @@ public final class BlockWriter implements AutoCloseable {
   private long[][] wordsOfBlock = {};
   private int maxBlockRows;
   private long rowsWritten;
+  private long fullBlocks;
 
   /** For blocks that stay with the task, and so are not compressed. */
   public BlockWriter(List<Type> types, int buckets, BlockSink sink, TaskContext task) {
@@ -188,6 +192,7 @@ public final class BlockWriter implements AutoCloseable {
       }
       if (waiting.rows(bucketOfRow[to - 1]) == waiting.blockRows) {
         flush(bucketOfRow[to - 1]);
+        fullBlocks++;
       }
       from = to;
     }
@@ -365,8 +370,11 @@ public final class BlockWriter implements AutoCloseable {
     int blockRows = waiting.blockRows;
     // The fullest buckets are some deviations above the mean.
     double mean = (double) rowsWritten / buckets;
+    // Combined rows come a few buckets at a time, and fill those long before the mean says so.
+    boolean repaid =
+        dense != null && fullBlocks * ROOM_PER_BLOCK >= (long) buckets * blockRows * GROWTH;
     if (blockRows < maxBlockRows
-        && mean + 4 * Math.sqrt(mean) >= blockRows
+        && (mean + 4 * Math.sqrt(mean) >= blockRows || repaid)
         && !tryGrowIntoSpare()) {
       int longer = Math.min(maxBlockRows, blockRows * GROWTH);
       while (longer > blockRows && !tryHold(retainedBytes() / blockRows * longer)) {

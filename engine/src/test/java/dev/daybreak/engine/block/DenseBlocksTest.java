@@ -65,6 +65,25 @@ class DenseBlocksTest {
   }
 
   @Test
+  void rowsThatComeBucketByBucketSoonGetLongBlocks() {
+    int buckets = 4096;
+    int[] blocks = {0};
+    BlockSink sink = (_, _, _, _, _) -> blocks[0]++;
+    try (TaskContext task = pool.openTask(folder);
+        var writer =
+            new BlockWriter(List.of(Type.BIGINT), buckets, sink, task, Shipping.inOrder(9))) {
+      Column[] numbers = {new LongColumn(random.longs(Batch.MAX_ROWS, 0, 9999).toArray(), null)};
+      for (int from = 0; from < 256 * buckets; from += Batch.MAX_ROWS) {
+        int[] bucketOfRow =
+            IntStream.range(from, from + Batch.MAX_ROWS).map(i -> i / 256).toArray();
+        writer.write(new Batch(Batch.MAX_ROWS, numbers), bucketOfRow);
+      }
+      writer.flush();
+    }
+    assertTrue(blocks[0] < 1.4 * buckets, blocks[0] + " blocks");
+  }
+
+  @Test
   void anyNumbersComeBack() {
     for (int round = 0; round < 150; round++) {
       var columns = IntStream.rangeClosed(0, random.nextInt(5)).mapToObj(_ -> anyColumn()).toList();
