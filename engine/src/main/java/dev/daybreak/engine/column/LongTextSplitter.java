@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public final class LongTextSplitter implements BatchStream {
   public static final int MAX_BATCH_BYTES = 1 << 20;
 
+  /** A bound this low is good enough, though a batch may have none of the longest strings. */
+  private static final int SHORT_BYTES = 64;
+
   private final int maxRows;
   private final boolean hasText;
   private @Nullable BatchStream input;
@@ -119,8 +122,9 @@ public final class LongTextSplitter implements BatchStream {
 
   /** No string in a column's first rows is longer than this. */
   public static int longest(Column column, int rows) {
-    if (column instanceof DictionaryColumn coded && coded.dictionary().size() <= 4 * rows) {
-      return longest(coded.dictionary().values(), coded.dictionary().size());
+    if (column instanceof DictionaryColumn coded
+        && (coded.dictionary().size() <= 4 * rows || coded.dictionary().longest() <= SHORT_BYTES)) {
+      return coded.dictionary().longest();
     }
     int longest = 0;
     if (column instanceof StringColumn flat) {

@@ -22,9 +22,9 @@ public final class StringTable {
   private static final int MAX_DICTIONARY_BYTES = 1 << 18;
 
   /** One operator may show the next a larger dictionary, since that copies nothing. */
-  public static final int MAX_SHOWN_SIZE = 1 << 14;
+  public static final int MAX_SHOWN_SIZE = 1 << 16;
 
-  private static final int MAX_SHOWN_BYTES = 1 << 19;
+  private static final int MAX_SHOWN_BYTES = 1 << 21;
 
   private static final int MAX_FORESEEN_BYTES = 1 << 26;
   private static final int CACHED_BYTES = 1 << 18;
