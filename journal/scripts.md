@@ -64,6 +64,17 @@ On a local pool of three coordinators and two workers, all on four cores of a lo
 With the state and the warehouse on MinIO, an `INSERT` of no rows took 0.23 to 0.26 s, and an `ALTER` 0.12 s. When each reply took 50 to 100 ms, they took 2.9 and 1.6 s in one run, so the aim of 0.3 s holds only for a near store.
 A `DELETE` that no file could match took 0.29 and 3.4 s. Running no job for it was tried, and lost data: with no receipt, it ran again after a restore, and took rows that had been inserted since. So even a change of nothing commits.
 
+A trace showed about 35 calls in a row for that `INSERT`. Each look at the table was four: a listing, the hint, and a size and a read of its version. Small files of metadata are now remembered by ETag (`KnownFiles`), so a look is one listing.
+These are means of four statements, in one run each, on a loaded machine.
+
+| With replies of 50 to 100 ms | `INSERT` of no rows | `ALTER` | `DELETE` of none |
+|---|--:|--:|--:|
+| Before, s | 2.7 | 1.8 | 3.4 |
+| After, s | 2.1 | 1.0 | 2.2 |
+| If a job also remembers the version that it writes, s | 1.8 | 0.9 | 2.4 |
+
+The last was not kept, so that success still rests on reading the commit back. No design that commits can reach 0.3 s there: that is four calls, and witnessing the turn and the decision takes four before the table is touched.
+
 ## Under kills
 
 The 25 nightly scripts ran on MinIO beside a script that kept creating, altering, swapping and dropping tables, views and schemas, once in a warehouse and once in a REST catalog.

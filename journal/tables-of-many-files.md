@@ -41,3 +41,15 @@ That gained little. These are two runs of each build with the near store, at a l
 
 The aim of 2 s is still missed by a fresh leader. It uses 14 s of CPU where a later version takes 3 to 4: the code is not compiled yet, and it reads 1,000 manifests, which the first append merges.
 Skipping manifests by their partitions' ranges would help partitioned tables, but this one has none.
+
+Further tries on a fresh leader, at a load of about 80 on 32 cores, gained too little to keep. Each figure is one run.
+
+| | s | The leader's CPU, s |
+|---|--:|--:|
+| As it is | 5.3, 4.7, 4.1 | 14.9, 12.2, 10.5 |
+| No streams in the work for each file | 4.2, 4.0 | 11.0, 9.7 |
+| That, and a cache of classes and profiles recorded on this very query | 4.9 | 10.5 |
+| A heap that starts at 1.5 GB | 4.3 | 11.0 |
+| Only the quick compiler, which would slow all else | 3.3 | 6.5 |
+
+Compiling takes about 2.3 s of that CPU, and the 1,000 requests 1.2 s. The same query again takes 0.6 to 1.0 s. What is left to try is a decoder of manifests in place of the library's, which would hold Iceberg's rules twice.

@@ -7,6 +7,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.JudgedFiles;
+import dev.daybreak.storage.store.ObjectContent;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
@@ -19,11 +20,13 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.zip.GZIPInputStream;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
@@ -48,6 +51,9 @@ final class StoreIo implements FileIO {
 
   /** A commit reads back what it wrote. */
   private final Map<String, byte[]> written = new ConcurrentHashMap<>();
+
+  /** What the last listing of a bucket's metadata folder has shown. */
+  private volatile Map<String, ObjectInfo> listed = Map.of();
 
   private volatile @Nullable Visit visit;
 
@@ -112,7 +118,29 @@ final class StoreIo implements FileIO {
   }
 
   List<ObjectInfo> metadataFiles(String root) {
-    return store().list(urlOf(root + "/metadata") + "/", Integer.MAX_VALUE);
+    List<ObjectInfo> all = store().list(urlOf(root + "/metadata") + "/", Integer.MAX_VALUE);
+    if (!ObjectStores.isLocal(root)) {
+      listed = all.stream().collect(Collectors.toMap(ObjectInfo::url, file -> file));
+    }
+    return all;
+  }
+
+  /** A file as the last listing showed it, or as it has become since. */
+  Optional<ObjectContent> read(String url) {
+    KnownFiles known = KnownFiles.in(store());
+    Optional<ObjectContent> file =
+        Optional.ofNullable(listed.get(url)).flatMap(known::get).or(() -> files.get(url));
+    file.ifPresent(content -> known.put(url, content));
+    return file;
+  }
+
+  /** Writes a file that the next look will read. */
+  void write(String url, byte[] bytes, Condition condition) {
+    if (ObjectStores.isLocal(url)) {
+      files.put(url, bytes, condition);
+    } else {
+      KnownFiles.in(store()).put(url, new ObjectContent(bytes, store().put(url, bytes, condition)));
+    }
   }
 
   /** Runs work that reads the table, and counts its memory against the thread's share of room. */
@@ -217,8 +245,12 @@ final class StoreIo implements FileIO {
     if (written.get(url) instanceof byte[] own) {
       return own;
     }
-    beforeReading.accept(store().head(url).orElseThrow(() -> missing(url)).size());
-    return files.get(url).orElseThrow(() -> missing(url)).bytes();
+    beforeReading.accept(
+        Optional.ofNullable(listed.get(url))
+            .or(() -> store().head(url))
+            .orElseThrow(() -> missing(url))
+            .size());
+    return read(url).orElseThrow(() -> missing(url)).bytes();
   }
 
   @Override
@@ -307,7 +339,7 @@ final class StoreIo implements FileIO {
       if (!closed) {
         closed = true;
         byte[] content = bytes.toByteArray();
-        files.put(url, content, Condition.ALWAYS);
+        StoreIo.this.write(url, content, Condition.ALWAYS);
         written.put(url, content);
       }
     }

@@ -343,6 +343,7 @@ final class TableFolder implements TableHome {
     byte[] bytes = whole.toByteArray();
     sentUrl = io.urlOf(url);
     sentBytes = bytes.length;
+    // It is not remembered, since success must rest on reading it back.
     io.files()
         .put(
             sentUrl,

@@ -34,7 +34,7 @@ final class VersionHint {
       return;
     }
     try {
-      if (io.store().get(io.urlOf(file.url())).orElse(null) instanceof ObjectContent hint) {
+      if (io.read(io.urlOf(file.url())).orElse(null) instanceof ObjectContent hint) {
         text = new String(hint.bytes(), UTF_8).strip();
         asRead = new Condition.IfMatch(hint.etag());
       }
@@ -90,7 +90,7 @@ final class VersionHint {
 
   private void write(int number) {
     String url = io.urlOf(folder + NAME);
-    io.files().put(url, Integer.toString(number).getBytes(UTF_8), asRead);
+    io.write(url, Integer.toString(number).getBytes(UTF_8), asRead);
     if (ObjectStores.isLocal(url)) {
       // Hadoop would take the new hint for a damaged one.
       io.files().delete(folder + "." + NAME + ".crc");

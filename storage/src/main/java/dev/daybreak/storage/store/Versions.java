@@ -17,7 +17,7 @@ public final class Versions {
   }
 
   /** Whether the store cannot take this version as a condition. */
-  static boolean isByTime(@Nullable String version) {
+  public static boolean isByTime(@Nullable String version) {
     return version != null && version.startsWith(BY_TIME);
   }
 
