@@ -75,7 +75,8 @@ public record WorkerConfig(
 
   /**
    * The property {@code daybreak.distantPeers} has blocks written as for other machines even on
-   * loopback. It gains nothing but to train or profile that code. See journal/dense-blocks.md.
+   * loopback. It is off because shorter blocks cost CPU there and save no link. Turn it on to train
+   * or profile that code. See journal/dense-blocks.md.
    */
   private boolean hasDistantPeers() {
     return !isOnLoopback() || Boolean.getBoolean("daybreak.distantPeers");
