@@ -81,6 +81,9 @@ Owners' rounds were bounded by a sixteenth of the memory pool, which on 450 made
 
 The 450 waited 11 s for the scan's last tasks, and their aggregate then took 4.5 s at its slowest owner, mostly over rows that had long been there. So an owner with no task now folds sooner. That was not timed alone either.
 
+On 48 tight workers the aggregate was half done after under 1 s in two runs, and ended after 6.6 and 8.8. A few owners were still fetching and folding, and kept their splits for 5 s, though others then did each in 0.5 to 1.3.
+Such splits now leave after about 1 s. Only a test shows that.
+
 ## On one machine
 
 Four workers with links of 50 MB/s shared four cores of a busy machine, at scale 0.3. Old and new code took two turns each, and every answer was right. The new build had other changes too, and only it had the nodes' caches.

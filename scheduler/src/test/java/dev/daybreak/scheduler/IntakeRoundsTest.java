@@ -61,11 +61,19 @@ class IntakeRoundsTest {
     assertThat(splitsTakenFromFirstOwner(1.5)).isZero();
   }
 
-  /** Its splits take longer to fetch again than to run, and no time passes. */
-  private long splitsTakenFromFirstOwner(double slowness) {
+  @Test
+  void idleWorkersSoonTakeOverFromAnOwnerThatCannotStartItsTasks() {
+    readAllButTheFirstOwners(300 * Micros.MILLI);
+    rig.pass(Micros.SECOND / 2);
+    assertThat(rig.on("w1")).isEmpty();
+    rig.pass(Micros.SECOND);
+    assertThat(rig.on("w1")).isNotEmpty();
+  }
+
+  /** Its splits take longer to fetch again than to run. */
+  private void readAllButTheFirstOwners(long micros) {
     rig.submit("job", scan);
     scanUpTo(SPLITS);
-    long micros = 300 * Micros.MILLI;
     List<Split> splits =
         IntStream.range(0, 64)
             .mapToObj(i -> new Slice(0, 0, i, i + 1, 0, SPLITS, false, 70_000_000))
@@ -73,6 +81,12 @@ class IntakeRoundsTest {
             .toList();
     rig.tell(Rig.stages("job", Rig.withSplits(1, splits, 1)));
     rig.finishWhile(task -> task.range().start() >= 16);
+  }
+
+  /** No time passes. */
+  private long splitsTakenFromFirstOwner(double slowness) {
+    long micros = 300 * Micros.MILLI;
+    readAllButTheFirstOwners(micros);
     for (int i = 0; i < 4; i++) {
       Rig.Held task = rig.on("w0").getFirst();
       rig.tasks.remove(task);

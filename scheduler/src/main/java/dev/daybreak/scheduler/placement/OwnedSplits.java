@@ -93,9 +93,25 @@ final class OwnedSplits {
     }
     double leastMicros = Tuning.FAR * moveMicros(stage, split);
     return waitMicros
-        >= (relievesOwner(stage, split)
+        >= (relievesOwner(stage, split) || isIntakeBehind(stage, split)
             ? leastMicros
             : Tuning.STUCK_MICROS + Tuning.FAR * leastMicros);
+  }
+
+  /**
+   * Whether its owner cannot even start the tasks that it has. The producers have its input too. A
+   * split of a shared exchange is not hurried so, as all of its readers would follow it.
+   */
+  private boolean isIntakeBehind(StageState stage, int split) {
+    return stage.job.shared == null
+        && OwnerSeats.ownerOf(stage, split) instanceof Worker owner
+        && owner.running < owner.slots
+        && owner.attempts.stream()
+            .anyMatch(
+                a ->
+                    a.stage == stage
+                        && a.queued()
+                        && state.now - a.sinceMicros >= Tuning.STUCK_MICROS);
   }
 
   /**
