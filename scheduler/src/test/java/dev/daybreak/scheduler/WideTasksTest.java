@@ -72,6 +72,27 @@ class WideTasksTest {
   }
 
   @Test
+  void narrowTasksStillJoinSplitsBesideAShortJob() {
+    rig.submit("j", totals());
+    rig.submit("short", Rig.scan(0, 1));
+    for (int done = 0; done < 8 * WORKERS; done++) {
+      Held task = rig.tasks.stream().filter(WideTasksTest::isOfTotals).findFirst().orElseThrow();
+      if (task.order().kind() == TaskKind.PROBE) {
+        rig.say(task.worker(), new ToLeader.KeysSeen(task.order().task(), sketch(1 << 30)));
+      }
+      rig.finish(task, SPLIT_BYTES * task.range().size());
+    }
+
+    assertThat(rig.tasks)
+        .filteredOn(WideTasksTest::isOfTotals)
+        .anyMatch(task -> task.range().size() >= 4);
+  }
+
+  private static boolean isOfTotals(Held task) {
+    return task.job().equals("j");
+  }
+
+  @Test
   void warmKeysAreNotTakenForKeysThatRepeat() {
     warmPercent = 15;
     tasksStayNarrow(1_000_000_000, SPLIT_BYTES, "only a few keys repeat");

@@ -19,6 +19,9 @@ public record PoolShape(int workers, int slots, long slotMemoryBytes) {
    */
   public static final int TASKS_IN_MEMORY = 4;
 
+  /** Several splits for each slot let the scheduler even out a stage's end. */
+  public static final int SPLITS_PER_SLOT = 4;
+
   /** What a slot is taken to achieve in fetching or serving bytes. */
   public static final double MOVED_BYTES_PER_MICRO = 400;
 

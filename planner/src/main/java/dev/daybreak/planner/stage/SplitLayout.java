@@ -14,9 +14,6 @@ import java.util.function.IntUnaryOperator;
 
 /** Cuts a stage's input into splits of about equal cost. */
 final class SplitLayout {
-  /** Several splits for each slot let the scheduler even out the stage's end. */
-  private static final int SPLITS_PER_SLOT = 4;
-
   /** What a split should take from each holder's disk, where it may lie in a few files. */
   private static final int LONG_READ_BYTES = 1 << 20;
 
@@ -84,7 +81,8 @@ final class SplitLayout {
     double splitMicros =
         Math.clamp(
             Math.max(
-                Math.max(Math.min(slotShare / SPLITS_PER_SLOT, toFitMemory), forLongReads),
+                Math.max(
+                    Math.min(slotShare / PoolShape.SPLITS_PER_SLOT, toFitMemory), forLongReads),
                 asked * sizing.microsPerHolder() * micros / Math.max(1, work)),
             sizing.minSplitMicros(),
             sizing.maxSplitMicros());

@@ -80,6 +80,18 @@ public final class TaskSize {
     return stage.micros(stage.meanSplitCost()) * runBytes / splitBytes;
   }
 
+  /**
+   * A scan that can combine its rows is cut finer than others, in case wide tasks pay. Its tasks
+   * need be no shorter for that than another scan's splits are, or they would combine little.
+   */
+  private double leastYieldingMicros(StageState stage) {
+    double usualSplit =
+        stage.micros(stage.splits.totalCost()) / state.pool.slots() / PoolShape.SPLITS_PER_SLOT;
+    return stage.repeats.combinable
+        ? Math.clamp(usualSplit, Tuning.YIELDING_TASK_MICROS, Tuning.BRIEF_TASK_MICROS)
+        : Tuning.YIELDING_TASK_MICROS;
+  }
+
   private double targetMicros(StageState stage) {
     Pool pool = state.pool;
     double evenPart =
@@ -99,7 +111,7 @@ public final class TaskSize {
                     Tuning.WIDE_SINK_TASK_MICROS),
                 Tuning.TASK_OF_NIGHT * ranking.nightMicros() / pool.slots()));
 
-    double yielding = Math.max(Tuning.YIELDING_TASK_MICROS, ranking.latencyBudget.bearableMicros());
+    double yielding = Math.max(leastYieldingMicros(stage), ranking.latencyBudget.bearableMicros());
     return Math.min(
         Math.min(atRisk, yielding),
         Math.max(Tuning.MIN_TASK_MICROS, Math.min(evenPart, beforeIdle)));
