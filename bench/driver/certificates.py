@@ -29,7 +29,9 @@ def make(pool: Pool) -> None:
     names = ",".join(f"IP:{host}" for host in hosts)
     request = ["req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=store", "-days", "30"]
     files = ["-keyout", folder / KEY, "-out", folder / CERTIFICATE]
-    output_of(["openssl", *request, "-addext", f"subjectAltName={names}", *files])
+    # Comet's native reader takes no authority's own certificate for a server's.
+    extensions = ["-addext", f"subjectAltName={names}", "-addext", "basicConstraints=critical,CA:FALSE"]
+    output_of(["openssl", *request, *extensions, *files])
     keytool = Path(output_of([CHECKOUT / "dist/bin/find-java"]).strip()) / "bin/keytool"
     store = ["-keystore", folder / TRUST_STORE, "-storepass", TRUST_STORE_PASSWORD]
     output_of([keytool, "-importcert", "-noprompt", "-file", folder / CERTIFICATE, *store])
@@ -56,3 +58,7 @@ def jvm_options(pool: Pool) -> list[str]:
         f"-Djavax.net.ssl.trustStore={Path(pool.store_certificate, TRUST_STORE)}",
         f"-Djavax.net.ssl.trustStorePassword={TRUST_STORE_PASSWORD}",
     ]
+
+
+def native_environment(pool: Pool) -> dict[str, str]:
+    return {"SSL_CERT_FILE": str(Path(pool.store_certificate, CERTIFICATE))} if pool.store_certificate else {}

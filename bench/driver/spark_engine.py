@@ -64,6 +64,7 @@ class Spark(Engine):
             "SPARK_DAEMON_MEMORY": "256m",
             "SPARK_DAEMON_JAVA_OPTS": "-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -Dspark.master.rest.enabled=false",
             "JAVA_TOOL_OPTIONS": " ".join([f"-Djava.io.tmpdir={folder}", *certificates.jvm_options(self.pool)]),
+            **certificates.native_environment(self.pool),
             "AWS_EC2_METADATA_DISABLED": "true",
         }
 
