@@ -6,6 +6,7 @@ import dev.daybreak.api.OperatorToken;
 import dev.daybreak.coordinator.disks.SharedDisks;
 import dev.daybreak.coordinator.disks.StateFolder;
 import dev.daybreak.coordinator.host.Leadership;
+import dev.daybreak.coordinator.host.NotLeading;
 import dev.daybreak.coordinator.host.Peers;
 import dev.daybreak.coordinator.host.ResultSweeper;
 import dev.daybreak.coordinator.host.Supervisor;
@@ -98,6 +99,15 @@ public final class Coordinator implements AutoCloseable {
    */
   public void attend(Supplier<List<Member>> inFile) throws InterruptedException {
     requireNonNull(started).attend(inFile);
+  }
+
+  /** Whether it leads, and has an unfinished job. */
+  public boolean isBusy() {
+    try {
+      return leadership().ask(reports -> reports.log().unfinished() > 0);
+    } catch (NotLeading _) {
+      return false;
+    }
   }
 
   private Leadership leadership() {

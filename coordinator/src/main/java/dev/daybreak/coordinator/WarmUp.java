@@ -14,6 +14,7 @@ import dev.daybreak.coordinator.leader.Reports;
 import dev.daybreak.coordinator.log.Batch;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.Ending;
 import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.Snapshot;
 import dev.daybreak.coordinator.submit.PathGuard;
@@ -41,6 +42,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,7 +50,7 @@ import org.slf4j.LoggerFactory;
  * Takes a job through a private leader, as far as its first tasks, and cancels it. A follower that
  * has done so has the parser, the planner, the scheduler and the codecs loaded when it is elected.
  */
-final class WarmUp {
+public final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final String JOB = "warm-up";
   private static final String SQL =
@@ -68,7 +70,7 @@ final class WarmUp {
   private int tasks;
   private long micros;
 
-  WarmUp(Path folder) {
+  public WarmUp(Path folder) {
     this.folder = folder.toAbsolutePath();
     var guard = new PathGuard(List.of(this.folder.toString()), List.of());
     calls =
@@ -97,24 +99,47 @@ final class WarmUp {
     String table = folder.resolve("t.parquet").toString();
     store.put(table, file.toByteArray(), Condition.ALWAYS);
 
-    var tables = Map.of("t", TableDefinition.of(table));
-    String output = folder.resolve("out.csv").toString();
-    var job =
-        new Submission(SQL, tables, Map.of(), output, false, JOB, null, null, null, List.of());
-    Submission parsed = Api.JSON.readValue(Api.JSON.writeValueAsBytes(job), Submission.class);
-    inputs.add(new Input.FromPool(new Event.WorkerConnected(JOB)));
-    var submitted = Change.Submitted.of(JOB, parsed, null, now().wall());
-    runOut(new Input.Proposed(1, List.of(submitted)));
-    runOut(new Input.CancelAsked(2, JOB, ""));
-    // The leader cleans up after a pause.
-    micros += Duration.ofMinutes(1).toNanos() / 1000;
-    runOut(new Input.FromPool(new Event.WorkerDisconnected(JOB)));
-
-    Reports reports = leader.reports();
-    var _ = Api.JSON.writeValueAsBytes(reports.detail(reports.log().get(JOB)));
-    var _ = Blob.of(reports.log().since(0)).decode(Snapshot.class);
+    run(List.of(SQL), Map.of("t", TableDefinition.of(table)), 1, () -> false);
     store.delete(table);
     return tasks;
+  }
+
+  /**
+   * Takes these queries, of tables in the folder, and returns how many it took. Call it once.
+   *
+   * @param stop is asked before each
+   */
+  public int run(
+      List<String> queries,
+      Map<String, TableDefinition> tables,
+      int workers,
+      BooleanSupplier stop) {
+    for (int i = 0; i < workers; i++) {
+      runOut(new Input.FromPool(new Event.WorkerConnected(JOB + i)));
+    }
+    int taken = 0;
+    for (; taken < queries.size() && !stop.getAsBoolean(); taken++) {
+      take(JOB + taken, queries.get(taken), tables);
+    }
+    // The leader cleans up after a pause.
+    micros += Duration.ofMinutes(1).toNanos() / 1000;
+    runOut(new Input.FromPool(new Event.WorkerDisconnected(JOB + 0)));
+    var _ = Blob.of(leader.reports().log().since(0)).decode(Snapshot.class);
+    return taken;
+  }
+
+  private void take(String id, String sql, Map<String, TableDefinition> tables) {
+    String output = folder.resolve(id + ".csv").toString();
+    var job =
+        new Submission(sql, tables, Map.of(), output, false, JOB, null, null, null, List.of());
+    Submission parsed = Api.JSON.readValue(Api.JSON.writeValueAsBytes(job), Submission.class);
+    runOut(new Input.Proposed(1, List.of(Change.Submitted.of(id, parsed, null, now().wall()))));
+    Reports reports = leader.reports();
+    if (reports.log().get(id).ending() instanceof Ending failed) {
+      throw new IllegalStateException(failed.reason());
+    }
+    var _ = Api.JSON.writeValueAsBytes(reports.detail(reports.log().get(id)));
+    runOut(new Input.CancelAsked(2, id, ""));
   }
 
   private void runOut(Input first) {
@@ -133,19 +158,20 @@ final class WarmUp {
       case Effect.Testify() ->
           inputs.add(new Input.Witnessed(leader.reports().log().position().version()));
       case Effect.Run(BlockingCall call) -> inputs.add(new Input.CallDone(call, calls.run(call)));
-      case Effect.Send(_, List<ToWorker> messages) -> messages.forEach(this::send);
+      case Effect.Send(String worker, List<ToWorker> messages) ->
+          messages.forEach(message -> send(worker, message));
       default -> {}
     }
   }
 
-  private void send(ToWorker message) {
+  private void send(String worker, ToWorker message) {
     var _ = Codec.encode(message);
     tasks += message instanceof ToWorker.RunTask ? 1 : 0;
     if (message instanceof ToWorker.Lead) {
       var disk = new ToLeader.Disk(0, Integer.MAX_VALUE);
       var register =
           new ToLeader.Register(
-              new Peer(JOB, "", 0),
+              new Peer(worker, "", 0),
               1,
               1,
               Integer.MAX_VALUE,
@@ -156,7 +182,7 @@ final class WarmUp {
               List.of(),
               List.of());
       ToLeader received = Codec.decode(Codec.encode(register), ToLeader.class);
-      inputs.add(new Input.FromPool(new Event.Received(JOB, received)));
+      inputs.add(new Input.FromPool(new Event.Received(worker, received)));
     }
   }
 

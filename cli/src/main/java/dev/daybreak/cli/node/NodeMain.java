@@ -60,11 +60,17 @@ public final class NodeMain {
     Path dir = Files.createDirectories(Path.of(args[3]));
     markOwnFolders(dir, Path.of(pool.credentials()));
     String started = startedLine(ProcessHandle.current().pid());
+    // It is deleted, so its name must be none that an operator would use.
+    Path scratch = dir.toAbsolutePath().resolve("daybreak-practice.tmp");
     switch (Role.valueOf(args[0])) {
       case COORDINATOR -> {
-        Coordinator coordinator = Coordinator.start(pool.coordinator(name, dir));
+        var config = pool.coordinator(name, dir);
+        Coordinator coordinator = Coordinator.start(config);
         SqlGateway.start(pool, name);
         Terminal.note(started);
+        if (IntakePractice.suits(config.self().host())) {
+          IntakePractice.inBackground(scratch, coordinator::isBusy);
+        }
         coordinator.attend(() -> PoolConfig.read(Path.of(args[1])).coordinators());
       }
       case WORKER -> {
@@ -77,8 +83,6 @@ public final class NodeMain {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> drain(worker, settings.grace())));
         Terminal.note(started);
         if (Boolean.getBoolean(Practice.PROPERTY)) {
-          // It is deleted, so its name must be none that an operator would use.
-          Path scratch = dir.toAbsolutePath().resolve("daybreak-practice.tmp");
           Practice.inBackground(scratch, worker::isBusy);
         }
         try {

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -29,13 +30,18 @@ import java.util.function.BooleanSupplier;
  * of real work, which warms it better.
  */
 public final class Practice {
-  /** Whether a worker practises. */
+  /**
+   * Whether a node practises, which takes half of a worker's compiling out of its first night, and
+   * a third of a leader's CPU out of its first intake. It is off where nodes share their cores, as
+   * under {@code up}, and on a worker with little memory. Turn it on for such a pool if it starts
+   * well before its night. See journal/cold-workers.md and journal/cold-leaders.md.
+   */
   static final String PROPERTY = "daybreak.practice";
 
   /** It is outside the worker's pool, so only a worker with heap to spare practises. */
   static final long MEMORY_BYTES = 96 << 20;
 
-  private static final List<String> TABLES = List.of("clicks", "visits", "users", "pages");
+  static final List<String> TABLES = List.of("clicks", "visits", "users", "pages");
 
   /** The pools that the queries are planned for, one in each round. */
   private static final List<Integer> POOLS = List.of(8, 2, 32, 1, 8);
@@ -61,13 +67,20 @@ public final class Practice {
 
   /** Touches the heap and then practises, in a folder that it deletes. */
   static void inBackground(Path folder, BooleanSupplier busy) {
+    inBackground(
+        () -> {
+          HeapPages.touch();
+          return new Practice(folder, busy, MOST_BUSY_LOOKS).run(POOLS);
+        });
+  }
+
+  /** Takes work that gives its number of queries. */
+  static void inBackground(Callable<Integer> practice) {
     Runnable work =
         () -> {
           try {
-            HeapPages.touch();
-            int queries = new Practice(folder, busy, MOST_BUSY_LOOKS).run(POOLS);
-            Terminal.note("Warmed up on %d queries of its own.".formatted(queries));
-          } catch (IOException | RuntimeException e) {
+            Terminal.note("Warmed up on %d queries of its own.".formatted(practice.call()));
+          } catch (Exception e) {
             Terminal.note("The warm-up stopped: " + e);
           }
         };
@@ -77,7 +90,7 @@ public final class Practice {
   /** Gives the number of queries that it ran. */
   int run(List<Integer> pools) throws IOException {
     int done = 0;
-    deleteFolder();
+    deleteFolder(folder);
     try (ObjectStores store = ObjectStores.fromEnvironment()) {
       // A worker that joins a busy pool has its first task within this wait.
       awaitQuiet(0);
@@ -98,12 +111,16 @@ public final class Practice {
     } catch (CancellationException _) {
       // The worker has real work.
     } finally {
-      deleteFolder();
+      deleteFolder(folder);
     }
     return done;
   }
 
   private Reference.Options options(int workers) {
+    return options(workers, folder, () -> awaitQuiet(QUIET_LOOKS));
+  }
+
+  static Reference.Options options(int workers, Path folder, Runnable beforeStage) {
     var usual = Reference.Options.defaults();
     return new Reference.Options(
         workers,
@@ -113,7 +130,7 @@ public final class Practice {
         usual.environment(),
         folder,
         usual.catalog(),
-        _ -> awaitQuiet(QUIET_LOOKS));
+        _ -> beforeStage.run());
   }
 
   private void awaitQuiet(int quietLooks) {
@@ -132,13 +149,13 @@ public final class Practice {
     return folder.resolve(table + ".parquet").toString();
   }
 
-  private void deleteFolder() throws IOException {
+  static void deleteFolder(Path folder) throws IOException {
     if (Files.exists(folder)) {
       MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
     }
   }
 
-  private static List<String> statementsIn(String resource) throws IOException {
+  static List<String> statementsIn(String resource) throws IOException {
     try (InputStream text = requireNonNull(Practice.class.getResourceAsStream(resource))) {
       return List.of(new String(text.readAllBytes(), UTF_8).split(";\n", 0));
     }

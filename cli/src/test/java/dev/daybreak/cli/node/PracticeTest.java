@@ -23,6 +23,16 @@ class PracticeTest {
   }
 
   @Test
+  void aCoordinatorTakesEveryQueryInUnlessItLeadsAJob() throws IOException {
+    Path folder = dir.resolve("practice");
+    assertThat(IntakePractice.run(folder, () -> false, 1, 3)).isEqualTo(Practice.queries().size());
+
+    var looks = new AtomicInteger();
+    assertThat(IntakePractice.run(folder, () -> looks.incrementAndGet() > 2, 2, 3)).isOne();
+    assertThat(dir).isEmptyDirectory();
+  }
+
+  @Test
   void realWorkEndsItAtTheNextStage() throws IOException {
     var looks = new AtomicInteger();
     var practice = new Practice(dir.resolve("practice"), () -> looks.incrementAndGet() > 1, 1);
