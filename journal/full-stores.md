@@ -46,6 +46,10 @@ We take that for duplicates: the next store, which has the next file, sent 16.4,
 Late tasks of all stages that mostly wait for the store now count together, and get no duplicates for a minute. Twenty small scans on six workers, from one full MinIO, hardly show it:
 two rounds took 16.0 and 15.3 s against 16.4 and 15.8, and discarded 10 slot-seconds against 27. Their waits were short, since no store was slower than the rest.
 
+On two pools of 450, one store of 45 served the last 14 and 27 s of totals' scan alone, at 250 to 400 MB/s. It sent 1.5 and 1.8 GB more than the rest, since duplicates began once under a tenth
+of the workers were late. A worker now says when it has been turned away, and its reading tasks get no duplicate meanwhile. That has a test, and has not been timed. The rest of such a tail seems to be the store's own speed.
+Whether the pool's refused calls slow it further is not known.
+
 ## Reads that stand still
 
 A read that has been silent for 0.4 s, and for eight times the usual wait for a reply, is broken off. Its rest is asked for again (`StalledReads`). At most one read in twenty is.

@@ -70,6 +70,19 @@ The last row shows what the rule for pings gains by itself, since even bounded s
 In two nights on 220 machines, at db0c7c3a, a stage began a median of 70 and 28 ms after the summary of its last input was complete. That covers planning and the log; a step does not wait for the witness.
 A stage with under 0.3 slot-seconds of work took a median of 0.45 and 0.22 s in all, on a busy pool. Ten barriers thus cost the leader under a second of a night of 80 s, so nothing was changed.
 
+## Summaries ahead of the barrier
+
+On 450 machines, wide stages' summaries came a median of 0.2 to 0.3 s after their last task, 2.2 s after totals' scan, and once 9.8 s. We take that last for a merger that waited on a busy peer.
+Most holders are now asked once 98% of a stage is done, and a late merger's holders are asked directly. Each of those rules can cost the leader as many answers again.
+
+| After the last task, s: median and longest | Before | After, on another pool |
+|---|---|---|
+| First night | 0.28, 9.8 | 0.06, 0.7 |
+| Second night | 0.20, 1.9 | 0.11, 2.4 |
+| Totals' scan | 2.2 | 1.3 |
+
+The two rules were not timed apart.
+
 ## A new leader's first seconds
 
 It greets no worker until it has loaded the running jobs' plans, or for 5 s. With 80 joins of three tables of 1,000 files, a profile put over half of that loading in

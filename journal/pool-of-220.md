@@ -134,7 +134,7 @@ So the 30 and the 48 wait for a more urgent question. **On the same 220 machines
 The same machines then show whether early take-over is right under faults, and what nicer tasks gain by themselves.
 
 It is faster. By then 46e31d92 also had nicer tasks and early take-over, and [the manual](../docs/scaling.md#separate-machines) has its three turns. By medians, the first night took 30% less time,
-the second 16% and totals 19%. The third turn's second night was slower than the old build's. That turn had three false silences, all of one worker, whose cause is not known; the old build had none.
+the second 16% and totals 19%. The third turn's second night was slower than the old build's. That turn had three false silences, all of one worker, [very likely its host's doing](false-silences.md); the old build had none.
 A clean second night now redoes or discards 39 to 84 slot-seconds, against 7 to 12.
 
 | One more turn each of 46e31d92, s | First night | Second | Totals | Private tables | 11 wiped and the leader killed |
