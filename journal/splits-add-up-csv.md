@@ -28,6 +28,7 @@ Now each match has a chance, from its distance, the number of terms, and its siz
 By estimate, no fixed bar would do: 1/20, which catches every match in a narrow report, refuses 30% of embeddings with six decimals.
 
 Two more kinds of rounding were not allowed for at all, even beside `Total`: terms rounded to whole numbers, and a total with fewer decimals than its terms. With the first, powers of two needed an exception.
+That at first passed any rounded total of twice the largest term, and so a split into a half and two quarters. The shortfall must now be the series' least term.
 
 Each cell counts the refused ones of 500 seeded files of normal numbers. The total is of one column only, which is the hardest case.
 

@@ -67,6 +67,8 @@ class ReportTotalsTest {
         "hub,kg Oslo,300.2512 Lyon,-200.1234 Rome,25.3156 Overall,125.44",
         "hub,kg Oslo,1204 Lyon,-377 Rome,2518 Overall,3346",
         "hub,kg Oslo,1204 Lyon,377 Total,1582",
+        "hub,kg Oslo,617.27 Lyon,308.64 Rome,308.64 Overall,1234.54",
+        "hub,kg Oslo,617 Lyon,308 Rome,308 Overall,1234",
         "kg 100 40 25 165"
       })
   void aTotalIsRefused(String lines) {

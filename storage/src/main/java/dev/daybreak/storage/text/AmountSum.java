@@ -184,10 +184,12 @@ final class AmountSum {
         * StrictMath.exp(-deviations * deviations / 2);
   }
 
-  /** Whether the value is not this sum but twice its largest term, as 128 is after 1, 2, … 64. */
+  /** Whether the value goes on a series that doubles, as 128 does after 1, 2, … 64. */
   boolean doublesTo(String value) {
+    // Such a sum falls short by its least term.
     return amountOf(value) instanceof BigDecimal next
-        && next.compareTo(sum()) != 0
+        && terms <= Double.MAX_EXPONENT
+        && next.doubleValue() == Math.scalb(next.subtract(sum()).doubleValue(), (int) terms)
         && next.doubleValue() == 2 * largest;
   }
 
