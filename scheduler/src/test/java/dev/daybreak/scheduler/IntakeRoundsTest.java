@@ -11,6 +11,7 @@ import dev.daybreak.protocol.StageId;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.scheduler.core.Micros;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -94,6 +95,22 @@ class IntakeRoundsTest {
           "w0", new ToLeader.TaskFinished(task.order().task(), (long) (slowness * micros), 0, 1));
     }
     return rig.tasks.size() - rig.on("w0").size();
+  }
+
+  @Test
+  void aLateTaskIsDuplicatedWithAllOfItsSplits() {
+    var split = new Split(List.of(), List.of(), 1, 100 * Micros.MILLI, null);
+    rig.submit("job", new Stage(0, "", scan.program(), Collections.nCopies(SPLITS, split), 4, 0));
+    Rig.Held late = rig.tasks.getFirst();
+    assertThat(late.range().size()).isEqualTo(4);
+    rig.begin(late);
+    while (rig.tasks.size() > 1) {
+      rig.finish(rig.tasks.get(1), 8 << 20);
+    }
+
+    rig.pass(15 * Micros.SECOND);
+
+    assertThat(rig.tasks).map(Rig.Held::range).containsExactly(late.range(), late.range());
   }
 
   @Test

@@ -17,6 +17,9 @@ final class SplitLayout {
   /** What a split should take from each holder's disk, where it may lie in a few files. */
   private static final int LONG_READ_BYTES = 1 << 20;
 
+  /** A split that pays for asking more is long enough to be noticed at the end of a night. */
+  private static final int HOLDERS_OF_BRIEF_SPLIT = 100;
+
   private static final double HOT_SPLITS = 2.5;
 
   private final Cutter cutter;
@@ -65,8 +68,9 @@ final class SplitLayout {
     // The stages that it reads are taken to have been about as wide as it is.
     int holders = Math.min(producers, part.workers());
     // Those that ran in place may lie on the whole pool. Splits long enough for all of it would
-    // save the most requests, and delay a job on an idle pool, so they go half of the way.
-    double asked = Math.sqrt((double) holders * Math.min(producers, cutter.pool().workers()));
+    // save the most requests, and delay a job on an idle pool, so brief ones go half of the way.
+    double halfWay = Math.sqrt((double) holders * Math.min(producers, cutter.pool().workers()));
+    double asked = Math.max(holders, Math.min(halfWay, HOLDERS_OF_BRIEF_SPLIT));
     double slotShare = micros / Math.max(1, part.slots());
     double heldBytes = bytes / Math.max(1, holders);
     // What a holder has of a large input is on its disk.

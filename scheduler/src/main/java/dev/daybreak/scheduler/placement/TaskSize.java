@@ -4,6 +4,7 @@ import dev.daybreak.plan.stage.PoolShape;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.scheduler.Tuning;
 import dev.daybreak.scheduler.core.State;
+import dev.daybreak.scheduler.lineage.Attempt;
 import dev.daybreak.scheduler.lineage.Job;
 import dev.daybreak.scheduler.lineage.Splits;
 import dev.daybreak.scheduler.lineage.StageState;
@@ -44,6 +45,19 @@ public final class TaskSize {
   /** The widest aligned range of pending splits round this one that is not too long. */
   Range around(StageState stage, int split, Worker worker) {
     Splits splits = stage.splits;
+    // An owner that had folded a part of a late task's splits could not use that task's run, and
+    // would have to fetch all of its input again. So the duplicate has the same splits.
+    if (stage.writtenOff > 0 && stage.seats.anyTaken()) {
+      for (Attempt late : stage.attempts) {
+        if (late.writtenOff
+            && !late.isWide()
+            && late.range.contains(new Range(split, split + 1))
+            && splits.allPending(late.range)
+            && !stage.suspects.anyIsolated(late.range)) {
+          return late.range;
+        }
+      }
+    }
     // Widths double, so a range is taken if it is nearer the target than its half would be.
     double limit = Math.sqrt(2) * targetMicros(stage) / Math.max(1, worker.slowness.factor());
     double mostBytes = (double) worker.memoryBytes / worker.slots / PoolShape.TASKS_IN_MEMORY;
