@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.plan.stage.Owners;
 import dev.daybreak.plan.stage.Program;
+import dev.daybreak.protocol.Priorities;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
@@ -86,9 +87,12 @@ final class Intakes {
     // Each owner starts elsewhere, so that no holder is everyone's first.
     List<ToWorker.TakeIn.Offer> offers = new ArrayList<>(order.offers());
     offers.removeIf(offer -> offer.holder().name().equals(self));
+    // Every task's fetches pass it, and so do those of a smaller exchange.
+    double offeredBytes =
+        offers.stream().mapToLong(ToWorker.TakeIn.Offer::bytes).average().orElse(0);
     for (Intake intake : stage.intakes.values()) {
       Collections.rotate(offers, -intake.owner);
-      intake.fetchPriority = order.priority();
+      intake.fetchPriority = Priorities.BACKGROUND + Math.getExponent(1.0 + offeredBytes);
       // A fold pauses no task until one waits for it.
       intake.priority = Math.max(0, order.priority());
       if (intake.read.isEmpty()) {

@@ -19,8 +19,16 @@ record Call(
     Consumer<Incoming> onBlocks,
     Runnable onFailure) {
 
-  /** Whether its task would displace the other's. */
+  /** Its priority, but zero for all that are neither urgent nor in the background. */
+  int urgency() {
+    return isInBackground() ? priority : Math.min(0, priority);
+  }
+
+  boolean isInBackground() {
+    return priority >= Priorities.BACKGROUND;
+  }
+
   boolean passes(Call other) {
-    return Priorities.displaces(priority, other.priority);
+    return urgency() < other.urgency();
   }
 }

@@ -2,6 +2,7 @@ package dev.daybreak.worker.transfer;
 
 import dev.daybreak.plan.Use;
 import dev.daybreak.protocol.Peer;
+import dev.daybreak.protocol.Priorities;
 import dev.daybreak.wire.Transport;
 import dev.daybreak.worker.store.FileStore;
 import io.netty.buffer.ByteBuf;
@@ -85,18 +86,23 @@ final class Connection extends ChannelInboundHandlerAdapter {
     unsent.add(place, call);
   }
 
-  /** The priority of the next call to be sent if that is urgent, and otherwise zero. */
+  /** That of the next call to be sent. */
   int urgency() {
-    return Math.min(0, unsent.getFirst().priority());
+    return unsent.getFirst().urgency();
   }
 
-  /** What its next turn counts for among those under way. One with a handshake counts in full. */
+  /**
+   * What its next turn counts for among those under way. One with a handshake, or in the
+   * background, counts in full.
+   */
   long turnBytes() {
     long bytes = 0;
     for (Call call : nextTurn()) {
       bytes += call.expectedBytes();
     }
-    return trusted ? Math.clamp(bytes, SHORT_TURN_BYTES, TURN_BYTES) : TURN_BYTES;
+    return trusted && !unsent.getFirst().isInBackground()
+        ? Math.clamp(bytes, SHORT_TURN_BYTES, TURN_BYTES)
+        : TURN_BYTES;
   }
 
   /** Calls that the first has passed go with it only while they hardly delay its next peer. */
@@ -127,7 +133,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     for (Call earlier : sent) {
       bytes += call.passes(earlier) ? earlier.expectedBytes() : 0;
     }
-    return bytes > (atDisk || quietTicks > STALLED_TICKS ? 0 : TURN_BYTES);
+    return Priorities.isUrgent(call.priority())
+        && bytes > (atDisk || quietTicks > STALLED_TICKS ? 0 : TURN_BYTES);
   }
 
   /** Whether it is this worker's own disk that the reply waits for. */

@@ -4,6 +4,7 @@ import static dev.daybreak.worker.Orders.PRODUCER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.protocol.Peer;
+import dev.daybreak.protocol.Priorities;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.RunId;
 import dev.daybreak.protocol.StageId;
@@ -50,6 +51,16 @@ class TurnsTest implements Host {
     List<Asked> calls = new ArrayList<>(ofEachPeer(1, 1000));
     calls.add(new Asked("c-short", -120, 1000));
     assertThat(messagesFor(dir, calls, "c-short", "c1", "a1", "b1")).isEqualTo(3);
+  }
+
+  @Test
+  void anOrdinaryTaskPassesWhatOwnersTakeIn(@TempDir Path dir) throws Exception {
+    List<Asked> calls =
+        List.of(
+            new Asked("a-large", Priorities.BACKGROUND + 27, 100_000),
+            new Asked("b-small", Priorities.BACKGROUND + 24, 100_000),
+            new Asked("c-task", 200, 100_000));
+    assertThat(messagesFor(dir, calls, "c-task", "b-small", "a-large")).isEqualTo(3);
   }
 
   /** The name's first letter is the peer's. */
