@@ -47,8 +47,9 @@ Late tasks of all stages that mostly wait for the store now count together, and 
 two rounds took 16.0 and 15.3 s against 16.4 and 15.8, and discarded 10 slot-seconds against 27. Their waits were short, since no store was slower than the rest.
 
 On two pools of 450, one store of 45 served the last 14 and 27 s of totals' scan alone, at 250 to 400 MB/s. It sent 1.5 and 1.8 GB more than the rest, since duplicates began once under a tenth
-of the workers were late. A worker now says when it has been turned away, and its reading tasks get no duplicate meanwhile. That has a test, and has not been timed. The rest of such a tail seems to be the store's own speed.
-Whether the pool's refused calls slow it further is not known.
+of the workers were late. A worker now says when it has been turned away, and its reading tasks get no duplicate for 10 s. That has a test, and has not been timed. The rest of such a tail seems to be the store's own speed.
+Whether the pool's refused calls slow it further is not known. By its CPU they were at most a third of its work. Longer pauses between them were not tried, since they would also lengthen the end of every scan.
+At the second store's mean of 190 MB/s, its own 8.4 GB take 44 s, where the scan took 52 and the other stores 26.
 
 ## Reads that stand still
 

@@ -75,6 +75,7 @@ class StragglersTest {
       rig.say(scan.worker(), new ToLeader.Throttled());
       rig.pass(Micros.SECOND);
     }
+    rig.pass(8 * Micros.SECOND);
     assertThat(rig.tasks).hasSize(1);
 
     rig.pass(2 * Micros.SECOND);

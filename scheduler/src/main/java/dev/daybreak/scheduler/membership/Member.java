@@ -53,8 +53,9 @@ public final class Member {
     this.name = name;
   }
 
+  /** A full store also takes seconds over a call that it has let in. */
   public boolean isThrottled(long now) {
-    return now - throttledAt < Tuning.HITCH_MICROS;
+    return now - throttledAt < Tuning.STALE_MICROS;
   }
 
   public @Nullable Worker live() {
