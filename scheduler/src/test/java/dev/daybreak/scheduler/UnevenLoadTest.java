@@ -68,6 +68,24 @@ class UnevenLoadTest {
   }
 
   @Test
+  void idleWorkersHelpWithALongBacklogOfSplitsThatCostTwiceTheirSending() {
+    rig.submit("job", Rig.scan(0, 200));
+    rig.finishAll();
+    var reader =
+        Rig.stage(1, 200, i -> List.of(new Slice(0, 0, 0, 1, i, i + 1, false, 74_000_000)));
+    rig.tell(Rig.stages("job", reader));
+    rig.finished.clear();
+    int held = rig.disks.get("w0").size();
+
+    while (rig.tasks.stream().filter(task -> !task.worker().equals("w0")).findFirst().orElse(null)
+        instanceof Held task) {
+      finish(task, 400 * MILLI, 400 * MILLI);
+    }
+
+    assertThat(200 - rig.finished.size()).isPositive().isLessThan(held / 3);
+  }
+
+  @Test
   void theLastTasksToFetchAreDuplicatedThoughTheirQueueIsFull() {
     rig.submit("job", Rig.scan(0, 8));
     rig.finishAll();

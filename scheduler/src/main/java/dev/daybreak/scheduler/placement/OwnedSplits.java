@@ -145,11 +145,21 @@ final class OwnedSplits {
     boolean byBacklog = idle && (isSlowOwner(stage, owner) || relievesOwner(stage, split));
     double waitMicros =
         Math.max(waitedMicros, byBacklog ? weighedBacklogMicros(stage, owner) / owner.slots : 0);
-    if (!outweighsMove(waitMicros, stage, split)) {
+    if (!outweighsMove(waitMicros, stage, split)
+        && !(idle && shortensLongBacklog(stage, split, owner))) {
       return Splits.NONE;
     }
     backlogs.merge(owner, -stage.micros(stage.splits.cost(split)), Double::sum);
     return split;
+  }
+
+  /** A small gain on each split adds up, if its owner has many seconds of them left. */
+  private boolean shortensLongBacklog(StageState stage, int split, Worker owner) {
+    return stage.cpu.isKnown()
+        && stage.job.shared == null
+        && OwnerSeats.ownerOf(stage, split) == null
+        && stage.affinity.cpuMicros(split) >= Tuning.MARGIN * moveMicros(stage, split)
+        && backlogMicros(owner) / owner.slots >= Tuning.RETRY_MICROS;
   }
 
   /** The slot time of the tasks that a worker has, and of the splits that wait for it alone. */

@@ -89,11 +89,14 @@ public final class SplitAffinity {
       return false;
     }
     double sendMicros = state.tuning.moveMicros(bytes(split));
-    long cost = stage.splits.cost(split);
-    double cpuMicros = stage.cpu.isKnown() ? stage.cpu.micros(cost) : (double) cost;
     return sendMicros >= Tuning.MIN_TASK_MICROS
-        && cpuMicros < Tuning.FAR * sendMicros
+        && cpuMicros(split) < Tuning.FAR * sendMicros
         && worker.finishedAt > state.now - Tuning.RETRY_MICROS;
+  }
+
+  double cpuMicros(int split) {
+    long cost = stage.splits.cost(split);
+    return stage.cpu.isKnown() ? stage.cpu.micros(cost) : (double) cost;
   }
 
   /** The worker's next split, or {@link Splits#NONE}. */
