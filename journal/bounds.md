@@ -54,7 +54,7 @@ All have proved that they hold the pool's secret.
 
 | What | Where | Bound | Holds? |
 |---|---|---|---|
-| Listings | `Listing.list`, `S3Listing`, `LocalStore.list`, `Pinning` | 1,000,000 files a table and H/2048 a job; counted in `Room` (H/6, half for a team, H/3 for one job); 32 of a team at once; long ones 2 a team and 4 in all | Yes |
+| Listings | `Listing.list`, `S3Listing`, `LocalStore.list`, `Pinning` | 1,000,000 files a table and H/2048 a job; counted in `HeapBudget` (H/6, half for a team, H/3 for one job); 32 of a team at once; long ones 2 a team and 4 in all | Yes |
 | Globs | `Glob.match` | Two billion steps, off the loop | Yes |
 | Looks for other formats' logs | `TableLogs` | A few short listings for each folder | Yes |
 | Footers, as they are parsed | `FooterReader.parse` | 4 MiB each and 16 MiB at once | Now: [wide footers](bugs/wide-footers-kill-leader.md) |
@@ -67,12 +67,12 @@ All have proved that they hold the pool's secret.
 | A table's columns | `Survey.admits` | 20,000 are noted | Now: [endless keys](bugs/endless-keys-kill-leader.md) |
 | CSV headers | `FirstLines.add` | Each distinct header of the examined files | Partly: uncounted |
 | Commits of Databricks | `DatabricksCommits` | H/16 at once, and H/6 each | Now: [large commits](bugs/databricks-commits-kill-leader.md) |
-| Iceberg metadata | `StoreIo.readVersion`, `JsonSize` | Counted in `Room` before it is read, and before it is parsed | Yes |
-| Manifests and their lists | `StoreIo.newInputFile`, `AvroFile.of`, `Visit` | The same, unpacked in a stream first; 8 threads a table | Yes |
+| Iceberg metadata | `StoreIo.readVersion`, `JsonSize` | Counted in `HeapBudget` before it is read, and before it is parsed | Yes |
+| Manifests and their lists | `StoreIo.newInputFile`, `AvroFile.of`, `TableWork` | The same, unpacked in a stream first; 8 threads a table | Yes |
 | Delete files | `SnapshotReader.heapBytesOf` | Never opened; each pair with a data file is counted | Yes |
 | A version hint | `VersionHint.read` | 1 KiB, by its listed size | Yes |
-| Catalog replies | `CatalogHttp.whole`, `execute` | Counted in `Room` beyond 1 MiB; an error is cut at 1 MiB; 100 connections; 30 s of silence | Yes |
-| A commit's files | `TableCommit.requireFiles`, `NextVersion.after` | 32,768 partitions; their listing is counted in `Room` | Partly: the library's objects for them, and the stored list, are not |
+| Catalog replies | `CatalogHttp.whole`, `execute` | Counted in `HeapBudget` beyond 1 MiB; an error is cut at 1 MiB; 100 connections; 30 s of silence | Yes |
+| A commit's files | `TableCommit.requireFiles`, `NextVersion.after` | 32,768 partitions; their listing is counted in `HeapBudget` | Partly: the library's objects for them, and the stored list, are not |
 | Planning | `PlanningBudget`, `PlanSize` | 2 s and H/32 beside others; 20 s and H/8 alone; teams alternate; 16 MiB of operators; 2,000 stages | Yes |
 | Stored plans | `PlanMemory.hold`, `BlockingCalls.read` | H/3, by their logged sizes, before they are read; 128 running jobs a team | Yes. Jobs that have begun are loaded whatever they take |
 | The list of stored plans | `BlockingCalls.jobsWithPlans` | The steps of the jobs that are not swept | Yes |

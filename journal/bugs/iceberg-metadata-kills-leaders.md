@@ -14,7 +14,7 @@ Metadata was read, unpacked and parsed whole, outside any budget.
 
 ## Fix
 
-`Room` counts what a piece of work will take before it does: each file's size, a version's or a catalog's reply's
+`HeapBudget` counts what a piece of work will take before it does: each file's size, a version's or a catalog's reply's
 tokens, and a manifest's records and unpacked blocks. Beyond a third of the heap the job fails as `LIMIT_EXCEEDED`. That
 costs a HEAD for each file, and unpacking it twice. A file that is replaced between the HEAD and the read is counted at
 its old size until it has been read. Leaders that are lost in pinning are not counted, as they are in planning.

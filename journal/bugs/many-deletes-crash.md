@@ -14,5 +14,5 @@ The plan names each delete file for each data file, and was encoded before its s
 
 ## Fix
 
-Each pair counts against the job's lease of `Room` as it arrives, at four times its size in the plan. Naming each delete
+Each pair counts against the job's lease of `HeapBudget` as it arrives, at four times its size in the plan. Naming each delete
 file once would change stored plans.

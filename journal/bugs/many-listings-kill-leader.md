@@ -2,7 +2,7 @@
 
 - **Harm:** pool down
 - **Found by:** an independent tester (a model), in the first review of 0.2.0
-- **Test:** `RoomTest.anyNumberOfLeasesGrowAtOnceWithinTheBoundAndAllEnd`, `S3ListingTest.aListingStopsAtThePageThatItHasNoRoomFor`
+- **Test:** `HeapBudgetTest.anyNumberOfLeasesGrowAtOnceWithinTheBoundAndAllEnd`, `S3ListingTest.aListingStopsAtThePageThatItHasNoRoomFor`
 
 ## How it showed
 
@@ -14,6 +14,6 @@ Short listings were bounded for each team only, and a listed table counted for n
 
 ## Fix
 
-Each job has one lease of `Room`, from its first page until it is planned. Leases share a sixth of the heap, and one at
+Each job has one lease of `HeapBudget`, from its first page until it is planned. Leases share a sixth of the heap, and one at
 a time may grow beyond that, so none waits for ever. A table gives up its turn to list while it waits for room. Such a
 burst is now pinned a few jobs at a time.

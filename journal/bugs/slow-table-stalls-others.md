@@ -14,4 +14,4 @@ All scans and commits used the library's one pool of threads.
 
 ## Fix
 
-Each `Visit` to a table has up to eight threads of its own.
+Each `TableWork` to a table has up to eight threads of its own.

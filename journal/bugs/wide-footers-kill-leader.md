@@ -23,5 +23,5 @@ Footers that are being parsed share 16 MiB of their bytes. Unpacking a layout ca
 It costs a second read of those footers that neither the pin nor the cache holds, and such pins run 4 at once, 2 for a team.
 The turns [were taken out again](slow-pins-take-all-turns.md).
 
-Not built: counting footers in `Room`. Jobs share one look at a table, so a favoured job could wait for a look that waits for room.
+Not built: counting footers in `HeapBudget`. Jobs share one look at a table, so a favoured job could wait for a look that waits for room.
 Soft references are cleared only by full collections, which can cost an election.

@@ -26,9 +26,9 @@ import dev.daybreak.script.ViewQueries;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.storage.iceberg.WrittenFiles;
+import dev.daybreak.storage.store.HeapBudget;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
-import dev.daybreak.storage.store.Room;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.storage.store.Versions;
 import java.time.Instant;
@@ -232,7 +232,7 @@ public final class BlockingCalls {
   /** What was listed keeps its room until the plan is stored. */
   private BlockingCall.Pinned pin(BlockingCall.Pin pin) {
     Submission job = pin.submission();
-    return Room.OF_PROCESS.keeping(
+    return HeapBudget.OF_PROCESS.keeping(
         requireNonNull(job.team()),
         () -> {
           Query query = compile(job, pin.at(), pin.grants());

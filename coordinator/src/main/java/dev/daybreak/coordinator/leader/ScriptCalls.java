@@ -30,7 +30,7 @@ import dev.daybreak.script.SessionState;
 import dev.daybreak.script.Variables;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.storage.iceberg.Attempt;
-import dev.daybreak.storage.store.Room;
+import dev.daybreak.storage.store.HeapBudget;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -147,7 +147,7 @@ public final class ScriptCalls {
           ? new BlockingCall.Unbound(call.statement(), doubt)
           : new BlockingCall.NoneForgotten();
     }
-    return Room.OF_PROCESS.keeping(
+    return HeapBudget.OF_PROCESS.keeping(
         job.team(),
         () -> {
           Next next = afterAssignment(call, job, statements, before);

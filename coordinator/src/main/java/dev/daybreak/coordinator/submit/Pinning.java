@@ -7,8 +7,8 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.sql.SqlCompiler;
+import dev.daybreak.storage.store.HeapBudget;
 import dev.daybreak.storage.store.ObjectStores;
-import dev.daybreak.storage.store.Room;
 import dev.daybreak.storage.store.Versions;
 import dev.daybreak.storage.table.Tables;
 import java.util.List;
@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Pins jobs' tables within their grants. A long listing takes hundreds of megabytes, so those take
- * turns, and one team's never have them all. All count against the job's share of {@link Room}.
+ * turns, and one team's never have them all. All count against the job's share of {@link
+ * HeapBudget}.
  */
 final class Pinning {
   static final long DEFAULT_MAX_FILES = Runtime.getRuntime().maxMemory() / 2048;
@@ -55,7 +56,7 @@ final class Pinning {
                     new Semaphore(LONG_AT_ONCE / 2, true)));
     var files = new AtomicLong();
     Map<String, CompletableFuture<PinnedTable>> pinning = new TreeMap<>();
-    Room.Share room = Room.current();
+    HeapBudget.Share room = HeapBudget.current();
     wanted.forEach(
         (name, table) ->
             pinning.put(name, Async.start(() -> pin(table, grants, own, files, new Held(room)))));
@@ -69,7 +70,7 @@ final class Pinning {
     try {
       held.exchange(own.shortListings());
       PinnedTable pinned =
-          Room.within(
+          HeapBudget.within(
               held,
               () ->
                   tables.pin(
@@ -102,11 +103,11 @@ final class Pinning {
   }
 
   /** One table's turns. It gives them up while it waits for room, whose holders may need them. */
-  private static final class Held implements Room.Share {
-    private final Room.Share room;
+  private static final class Held implements HeapBudget.Share {
+    private final HeapBudget.Share room;
     private List<Semaphore> turns = List.of();
 
-    Held(Room.Share room) {
+    Held(HeapBudget.Share room) {
       this.room = room;
     }
 

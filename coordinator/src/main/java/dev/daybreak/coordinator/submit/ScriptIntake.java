@@ -22,7 +22,7 @@ import dev.daybreak.script.ScriptTraces;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.script.StatementBinder;
 import dev.daybreak.sql.syntax.StatementText;
-import dev.daybreak.storage.store.Room;
+import dev.daybreak.storage.store.HeapBudget;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -86,7 +86,7 @@ record ScriptIntake(SqlScripts scripts, BlockingCalls calls, Sessions sessions) 
     boolean atOnce = !script.output().isEmpty() && script.after().isEmpty() && !checked.writes();
     Optional<Prepared> bound =
         atOnce
-            ? Room.OF_PROCESS.keeping(
+            ? HeapBudget.OF_PROCESS.keeping(
                 sender.team(), () -> bind(whole, job, statements, session, terms))
             : Optional.empty();
     return bound.orElse(new Prepared.Job(List.of(whole)));

@@ -27,8 +27,8 @@ import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.Targets;
+import dev.daybreak.storage.store.HeapBudget;
 import dev.daybreak.storage.store.ObjectStore;
-import dev.daybreak.storage.store.Room;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.storage.table.FooterFetcher;
 import dev.daybreak.storage.table.KeptFiles;
@@ -75,13 +75,13 @@ public final class SqlPlanning implements Planning {
   @Override
   public Query compile(Submission job, Instant at, @Nullable Grants grants) {
     String team = requireNonNull(job.team());
-    return Room.OF_PROCESS.keeping(team, () -> compile(team, job, at, grants));
+    return HeapBudget.OF_PROCESS.keeping(team, () -> compile(team, job, at, grants));
   }
 
   private Query compile(String team, Submission job, Instant at, @Nullable Grants grants) {
-    Room.Share room = Room.current();
+    HeapBudget.Share room = HeapBudget.current();
     TableWrite write = TableWrite.of(job.output(), job.overwrite(), job.write());
-    var table = Async.start(() -> Room.within(room, () -> look(job.output(), write, grants)));
+    var table = Async.start(() -> HeapBudget.within(room, () -> look(job.output(), write, grants)));
     if (job.tables().values().stream().anyMatch(input -> IcebergUrl.is(input.path()))) {
       // It may read the table that it replaces, which must then be looked at first.
       var _ = Async.join(table);
@@ -117,7 +117,7 @@ public final class SqlPlanning implements Planning {
     Map<String, Long> bytes = new TreeMap<>();
     for (var table : job.tables().entrySet()) {
       try {
-        Room.OF_PROCESS
+        HeapBudget.OF_PROCESS
             .keeping(team, () -> pinning.pin(team, Map.ofEntries(table), grants))
             .forEach((name, pinned) -> bytes.put(name, pinned.sumOfSizes()));
       } catch (JobException | StoreException _) {

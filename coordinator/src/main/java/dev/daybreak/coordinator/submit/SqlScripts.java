@@ -31,8 +31,8 @@ import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.storage.iceberg.Attempt;
 import dev.daybreak.storage.iceberg.TableNeeds;
 import dev.daybreak.storage.iceberg.Targets;
+import dev.daybreak.storage.store.HeapBudget;
 import dev.daybreak.storage.store.ObjectStore;
-import dev.daybreak.storage.store.Room;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
@@ -96,7 +96,7 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
                 ? null
                 : Targets.look(
                     store, planning.catalog(), asked.output(), write, resources::checkWrite));
-    return Room.OF_PROCESS.keeping(
+    return HeapBudget.OF_PROCESS.keeping(
         job.team(), () -> ViewQueries.plan(asked.sql(), target, environmentOf(job), resources));
   }
 

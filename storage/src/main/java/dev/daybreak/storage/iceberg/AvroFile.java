@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.github.luben.zstd.ZstdInputStream;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
-import dev.daybreak.storage.store.Room;
+import dev.daybreak.storage.store.HeapBudget;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -75,7 +75,7 @@ record AvroFile(
                     ? size >= DataFileConstants.DEFAULT_SYNC_INTERVAL
                     : size >= FULL_BLOCK_BYTES || records == FULL_BLOCK_RECORDS,
                 parent);
-        Room.OF_PROCESS.requireAtMost(file.unpackedBytes);
+        HeapBudget.OF_PROCESS.requireAtMost(file.unpackedBytes);
       }
       return file;
     } catch (IOException | AvroRuntimeException _) {
@@ -123,7 +123,7 @@ record AvroFile(
       long size = 0;
       for (int read; (read = unpacked.read(buffer)) >= 0; ) {
         size += read;
-        Room.OF_PROCESS.requireAtMost(size);
+        HeapBudget.OF_PROCESS.requireAtMost(size);
       }
       return size;
     }

@@ -5,8 +5,8 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.table.AsOf;
 import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.storage.store.HeapBudget;
 import dev.daybreak.storage.store.ObjectStore;
-import dev.daybreak.storage.store.Room;
 import dev.daybreak.storage.store.StoreException;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -91,7 +91,7 @@ public final class Catalog {
               + " Or write an object whose name ends with .parquet or .csv, or iceberg:FOLDER.");
     }
     try {
-      return Room.OF_PROCESS.briefly(
+      return HeapBudget.OF_PROCESS.briefly(
           name,
           () ->
               urlOf(name).orElse(null) instanceof String found
@@ -137,7 +137,7 @@ public final class Catalog {
     if (warehouse == null || !(IcebergUrl.bareName(url) instanceof String name)) {
       return url;
     }
-    return Room.OF_PROCESS.briefly(name, () -> urlOf(name)).orElseThrow(() -> noTable(name))
+    return HeapBudget.OF_PROCESS.briefly(name, () -> urlOf(name)).orElseThrow(() -> noTable(name))
         + AsOf.suffixOf(url);
   }
 

@@ -2,7 +2,7 @@ package dev.daybreak.storage.iceberg;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
-import dev.daybreak.storage.store.Room;
+import dev.daybreak.storage.store.HeapBudget;
 import dev.daybreak.storage.store.StoreException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -296,9 +296,9 @@ final class CatalogEntry implements TableHome {
     private <T> Optional<T> ifReadable(String what, Supplier<Optional<T>> look) {
       for (int tries = 1; ; tries++) {
         try {
-          return Room.OF_PROCESS.briefly(name.toString(), look);
+          return HeapBudget.OF_PROCESS.briefly(name.toString(), look);
         } catch (StoreException | JobException e) {
-          var _ = Room.OF_PROCESS.briefly(name.toString(), CatalogEntry.this::current);
+          var _ = HeapBudget.OF_PROCESS.briefly(name.toString(), CatalogEntry.this::current);
           boolean unanswered =
               e instanceof StoreException failure && failure.kind() != StoreException.Kind.REFUSED;
           if (tries >= (unanswered ? TRIES : 2)) {

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
-import dev.daybreak.storage.store.Room;
+import dev.daybreak.storage.store.HeapBudget;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -156,7 +156,7 @@ final class CatalogHttp extends BaseHTTPClient {
         onError.accept(((ErrorHandler) onError).parseResponse(reply.status, body));
         throw new IOException("status " + reply.status);
       }
-      Room.current().take(JsonSize.of(new ByteArrayInputStream(reply.body)));
+      HeapBudget.current().take(JsonSize.of(new ByteArrayInputStream(reply.body)));
       return type == LoadedTable.class
           ? type.cast(LoadedTable.of(request.mapper().readTree(reply.body)))
           : request.mapper().readValue(reply.body, type);
@@ -196,7 +196,7 @@ final class CatalogHttp extends BaseHTTPClient {
     for (byte[] step; (step = body.readNBytes(STEP_BYTES)).length > 0; ) {
       // Most replies are one step, and wait for no room with a connection in hand.
       if (bytes.size() > 0) {
-        Room.current().take(2L * step.length);
+        HeapBudget.current().take(2L * step.length);
       }
       bytes.writeBytes(step);
     }

@@ -1,7 +1,7 @@
 package dev.daybreak.storage.iceberg;
 
 import com.fasterxml.jackson.core.JsonParser;
-import dev.daybreak.storage.store.Room;
+import dev.daybreak.storage.store.HeapBudget;
 import java.io.IOException;
 import java.io.InputStream;
 import org.apache.commons.io.input.ProxyInputStream;
@@ -26,7 +26,7 @@ final class JsonSize {
           @Override
           protected void afterRead(int bytes) {
             size.heapBytes += (long) HEAP_PER_BYTE * Math.max(0, bytes);
-            Room.OF_PROCESS.requireAtMost(size.heapBytes);
+            HeapBudget.OF_PROCESS.requireAtMost(size.heapBytes);
           }
         };
     try (JsonParser tokens = JsonUtil.factory().createParser(counted)) {

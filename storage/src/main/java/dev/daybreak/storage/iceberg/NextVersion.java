@@ -147,7 +147,7 @@ final class NextVersion {
     try {
       SnapshotUpdate<?> update = update(draft.table(), files, removed.values());
       update.scanManifestsWith(io.visit().threads);
-      update.writeManifestsWith(io.visit().threads, Visit.THREADS);
+      update.writeManifestsWith(io.visit().threads, TableWork.THREADS);
       update.set(JOB_KEY, job);
       if (written.request() instanceof String request) {
         update.set(REQUEST_KEY, request);

@@ -1,6 +1,6 @@
 package dev.daybreak.storage.iceberg;
 
-import dev.daybreak.storage.store.Room;
+import dev.daybreak.storage.store.HeapBudget;
 import dev.daybreak.storage.store.StoreException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,7 +21,7 @@ public final class SideBySide {
    * The results in order, or else the first failure. Each call gives back the room that it takes.
    */
   public static <T, R> List<R> map(Collection<T> items, Function<T, R> call) {
-    Room.Share room = Room.current();
+    HeapBudget.Share room = HeapBudget.current();
     ExecutorService threads = Executors.newFixedThreadPool(AT_ONCE, Thread.ofVirtual().factory());
     try {
       List<Future<R>> calls = new ArrayList<>();
@@ -29,7 +29,8 @@ public final class SideBySide {
         calls.add(
             threads.submit(
                 () ->
-                    Room.within(room, () -> Room.OF_PROCESS.briefly("", () -> call.apply(item)))));
+                    HeapBudget.within(
+                        room, () -> HeapBudget.OF_PROCESS.briefly("", () -> call.apply(item)))));
       }
       List<R> results = new ArrayList<>();
       for (Future<R> result : calls) {

@@ -6,9 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.Condition;
+import dev.daybreak.storage.store.HeapBudget;
 import dev.daybreak.storage.store.ObjectContent;
 import dev.daybreak.storage.store.ObjectInfo;
-import dev.daybreak.storage.store.Room;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.UUID;
@@ -61,7 +61,7 @@ final class SlotFile<T> implements Slot<T> {
   private Content<T> read() {
     // A name that has no such file needs no grant, so that a table's own refusal is the one seen.
     ObjectInfo about = io.store().head(StoreIo.plain(url)).orElse(null);
-    Room.current().take(about == null ? 0 : about.size());
+    HeapBudget.current().take(about == null ? 0 : about.size());
     ObjectContent file = about == null ? null : io.files().get(io.urlOf(url)).orElse(null);
     asRead = file == null ? Condition.IF_ABSENT : new Condition.IfMatch(file.etag());
     if (file == null) {

@@ -29,7 +29,7 @@ final class SmallManifests {
       new ConcurrentHashMap<>();
 
   void fetch(List<ManifestFile> manifests, StoreIo io) {
-    if (manifests.size() <= 2 * Visit.THREADS) {
+    if (manifests.size() <= 2 * TableWork.THREADS) {
       return;
     }
     long left = MAX_BYTES;

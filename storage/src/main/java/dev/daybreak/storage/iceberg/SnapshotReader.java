@@ -14,9 +14,9 @@ import dev.daybreak.plan.table.TableRead;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.storage.source.Bounds;
+import dev.daybreak.storage.store.HeapBudget;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
-import dev.daybreak.storage.store.Room;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -130,7 +130,7 @@ public final class SnapshotReader {
               new SnapshotReader(io, PastVersion.of(table, AsOf.in(versioned), url, io), versioned)
                   .found(root, beforeFiles));
         };
-    return Room.OF_PROCESS.keeping(root, () -> io.visiting(root, reading));
+    return HeapBudget.OF_PROCESS.keeping(root, () -> io.visiting(root, reading));
   }
 
   private static LoadedTable inCatalog(Catalog catalog, String name) {
@@ -234,7 +234,7 @@ public final class SnapshotReader {
     }
     List<CompletableFuture<List<LiveFiles.Entry>>> shares =
         files.stream()
-            .gather(Gatherers.windowFixed(Math.ceilDiv(files.size(), Visit.THREADS)))
+            .gather(Gatherers.windowFixed(Math.ceilDiv(files.size(), TableWork.THREADS)))
             .map(
                 share -> CompletableFuture.supplyAsync(() -> work.apply(share), io.visit().threads))
             .toList();

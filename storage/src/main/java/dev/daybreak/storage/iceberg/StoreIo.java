@@ -6,12 +6,12 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.storage.store.Condition;
+import dev.daybreak.storage.store.HeapBudget;
 import dev.daybreak.storage.store.JudgedFiles;
 import dev.daybreak.storage.store.ObjectContent;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
-import dev.daybreak.storage.store.Room;
 import dev.daybreak.storage.store.StoreException;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -55,7 +55,7 @@ final class StoreIo implements FileIO {
   /** What the last listing of a bucket's metadata folder has shown. */
   private volatile Map<String, ObjectInfo> listed = Map.of();
 
-  private volatile @Nullable Visit visit;
+  private volatile @Nullable TableWork visit;
 
   /** Takes a check that throws for a URL that may not be used. */
   StoreIo(ObjectStore store, Consumer<String> check) {
@@ -145,7 +145,7 @@ final class StoreIo implements FileIO {
 
   /** Runs work that reads the table, and counts its memory against the thread's share of room. */
   <T extends @Nullable Object> T visiting(String root, Supplier<T> work) {
-    var started = new Visit();
+    var started = new TableWork();
     visit = started;
     try {
       return about(root, work);
@@ -158,10 +158,10 @@ final class StoreIo implements FileIO {
 
   /** The same, for work that keeps nothing of what it reads. */
   <T extends @Nullable Object> T briefly(String root, Supplier<T> work) {
-    return Room.OF_PROCESS.briefly(root, () -> visiting(root, work));
+    return HeapBudget.OF_PROCESS.briefly(root, () -> visiting(root, work));
   }
 
-  Visit visit() {
+  TableWork visit() {
     return requireNonNull(visit, "No work is under way");
   }
 
@@ -191,13 +191,13 @@ final class StoreIo implements FileIO {
   }
 
   TableMetadata readVersion(String url) {
-    byte[] bytes = bytesOf(urlOf(url), Room.current()::take);
+    byte[] bytes = bytesOf(urlOf(url), HeapBudget.current()::take);
     try (InputStream packed = new ByteArrayInputStream(bytes);
         InputStream json =
             TableMetadataParser.Codec.fromFileName(url) == TableMetadataParser.Codec.GZIP
                 ? new GZIPInputStream(packed)
                 : packed) {
-      Room.current().take(JsonSize.of(json));
+      HeapBudget.current().take(JsonSize.of(json));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -213,7 +213,7 @@ final class StoreIo implements FileIO {
   }
 
   AvroFile blocksOf(String location) {
-    return AvroFile.of(location, bytesOf(urlOf(location), Room.current()::take));
+    return AvroFile.of(location, bytesOf(urlOf(location), HeapBudget.current()::take));
   }
 
   /**

@@ -7,9 +7,9 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.storage.store.Condition;
+import dev.daybreak.storage.store.HeapBudget;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStores;
-import dev.daybreak.storage.store.Room;
 import dev.daybreak.storage.store.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -282,7 +282,7 @@ final class TableFolder implements TableHome {
   private boolean mayBecome(String temporary, int number) {
     List<TableMetadata.MetadataLogEntry> log;
     try {
-      log = Room.OF_PROCESS.briefly(root, () -> read(temporary).previousFiles());
+      log = HeapBudget.OF_PROCESS.briefly(root, () -> read(temporary).previousFiles());
     } catch (JobException e) {
       if (e.code() == ErrorCode.LIMIT_EXCEEDED) {
         throw e;

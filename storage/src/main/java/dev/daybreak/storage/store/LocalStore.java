@@ -59,7 +59,7 @@ final class LocalStore implements ObjectStore {
             // fails:
             // its disk may be unmounted, and a table must not lose a file in silence.
             if (about.isRegularFile() || about.isSymbolicLink()) {
-              Room.current().take(Room.ofName(file.toString()));
+              HeapBudget.current().take(HeapBudget.ofName(file.toString()));
               found.add(pinned(file, about));
             }
             return found.size() < limit ? FileVisitResult.CONTINUE : FileVisitResult.TERMINATE;

@@ -50,7 +50,7 @@ final class S3Listing {
   private final int limit;
   private final NavigableMap<String, S3Object> found = new TreeMap<>();
   private final NavigableSet<Integer> placesThatDiffer = new TreeSet<>();
-  private final Room.Share room = Room.current();
+  private final HeapBudget.Share room = HeapBudget.current();
   private int pagesRead;
   private long roomBytes;
 
@@ -134,7 +134,7 @@ final class S3Listing {
   private void take(Page page) {
     pagesRead++;
     reserve((long) OBJECT_BYTES * page.objects().size());
-    room.take(page.objects().stream().mapToLong(object -> Room.ofName(object.key())).sum());
+    room.take(page.objects().stream().mapToLong(object -> HeapBudget.ofName(object.key())).sum());
     for (S3Object object : page.objects()) {
       if (!object.key().endsWith("/")) {
         found.put(object.key(), object);

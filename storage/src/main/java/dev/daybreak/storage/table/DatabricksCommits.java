@@ -5,10 +5,10 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.source.BackgroundReads;
 import dev.daybreak.storage.source.Partitions;
 import dev.daybreak.storage.source.ReadBudget;
+import dev.daybreak.storage.store.HeapBudget;
 import dev.daybreak.storage.store.ObjectContent;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
-import dev.daybreak.storage.store.Room;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -67,7 +67,7 @@ final class DatabricksCommits {
           && writes.getOrDefault(Partitions.folderOf(marker), Set.of()).stream()
               .anyMatch(write -> !nameOf(marker).equals(COMMITTED + write))) {
         long bytes = HEAP_PER_BYTE * Objects.requireNonNull(sizes.get(marker));
-        Room.OF_PROCESS.requireAtMost(bytes);
+        HeapBudget.OF_PROCESS.requireAtMost(bytes);
         checks.add(
             CompletableFuture.runAsync(
                     () -> {

@@ -56,7 +56,7 @@ class S3ListingTest {
   @Test
   void aListingStopsAtThePageThatItHasNoRoomFor() {
     List<String> keys = IntStream.range(0, 3000).mapToObj(n -> "k".repeat(1000) + n).toList();
-    var room = new Room(1 << 20, 2 << 20);
+    var room = new HeapBudget(1 << 20, 2 << 20);
     assertThatThrownBy(() -> room.keeping("a", () -> listed(store(keys, 1000, true), 3000)))
         .hasMessageContaining("need over 2 MiB");
     assertThat(calls).hasValue(1);

@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: while any lease waits, one is <em>favoured</em>, and grows without waiting. So the
  * work always ends, if it waits for room with nothing else in hand that other work needs.
  */
-public final class Room {
+public final class HeapBudget {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
-  public static final Room OF_PROCESS = new Room(HEAP_BYTES / 6, HEAP_BYTES / 3);
+  public static final HeapBudget OF_PROCESS = new HeapBudget(HEAP_BYTES / 6, HEAP_BYTES / 3);
 
   private static final int SMALL_LEASES_IN_POOL = 128;
   private static final int LISTED_FILE_BYTES = 200;
@@ -68,7 +68,7 @@ public final class Room {
   private final Map<String, Long> lastFavoured = new HashMap<>();
   private long favours;
 
-  public Room(long poolBytes, long leaseBytes) {
+  public HeapBudget(long poolBytes, long leaseBytes) {
     this.poolBytes = poolBytes;
     this.leaseBytes = leaseBytes;
   }

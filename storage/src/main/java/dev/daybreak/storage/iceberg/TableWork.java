@@ -1,6 +1,6 @@
 package dev.daybreak.storage.iceberg;
 
-import dev.daybreak.storage.store.Room;
+import dev.daybreak.storage.store.HeapBudget;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -10,7 +10,7 @@ import java.util.concurrent.Executors;
  * The threads and the memory of one piece of work on a table. The library's own threads are shared
  * by all tables, so a slow one would hold up the rest. Thread-safe.
  */
-final class Visit {
+final class TableWork {
   static final int THREADS = 8;
 
   private static final int HEAP_PER_ENTRY = 1024;
@@ -21,7 +21,7 @@ final class Visit {
   /** A block's buffer doubles as it is unpacked. */
   private static final int HEAP_PER_BLOCK_BYTE = 3;
 
-  final Room.Share room = Room.current();
+  final HeapBudget.Share room = HeapBudget.current();
   final SmallManifests small = new SmallManifests();
   final ExecutorService threads =
       Executors.newFixedThreadPool(

@@ -14,11 +14,11 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
-class RoomTest {
+class HeapBudgetTest {
   private static final long POOL = 128_000;
   private static final long LEASE = 200_000;
 
-  private final Room room = new Room(POOL, LEASE);
+  private final HeapBudget room = new HeapBudget(POOL, LEASE);
 
   /** Takes so much, and keeps it until it is let go. */
   private final class Holder {
@@ -32,7 +32,7 @@ class RoomTest {
               room.keeping(
                   owner,
                   () -> {
-                    Room.current().take(bytes);
+                    HeapBudget.current().take(bytes);
                     has.complete(null);
                     return mayEnd.join();
                   });
@@ -44,7 +44,7 @@ class RoomTest {
   }
 
   private boolean fits(String owner, long bytes) {
-    return room.keeping(owner, () -> Room.current().tryTake(bytes));
+    return room.keeping(owner, () -> HeapBudget.current().tryTake(bytes));
   }
 
   @Test
@@ -60,7 +60,7 @@ class RoomTest {
                             "team" + n % 7,
                             () -> {
                               for (int step = 0; step < n; step++) {
-                                Room.current().take(1000);
+                                HeapBudget.current().take(1000);
                                 most.accumulateAndGet(held.addAndGet(1000), Math::max);
                                 Thread.yield();
                               }
@@ -87,7 +87,7 @@ class RoomTest {
     Files.createFile(folder.resolve("a.csv"));
     try (var store = ObjectStores.fromEnvironment()) {
       assertThatThrownBy(
-              () -> new Room(1, 1).keeping("red", () -> store.list(folder.toString(), 10)))
+              () -> new HeapBudget(1, 1).keeping("red", () -> store.list(folder.toString(), 10)))
           .hasMessageContaining("need over");
     }
   }
@@ -107,13 +107,13 @@ class RoomTest {
 
   @Test
   void whatIsGivenBackDoesNotCountTowardsTheLimit() {
-    Runnable take = () -> Room.current().take(LEASE / 2 + 1);
+    Runnable take = () -> HeapBudget.current().take(LEASE / 2 + 1);
     room.keeping(
         "red",
         () -> {
-          room.briefly("red", () -> Room.current().tryTake(POOL / 4));
+          room.briefly("red", () -> HeapBudget.current().tryTake(POOL / 4));
           take.run();
-          Room.current().take(LEASE / 2 - 1);
+          HeapBudget.current().take(LEASE / 2 - 1);
           return assertThatThrownBy(take::run).hasMessageContaining("need over");
         });
   }
