@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One client's session: what its statements have set, and its open operations. Thread-safe. */
@@ -24,26 +25,34 @@ final class Connection {
   private final @Nullable String team;
   private final Quota bytes;
   private final Map<UUID, Connection> byOperation;
+  private final LongSupplier clockNanos;
   private final Map<UUID, Operation> operations = new LinkedHashMap<>();
   private @Nullable String session;
   private @Nullable Operation last;
   private boolean closed;
-  private volatile long usedNanos = System.nanoTime();
+  private volatile long usedNanos;
 
   /** The team is null for the token's own. */
-  Connection(Login login, @Nullable String team, Quota bytes, Map<UUID, Connection> byOperation) {
+  Connection(
+      Login login,
+      @Nullable String team,
+      Quota bytes,
+      Map<UUID, Connection> byOperation,
+      LongSupplier clockNanos) {
     this.login = login;
     this.team = team;
     this.bytes = bytes;
     this.byOperation = byOperation;
+    this.clockNanos = clockNanos;
+    touch();
   }
 
   void touch() {
-    usedNanos = System.nanoTime();
+    usedNanos = clockNanos.getAsLong();
   }
 
   boolean isIdleFor(Duration time) {
-    return System.nanoTime() - usedNanos >= time.toNanos();
+    return clockNanos.getAsLong() - usedNanos >= time.toNanos();
   }
 
   /** Counts what an operation holds against the team. A negative amount is given back. */

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import org.apache.hive.service.rpc.thrift.TOperationHandle;
 import org.apache.hive.service.rpc.thrift.TSessionHandle;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,6 @@ final class Connections {
   static final int MAX_OF_TEAM = 1000;
   static final int MAX_OF_ALL = 4000;
   static final Duration IDLE_FOR = Duration.ofHours(8);
-  private static final Duration CHECK_EVERY = Duration.ofMinutes(1);
 
   private final Map<UUID, Connection> open = new ConcurrentHashMap<>();
   private final Map<UUID, Connection> byOperation = new ConcurrentHashMap<>();
@@ -30,9 +30,13 @@ final class Connections {
           "A coordinator serves %d connections, and %d of one team. Close some."
               .formatted(MAX_OF_ALL, MAX_OF_TEAM));
   private final Quota bytes;
+  private final LongSupplier clockNanos;
+  private final Duration checkEvery;
   private final Thread expiry = Thread.ofVirtual().unstarted(this::expire);
 
-  Connections(long heapBytes) {
+  Connections(long heapBytes, LongSupplier clockNanos, Duration checkEvery) {
+    this.clockNanos = clockNanos;
+    this.checkEvery = checkEvery;
     bytes =
         new Quota(
             heapBytes / 16,
@@ -42,7 +46,7 @@ final class Connections {
 
   Connection open(Login login, @Nullable String team) {
     count.take(login.payer(), 1);
-    var connection = new Connection(login, team, bytes, byOperation);
+    var connection = new Connection(login, team, bytes, byOperation, clockNanos);
     open.put(connection.id, connection);
     return connection;
   }
@@ -81,8 +85,10 @@ final class Connections {
     }
   }
 
-  void closeThoseIdleFor(Duration time) {
-    open.values().stream().filter(connection -> connection.isIdleFor(time)).forEach(this::close);
+  void closeIdle() {
+    open.values().stream()
+        .filter(connection -> connection.isIdleFor(IDLE_FOR))
+        .forEach(this::close);
   }
 
   void expireInBackground() {
@@ -92,8 +98,8 @@ final class Connections {
   private void expire() {
     try {
       while (true) {
-        Thread.sleep(CHECK_EVERY);
-        closeThoseIdleFor(IDLE_FOR);
+        Thread.sleep(checkEvery);
+        closeIdle();
       }
     } catch (InterruptedException _) {
       // The gateway is closed.

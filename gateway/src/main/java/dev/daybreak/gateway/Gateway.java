@@ -6,13 +6,17 @@ import dev.daybreak.plan.JobException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** One coordinator's two ports for SQL clients. */
 public final class Gateway implements AutoCloseable {
-  private final Connections connections = new Connections(Runtime.getRuntime().maxMemory());
+  private static final Duration EXPIRE_EVERY = Duration.ofMinutes(1);
+
+  private final Connections connections =
+      new Connections(Runtime.getRuntime().maxMemory(), System::nanoTime, EXPIRE_EVERY);
   private final BinaryPort binary;
   private final HttpPort http;
 
