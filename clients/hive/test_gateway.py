@@ -98,6 +98,25 @@ def test_every_type_and_page_arrives(pool, transport):
         run(connection, "SELECT * FROM absent")
 
 
+def test_every_type_arrives_through_many_pieces_of_a_large_result(pool):
+    values = """id % 2 = 0, tinyint(id % 200 - 100), smallint(-id), int(id * 70000), id * -4000000000, float(id / 4),
+        id / 7e0, array(double('inf'), double('-inf'), 4.9e-324)[id % 3], decimal(id), unhex('00FF'), '', 'Malmö',
+        concat(id, repeat(',"\\n é', 60)), DATE '2026-01-02', TIMESTAMP '2026-01-02 03:04:05.678', array(id, NULL)"""
+    sql = f"SELECT id, v.* FROM (SELECT id, if(id % 11 = 0, NULL, struct({values})) AS v FROM range(25000))"
+
+    def expected(n):
+        if n % 11 == 0:
+            return (n, *[None] * 16)
+        exact = (n % 2 == 0, n % 200 - 100, -n, n * 70000, n * -4000000000)
+        reals = (n / 4, n / 7, (float("inf"), float("-inf"), 4.9e-324)[n % 3], Decimal(n))
+        texts = (b"\x00\xff", "", "Malmö", str(n) + ',"\n é' * 60)
+        return (n, *exact, *reals, *texts, "2026-01-02", datetime(2026, 1, 2, 3, 4, 5, 678000), f"[{n},null]")
+
+    with connect(pool) as connection:
+        assert run(connection, sql) == [expected(n) for n in range(25000)]
+        assert str(run(connection, "SELECT double('nan'), float('nan') FROM range(1)")) == "[(nan, nan)]"
+
+
 def test_sqlalchemy_lists_schemas_tables_and_columns(pool):
     run(
         connect(pool),

@@ -3,6 +3,7 @@ package dev.daybreak.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,33 +13,54 @@ import org.jspecify.annotations.Nullable;
  * @param length where they end
  */
 public record CsvPage(List<List<@Nullable String>> records, int length) {
-  public static CsvPage of(byte[] bytes) {
-    return of(bytes, 0, Integer.MAX_VALUE);
+  /**
+   * Takes a record. Field i lies from {@code starts[i]} to just before {@code starts[i + 1] - 1}.
+   */
+  public interface Reader {
+    void read(int[] starts, int fields);
   }
 
-  /** At most so many, from the start of a record on. */
-  public static CsvPage of(byte[] bytes, int from, int most) {
+  public static CsvPage of(byte[] bytes) {
     List<List<@Nullable String>> records = new ArrayList<>();
-    List<@Nullable String> record = new ArrayList<>();
-    int length = from;
-    int start = from;
-    boolean inQuotes = false;
-    for (int at = from; at < bytes.length && records.size() < most; at++) {
-      inQuotes ^= bytes[at] == '"';
-      if (!inQuotes && (bytes[at] == ',' || bytes[at] == '\n')) {
-        record.add(value(bytes, start, at));
-        start = at + 1;
-        if (bytes[at] == '\n') {
-          records.add(record);
-          record = new ArrayList<>(record.size());
-          length = start;
-        }
-      }
-    }
+    int length =
+        scan(
+            bytes,
+            0,
+            Integer.MAX_VALUE,
+            (starts, fields) -> {
+              List<@Nullable String> record = new ArrayList<>(fields);
+              for (int i = 0; i < fields; i++) {
+                record.add(value(bytes, starts[i], starts[i + 1] - 1));
+              }
+              records.add(record);
+            });
     return new CsvPage(records, length);
   }
 
-  private static @Nullable String value(byte[] bytes, int start, int end) {
+  /** Reads at most so many whole records, from the start of one on, and says where they end. */
+  public static int scan(byte[] bytes, int from, int most, Reader reader) {
+    int[] starts = {from, 0};
+    int fields = 0;
+    boolean inQuotes = false;
+    for (int at = from, left = most; at < bytes.length && left > 0; at++) {
+      inQuotes ^= bytes[at] == '"';
+      if (!inQuotes && (bytes[at] == ',' || bytes[at] == '\n')) {
+        if (++fields == starts.length) {
+          starts = Arrays.copyOf(starts, 2 * fields);
+        }
+        starts[fields] = at + 1;
+        if (bytes[at] == '\n') {
+          reader.read(starts, fields);
+          starts[0] = at + 1;
+          fields = 0;
+          left--;
+        }
+      }
+    }
+    return starts[0];
+  }
+
+  public static @Nullable String value(byte[] bytes, int start, int end) {
     if (start == end) {
       return null;
     }

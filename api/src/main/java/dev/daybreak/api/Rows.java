@@ -38,6 +38,7 @@ public record Rows(List<Column> columns, List<List<@Nullable String>> rows, @Nul
    *
    * @param data in Base64
    * @param next the {@code from} of the next piece; null on the last
+   * @param size of the whole file, in bytes
    */
-  public record Piece(String data, @Nullable Long next) {}
+  public record Piece(String data, @Nullable Long next, long size) {}
 }

@@ -4,16 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.CsvPage;
 import dev.daybreak.api.Rows;
+import dev.daybreak.plan.JobException;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a result forwards. After its first page it takes pieces of the CSV file, which cost the
- * leader far less than pages, and fetches each while the one before is read. Thread-safe.
+ * leader far less than pages. Thread-safe.
  */
 final class Cursor {
   /** About what a value takes on the heap, beside its characters. */
@@ -23,19 +21,19 @@ final class Cursor {
   private static final int MAX_VALUES_AT_ONCE = 200_000;
 
   final List<Rows.Column> columns;
-  private final @Nullable String job;
+  private final Pieces pieces;
   private final Connection connection;
   private List<List<@Nullable String>> firstRows;
   private byte[] bytes = new byte[0];
   private int at;
   private @Nullable Long nextFrom;
-  private @Nullable CompletableFuture<Rows.Piece> next;
   private long held;
   private long given;
 
   Cursor(Result result, Connection connection) {
     this.columns = result.first().columns();
-    this.job = result.job();
+    String job = result.job();
+    pieces = new Pieces(from -> connection.login.client().file(requireNonNull(job), from));
     this.connection = connection;
     firstRows = result.first().rows();
     nextFrom = result.first().next();
@@ -54,58 +52,64 @@ final class Cursor {
   /**
    * So many rows or fewer, but none only at the end. After a failure they can be asked for again.
    */
-  synchronized List<List<@Nullable String>> next(long wanted) {
+  synchronized List<WireColumn> next(long wanted) {
     int most = Math.clamp(wanted, 1, 1 + MAX_VALUES_AT_ONCE / Math.max(1, columns.size()));
-    List<List<@Nullable String>> rows = firstRows.subList(0, Math.min(most, firstRows.size()));
-    firstRows =
-        rows.size() == firstRows.size() ? List.of() : firstRows.subList(most, firstRows.size());
-    if (rows.isEmpty()) {
-      rows = fromFile(most);
+    List<WireColumn> reply = RowSets.emptyColumns(columns);
+    if (firstRows.isEmpty()) {
+      fromFile(most, reply);
+    } else {
+      fromFirstRows(Math.min(most, firstRows.size()), reply);
     }
-    given += rows.size();
     if (!hasMore()) {
       close();
     }
-    return rows;
+    return reply;
   }
 
-  private List<List<@Nullable String>> fromFile(int most) {
-    CsvPage page = CsvPage.of(bytes, at, most);
-    while (page.records().isEmpty() && nextFrom != null) {
-      takePiece(nextFrom);
-      page = CsvPage.of(bytes, at, most);
+  private void fromFirstRows(int count, List<WireColumn> reply) {
+    for (List<@Nullable String> row : firstRows.subList(0, count)) {
+      for (int i = 0; i < row.size(); i++) {
+        reply.get(i).add(row.get(i));
+      }
     }
-    if (page.records().isEmpty() && at < bytes.length) {
+    given += count;
+    firstRows = count == firstRows.size() ? List.of() : firstRows.subList(count, firstRows.size());
+  }
+
+  private void fromFile(int most, List<WireColumn> reply) {
+    long before = given;
+    CsvPage.Reader reader =
+        (starts, fields) -> {
+          for (int i = 0; i < fields; i++) {
+            reply.get(i).add(bytes, starts[i], starts[i + 1] - 1);
+          }
+          given++;
+        };
+    at = CsvPage.scan(bytes, at, most, reader);
+    while (given == before && nextFrom != null) {
+      takePiece(nextFrom);
+      at = CsvPage.scan(bytes, at, most, reader);
+    }
+    if (given == before && at < bytes.length) {
       throw new IllegalStateException("The result ends within a row");
     }
-    at = page.length();
-    return page.records();
   }
 
   private void takePiece(long from) {
-    CompletableFuture<Rows.Piece> coming = next == null ? fetch(from) : next;
-    next = null;
-    Rows.Piece piece;
-    try {
-      piece = coming.join();
-    } catch (CompletionException e) {
-      throw new Failure.Raised(Failure.of(requireNonNull(e.getCause())));
-    }
-    byte[] more = Base64.getDecoder().decode(piece.data());
+    Pieces.Piece piece = pieces.take(from);
+    byte[] more = piece.bytes();
     int left = bytes.length - at;
-    // The next piece is taken to be as large.
-    hold((long) left + more.length + piece.data().length());
+    long rest = piece.fileSize() - from;
+    try {
+      hold(left + Math.min(rest, (1L + Pieces.AHEAD) * more.length));
+    } catch (JobException e) {
+      pieces.forget();
+      throw e;
+    }
     bytes = Arrays.copyOfRange(bytes, at, bytes.length + more.length);
     System.arraycopy(more, 0, bytes, left, more.length);
     at = 0;
-    nextFrom = piece.next();
-    next = nextFrom == null ? null : fetch(nextFrom);
-  }
-
-  private CompletableFuture<Rows.Piece> fetch(long from) {
-    return CompletableFuture.supplyAsync(
-        () -> connection.login.client().file(requireNonNull(job), from),
-        Thread::startVirtualThread);
+    nextFrom = more.length < rest ? from + more.length : null;
   }
 
   synchronized boolean hasMore() {
@@ -123,6 +127,6 @@ final class Cursor {
     bytes = new byte[0];
     at = 0;
     nextFrom = null;
-    next = null;
+    pieces.forget();
   }
 }

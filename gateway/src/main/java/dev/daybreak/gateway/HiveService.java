@@ -9,7 +9,6 @@ import dev.daybreak.plan.JobException;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -90,6 +89,10 @@ final class HiveService implements TCLIService.Iface {
 
   private static final Duration TOUCH_EVERY = Duration.ofSeconds(20);
 
+  /** Hive's JDBC driver asks for so many rows at once, unless its user says otherwise. */
+  private static final Map<String, String> ADVICE =
+      Map.of("hive.server2.thrift.resultset.default.fetch.size", "10000");
+
   private static final Failure UNSUPPORTED =
       new Failure(ErrorCode.NOT_SUPPORTED.name(), "This call is not supported.");
 
@@ -157,7 +160,7 @@ final class HiveService implements TCLIService.Iface {
           }
           opened.add(connection);
           reply.setSessionHandle(new TSessionHandle(Handles.of(connection.id)));
-          reply.setConfiguration(Map.of());
+          reply.setConfiguration(ADVICE);
         });
   }
 
@@ -208,11 +211,21 @@ final class HiveService implements TCLIService.Iface {
         });
   }
 
-  private static TOperationHandle onceEnded(Connection connection, UUID handle) {
+  /** A session whose client waits for an answer is not idle. */
+  private static Operation ended(Connection connection, UUID handle) {
     Operation operation = connection.get(handle);
     while (!operation.await(TOUCH_EVERY)) {
       connection.touch();
     }
+    return operation;
+  }
+
+  private Cursor rowsOf(@Nullable TOperationHandle handle) {
+    return ended(connections.holding(handle, login), Handles.idOf(handle)).rows();
+  }
+
+  private static TOperationHandle onceEnded(Connection connection, UUID handle) {
+    Operation operation = ended(connection, handle);
     var _ = operation.tell();
     if (operation.failure() instanceof Failure failure) {
       connection.close(handle);
@@ -272,9 +285,7 @@ final class HiveService implements TCLIService.Iface {
   public TGetResultSetMetadataResp GetResultSetMetadata(TGetResultSetMetadataReq request) {
     return answer(
         TGetResultSetMetadataResp::new,
-        reply ->
-            reply.setSchema(
-                RowSets.schemaOf(operation(request.getOperationHandle()).rows().columns)));
+        reply -> reply.setSchema(RowSets.schemaOf(rowsOf(request.getOperationHandle()).columns)));
   }
 
   @Override
@@ -282,21 +293,21 @@ final class HiveService implements TCLIService.Iface {
     return answer(
         TFetchResultsResp::new,
         reply -> {
-          Operation operation = operation(request.getOperationHandle());
           if (request.getFetchType() != ROWS) {
+            var _ = operation(request.getOperationHandle());
             // The log, which Beeline shows, is empty.
-            reply.setResults(RowSets.of(Result.NONE.first().columns(), List.of(), 0));
+            reply.setResults(RowSets.of(RowSets.emptyColumns(Result.NONE.first().columns()), 0));
             reply.setHasMoreRows(false);
             return;
           }
-          Cursor rows = operation.rows();
+          Cursor rows = rowsOf(request.getOperationHandle());
           long offset = rows.position();
           TFetchOrientation way = request.getOrientation();
           if (way != TFetchOrientation.FETCH_NEXT
               && !(way == TFetchOrientation.FETCH_FIRST && offset == 0)) {
             throw new JobException(ErrorCode.NOT_SUPPORTED, "A result can only be read forwards.");
           }
-          reply.setResults(RowSets.of(rows.columns, rows.next(request.getMaxRows()), offset));
+          reply.setResults(RowSets.of(rows.next(request.getMaxRows()), offset));
           reply.setHasMoreRows(rows.hasMore());
         });
   }

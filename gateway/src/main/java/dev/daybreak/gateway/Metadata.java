@@ -202,21 +202,22 @@ record Metadata(StatementRun run, Connection connection) {
   }
 
   private List<Map<String, @Nullable String>> ask(String sql) {
-    var cursor = new Cursor(run.execute(sql), connection);
+    Result result = run.execute(sql);
     List<Map<String, @Nullable String>> all = new ArrayList<>();
-    try {
-      while (cursor.hasMore()) {
-        for (List<@Nullable String> values : cursor.next(Integer.MAX_VALUE)) {
-          Map<String, @Nullable String> row = new HashMap<>();
-          cursor.columns.forEach(
-              column -> row.put(column.name(), values.get(cursor.columns.indexOf(column))));
-          all.add(row);
+    var page = result.first();
+    while (true) {
+      for (List<@Nullable String> values : page.rows()) {
+        Map<String, @Nullable String> row = new HashMap<>();
+        for (int i = 0; i < values.size(); i++) {
+          row.put(page.columns().get(i).name(), values.get(i));
         }
+        all.add(row);
       }
-    } finally {
-      cursor.close();
+      if (!(page.next() instanceof Long from)) {
+        return all;
+      }
+      page = connection.login.client().rows(requireNonNull(result.job()), from);
     }
-    return all;
   }
 
   static String quoted(String name) {

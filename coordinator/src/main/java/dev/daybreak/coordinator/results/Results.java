@@ -117,7 +117,7 @@ public final class Results {
     ObjectInfo file = find(result, from);
     byte[] bytes = read(file, from, PIECE_BYTES);
     return new Rows.Piece(
-        Base64.getEncoder().encodeToString(bytes), next(file, from + bytes.length));
+        Base64.getEncoder().encodeToString(bytes), next(file, from + bytes.length), file.size());
   }
 
   /** By job. */
