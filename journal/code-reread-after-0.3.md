@@ -43,7 +43,7 @@ A pool of 0.3.0, with three coordinators, TLS, a shared folder and a REST catalo
 the catalog. Each was lost, or had landed with no reply. Three in the catalog arrived after the upgrade. Every table had its rows once.
 History, keys, tokens, grants, limits and named tables were kept, as those of smaller pools of 0.2.0 and 0.1.0 that were tried.
 
-Six of the fourteen queries were chosen for meanings that the changelog changes. Their unfinished jobs took the new meaning or were refused, which the changelog did not say.
+Eight of the fourteen queries were chosen for meanings that the changelog changes. Their running jobs kept their plans but read by the new rules, and waiting ones were planned anew or refused. The changelog did not say so.
 Without `disk mark`, jobs waited and named the command. A worker that was left out [logged nothing](bugs/refused-worker-says-nothing.md).
 0.3.0's command worked on the new pool, and its tests of the Python client and Airflow passed.
 
