@@ -31,7 +31,7 @@ takes n log n for n jobs, so the fewest workers that meet the deadlines is a bin
 
 ## What it does not know
 
-Teams' weights, jobs that have yet to be submitted, and losses to come.
+Teams' weights, losses to come, and jobs that have yet to be submitted, unless the night repeats another.
 
 ## Measured on separate machines
 
@@ -75,3 +75,43 @@ that is being replaced for gone. So the goal is still **not shown** from a tenth
 On 220 workers a night after a colder one was forecast about 25% too short at half-way. Slot time fell by 30 to 40%, and the forecast shrank the empty slots by as much, though barriers and fetches take no less.
 Six such pairs of nights were replayed from their stages' times, with a rough copy of the rule. The mean error at half-way was -20% as it was, -16% with idle time following the root of the pace, and -11% with it fixed, which was kept (`LastRun.atPace`).
 It costs up to +32% at the first tenth. The next real night on 220 had -18% at worst, where the one before had -27%. The rest is probably that early stages gain most from warm code, so their pace flatters the later ones.
+
+## The design was the limit: follow the last night's timeline
+
+Clean second nights on 30 to 450 workers were still forecast 10 to 30% too short through their first half. Recorded nights showed four causes:
+
+- Slots stand empty far more in a night's second half than in its first, and one factor for each job averaged that away.
+- On 440 slots nearly every stage counted as one long task, so it told nothing of the pace until it ended. One task must now also be a quarter of its stage.
+- At a tenth, some jobs had yet to come. Gathers all have one label, and were matched to the wrong table's.
+- A worker that was being replaced counted as gone, and one slow answer from the store took the whole night's forecast away.
+
+A model of barriers and fetches would need many constants. The last night has measured them all, so `PastNight` looks up the moment at which it had as much work left as tonight has,
+and takes the time from there to its end. `Playback.fitted` stretches the jobs to that time, so new jobs, deadlines and other sizes of pool work as before.
+
+Twenty pairs of recorded nights were replayed from their stages' times. Half were a cold night and the warm one after it, and five had losses or replacements.
+The question was how to scale the time that is looked up:
+
+| Scaled by | Readings over 15% off, of 180 | Nights with none, of 20 |
+|---|--:|--:|
+| Nothing | 34 | 8 |
+| Tonight's slot time over last night's | 53 | 5 |
+| The time on the clock so far | 21 | 9 |
+| Slot time, for the busy part of the pool alone | 13 | 13 |
+| CPU time | 7 | 17 |
+
+Slot time includes waits for the store and for a shared core, which differ much between nights and cost a half-idle pool little. But CPU time would not see a slow store on a full pool.
+So a pool that was at most half busy goes by CPU time, a full one by slot time, and those between by both.
+Our first try looked up only the unfinished jobs' work. It was 66% off in a long night whose jobs ran in another order.
+
+These pairs were replayed through the real class only after the rule was fixed. Each figure is the worst of a night's nine tenths, in percent:
+
+| Nights | As forecast at the time | Replayed |
+|---|---|---|
+| Clean, on 220 | -31, -20, -23, -19, -14, -13 | -6, +9, **-18**, **+17**, +14, **+24** |
+| Clean, on 450 | -31 | -12 |
+| Clean, on 48 | -39; none for half of the other | -8, **+16** |
+| With late losses, on 220 and 450 | -46, -44 | **-27**, **-22** |
+| The same on 48 | -16, -37, -35 | -14, **-32**, **-20** |
+
+All the clean ones follow a first night on cold workers, which is the hardest guide. A replay assumes that a stage's CPU time follows its splits, so it is smoother than the real thing.
+What is left is mostly what no forecast can know: losses to come, and a stall of 5 s in one of two nights of 40. [The manual](../docs/scheduling.md#forecasts) has the real nights since.

@@ -129,6 +129,16 @@ shared exchange brings much more down with it. The counts of splits say that it 
 Each is one run. What is redone is what the lost workers held, and the baseline's figure is 6 to 9% of its useful time. Seconds could not be compared, as sixteen slots shared four cores.
 Shared stages are most of it, since they live until their last reader ends. Copying a gather would cost about as much as making it, so nothing was changed.
 
+Both builds then ran the night at scale 1 on eight workers of 0.42 cores each, on a loaded machine. Three were wiped and replaced, at 50, 70 and 85% of that build's clean night:
+
+| | Clean, s | With losses, s | Redone, slot-s | Of the useful |
+|---|--:|--:|--:|--:|
+| 62225b15 | 46 | 66, 56 | 47, 48 | 13%, 17% |
+| 0.4.0, before [replacements were held back](cold-replacements.md) | 33 | 70, 57 | 21, 27 | 6%, 9% |
+
+So half as much is redone, though partly because the same fractions of a shorter night strike earlier. The nights with losses were no shorter: cold replacements took full shares of the month's gather, and ended it late.
+On 220 and 450 machines 1.7% and 1.2% was redone, for 5% of the workers. There too the replacements cost more than the repair, so no more is copied than before.
+
 ## Blame
 
 [Telling a crash from a kill](crash-or-kill.md) has that decision.
