@@ -23,6 +23,12 @@ import org.jspecify.annotations.Nullable;
  * those that have been read just once, which only a repair will want, then the longest unused.
  */
 final class BlockMemory {
+
+  /** Merging takes about 100 bytes of heap a block, however short, so their number is bounded. */
+  private static final int BYTES_PER_MERGED_BLOCK = 512;
+
+  private static final int ALWAYS_MERGED_BLOCKS = 1 << 15;
+
   /** With nothing stored for so long, the disk may as well prepare for a restart. */
   private static final int QUIET_SECONDS = 10;
 
@@ -266,11 +272,14 @@ final class BlockMemory {
         limitBytes / (files.values().stream().filter(wanted).allMatch(Young::isSpent) ? 8 : 2);
     List<Long> batch = new ArrayList<>();
     long bytes = 0;
+    long blocks = 0;
+    long mostBlocks = Math.max(ALWAYS_MERGED_BLOCKS, limitBytes / BYTES_PER_MERGED_BLOCK);
     for (var entry : files.entrySet()) {
-      if (bytes < mostBytes && wanted.test(entry.getValue())) {
+      if (bytes < mostBytes && blocks < mostBlocks && wanted.test(entry.getValue())) {
         batch.add(entry.getKey());
         StoredFile stored = entry.getValue().stored;
         bytes += stored.kind().fetched() ? 0 : stored.bytes();
+        blocks += stored.backing() instanceof MemoryBacking held ? held.index().blocks() : 0;
       }
     }
     return batch;

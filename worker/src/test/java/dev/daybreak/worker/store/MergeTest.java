@@ -55,6 +55,27 @@ class MergeTest {
   }
 
   @Test
+  void noFileIsMergedFromMoreBlocksThanTheHeapCanIndex() {
+    try (FileStore store = new FileStore(dir, "cluster", 4 * MIB);
+        HeldRuns held = new HeldRuns(store)) {
+      for (int run = 0; run < 64; run++) {
+        try (RunDraft draft = store.newRun(run)) {
+          for (int bucket = 0; bucket < 1 << 14; bucket++) {
+            draft.append(bucket, 1, new byte[8], 0, 8);
+          }
+          store.seal(run, draft, run(run), StageSummary.of(new long[1], new long[1]));
+        }
+      }
+      IntStream.range(0, 64).forEach(run -> held.add(run, run(run).range()));
+
+      assertThat(held.groups())
+          .filteredOn(HeldRuns.Group::isOnDisk)
+          .isNotEmpty()
+          .allMatch(file -> file.index().blocks() <= 1 << 15);
+    }
+  }
+
+  @Test
   void runsThatFitInMemoryAreNotWritten() {
     try (FileStore store = new FileStore(dir, "cluster", 128 * MIB)) {
       produce(store);
