@@ -71,11 +71,11 @@ Sparing more machines also showed a loop: a task was taken back for an idle work
 ## Totals
 
 On 450 workers a block had 590 bytes, and the scan took 8.3 s of each worker's CPU against 6.3 on 220. Each task had one split, and there were 16,384 buckets.
-Fewer buckets would slow keys that never repeat ([owners](owners.md#buckets)), so a task may now take up to 3 s to make its blocks 2 KiB long.
+Fewer buckets would slow keys that never repeat ([owners](owners.md#buckets)), so we let a task take up to 3 s to make its blocks 2 KiB long. **That was removed** after the race below; it is at d9c10c52.
 
 Three workers on a busy machine, forced to 16,384 buckets, moved 0.74 and 0.78 million blocks with that, and 1.04 and 1.32 million without. The aggregate that read them took 5.3 and 4.3 s of CPU against 7.0 and 7.2.
 The scan's CPU was lost in the noise. At first any job got such tasks. In the model's short night of two teams, one then ended 15% of the night later than by its share, against 6%.
-So only a job with nine tenths of the pool's work does.
+So it was first confined to a job with nine tenths of the pool's work.
 
 Owners' rounds were bounded by a sixteenth of the memory pool, which on 450 made 4,000 requests a worker, of 140 kB. The bound is now an eighth. That was not timed alone.
 
@@ -94,3 +94,31 @@ So this shows only that a small pool lost nothing.
 | The second night | 23.7, 20.1 | 16.9, 17.4 |
 | Its small jobs' p95 | 12.7, 10.3 | 8.4, 8.2 |
 | With a worker wiped and the leader killed | 28.8, 26.3 | 25.8, 26.7 |
+
+Nights of seven minutes on four workers did lose. They ended with 25 to 35 s in which one or two holders worked alone, on splits that cost 2.2 times their sending. Idle slots now take such splits from a backlog of 5 s.
+
+## On 450 machines
+
+Three turns on one pool, in this order, one run each. d9c10c52 has other changes too, among them a denser form of totals' rows.
+
+| | d9c10c52 | With two replicas of the week's table | 46e31d92 |
+|---|--:|--:|--:|
+| The first night, s | 75.2 | 63.9 | 78.6 |
+| The second night, s | 52.4 | 49.3 | 53.6 |
+| Its small jobs' p95, s | 31.3 | 25.1 | 27.8 |
+| Its CPU on a machine, s | 29.8 | 29.5 | 32.4 |
+| Its requests of a worker, and MB from peers | 4,668; 439 | 4,241; 468 | 5,467; 521 |
+| Totals, s | **72.0** | | 52.1 |
+
+**Bytes, requests and CPU fell, and the night hardly got shorter.** Scans now ended it: the month's was 90% done after 9 s of the first night, and ended after 31, waiting for the store. The model has no slow store.
+These changes followed, and none has been timed alone.
+
+| In the trace | Change |
+|---|---|
+| Totals' scan was 90% done sooner, at 24 s against 27, with half the blocks. It then waited 28 s for the store, against 13. One server sent most in both. Longer tasks put more reads on it at once, though we did not show that this was the cause | Longer tasks were removed. They can save about 1 s |
+| The aggregate after it made 250,000 requests, against 9,000. Our guess is that parts of late tasks were duplicated, so that owners could not use the tasks' own runs | A late task of an exchange with owners is duplicated whole |
+| Tasks that needed a megabyte still waited up to 8 s while the month's table was taken in. We had just given an intake its job's priority, which was a mistake | Every task's fetch passes an intake, and a smaller intake a larger one |
+| One of the night's last stages had 103 splits of 1.6 s, where it had had 216 of 0.8 | Only splits of under 0.2 s are made longer after a wide stage |
+| Two replicas won both nights | The limit on a replica's size grows with the pool, from 238 workers up |
+
+What is left is mostly outside these rules: a full store, and an idle machine's tenth of a core. Of the exchange's own cost, each pair of workers still trades a request for each wide exchange, of 15 to 200 kB.

@@ -225,12 +225,6 @@ public record Tuning(
   /** A task may always be this long. */
   public static final long BRIEF_TASK_MICROS = 400 * MILLI;
 
-  /** It may be this long to make its blocks {@link #LONG_BLOCK_BYTES} long: uneven-load.md. */
-  public static final long WIDE_SINK_TASK_MICROS = 3 * SECOND;
-
-  /** Shorter blocks cost much more for each row to write, move and read. */
-  public static final int LONG_BLOCK_BYTES = 2 << 10;
-
   /** In a long night it may be this part of it. */
   public static final double TASK_OF_NIGHT = 1.0 / 300;
 

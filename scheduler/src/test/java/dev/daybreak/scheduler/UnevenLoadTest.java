@@ -6,13 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.plan.Use;
 import dev.daybreak.plan.stage.Slice;
-import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.protocol.Priorities;
 import dev.daybreak.protocol.StageId;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.scheduler.Rig.Held;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -102,12 +100,6 @@ class UnevenLoadTest {
   }
 
   @Test
-  void aTaskTakesMoreSplitsIfItsBlocksWouldBeShort() {
-    assertThat(mostSplitsInTask("long", 64 * 4000)).isEqualTo(1);
-    assertThat(mostSplitsInTask("short", 64 * 500)).isEqualTo(4);
-  }
-
-  @Test
   void workersCanTellAShortJobsTasksByTheirPriority() {
     rig.submit("long", Rig.scan(0, 10_000));
     rig.submit("short", Rig.scan(0, 2));
@@ -117,19 +109,6 @@ class UnevenLoadTest {
         .filteredOn(task -> Priorities.isOfShortJob(task.order().priority()))
         .map(Held::job)
         .containsExactly("short", "short");
-  }
-
-  private int mostSplitsInTask(String job, long splitBytes) {
-    var split = new Split(List.of(), List.of(), 1, 500 * MILLI, null);
-    rig.submit(job, Rig.withSplits(0, Collections.nCopies(256, split), 64));
-    int most = 0;
-    while (!rig.tasks.isEmpty()) {
-      int splits = rig.tasks.getFirst().order().splits().size();
-      most = Math.max(most, splits);
-      rig.finish(rig.tasks.getFirst(), splits * splitBytes);
-    }
-    rig.tell(new Event.JobEnded(job));
-    return most;
   }
 
   private static Event shared(Stage stage) {

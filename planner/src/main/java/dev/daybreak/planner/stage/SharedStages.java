@@ -45,11 +45,13 @@ public final class SharedStages {
   private static final int HOT_SHARES = 2;
 
   /**
-   * A table of which each worker would hold more is too dear to gather twice. The property is for a
-   * race on a large pool, where 32 halves the requests of a middling table's readers.
+   * A table of which each worker would hold more lanes is too dear to gather twice. The limit grows
+   * with the pool, as the requests of the table's readers do: journal/uneven-load.md.
    */
-  private static final int MAX_LANES_PER_OWNER_OF_REPLICA =
-      Integer.getInteger("daybreak.replicaLanes", 16);
+  private static final int REPLICA_LANES_ON_SMALL_POOL = 16;
+
+  private static final int REPLICA_LANES_ON_LARGE_POOL = 48;
+  private static final int WORKERS_PER_REPLICA_LANE = 14;
 
   /** What a job is taken to spend on a row in the stage that reads it. */
   private static final double READER_MICROS_PER_ROW = 0.05;
@@ -218,11 +220,14 @@ public final class SharedStages {
   private Replica replicaFor(SharedExchange exchange, PinnedTable table) {
     int workers = workers(exchange, table);
     double readerMicros = READER_MICROS_PER_ROW * (double) table.rows();
+    int mostLanes =
+        Math.clamp(
+            workers / WORKERS_PER_REPLICA_LANE,
+            REPLICA_LANES_ON_SMALL_POOL,
+            REPLICA_LANES_ON_LARGE_POOL);
     long fewest =
         Math.max(
-            Math.max(
-                cutter.sizing().minReplicaOwners(),
-                table.rows() / (laneRows * MAX_LANES_PER_OWNER_OF_REPLICA)),
+            Math.max(cutter.sizing().minReplicaOwners(), table.rows() / (laneRows * mostLanes)),
             cutter.sizing().partOf(exchange.pool(), readerMicros).workers());
     if (workers < 2 * fewest) {
       return new Replica(0, 1, workers);

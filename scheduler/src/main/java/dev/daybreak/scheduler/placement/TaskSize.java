@@ -81,20 +81,6 @@ public final class TaskSize {
   }
 
   /**
-   * A run has a block for each bucket, and a large pool's exchanges have many buckets. Only a job
-   * that has the pool to itself gets longer tasks for that, as others would wait behind them.
-   */
-  private double forLongBlocksMicros(StageState stage) {
-    if (stage.madeBytes == 0
-        || stage.job.estimate.remainingMicros < (1 - Tuning.MINOR) * ranking.backlogMicros()) {
-      return 0;
-    }
-    double splitBytes = (double) stage.madeBytes / Math.max(1, stage.splits.coveredCount());
-    double runBytes = (double) stage.plan.buckets() * Tuning.LONG_BLOCK_BYTES;
-    return stage.micros(stage.meanSplitCost()) * runBytes / splitBytes;
-  }
-
-  /**
    * A scan that can combine its rows is cut finer than others, in case wide tasks pay. Its tasks
    * need be no shorter for that than another scan's splits are, or they would combine little.
    */
@@ -119,10 +105,7 @@ public final class TaskSize {
         Math.min(
             Tuning.MAX_TASK_MICROS,
             Math.max(
-                Math.clamp(
-                    forLongBlocksMicros(stage),
-                    Tuning.BRIEF_TASK_MICROS,
-                    Tuning.WIDE_SINK_TASK_MICROS),
+                Tuning.BRIEF_TASK_MICROS,
                 Tuning.TASK_OF_NIGHT * ranking.nightMicros() / pool.slots()));
 
     double yielding = Math.max(leastYieldingMicros(stage), ranking.latencyBudget.bearableMicros());
