@@ -158,7 +158,7 @@ final class OwnedSplits {
     return stage.cpu.isKnown()
         && stage.job.shared == null
         && OwnerSeats.ownerOf(stage, split) == null
-        && stage.affinity.cpuMicros(split) >= Tuning.MARGIN * moveMicros(stage, split)
+        && stage.affinity.cpuMicros(split) >= moveMicros(stage, split)
         && backlogMicros(owner) / owner.slots >= Tuning.RETRY_MICROS;
   }
 
