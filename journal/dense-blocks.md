@@ -36,7 +36,7 @@ With 32 times the buckets, and so blocks of 50 to 130 rows, twelve of its jobs f
 
 - **The bucket's bits** (`ReversibleHash`) are the best buy: 11 to 14 bits for about nothing, since the new hash is cheaper than the old.
   Tables lie by the old hash, and a shared exchange must serve jobs that write tables. So the choice is made for a whole job (`Routing`),
-  and a job with a table output, a bucketed table or a shared exchange keeps its bits. So does a key of several columns, or of text.
+  and a job with a table output, a bucketed table or a shared exchange keeps its bits. So does a key of several columns, or of text. [Most jobs with tables](repeats-and-longer-blocks.md) were let in later.
 - **Trimming** (`Trim`) keeps the bits that most rows need, and lists the others apart. One hot key's count and sum had widened every row of a partial aggregate:
   a key with a count, two sums and a date fell from 14.7 bytes to 8.5, with all parts together.
 - **Sorting** a block by a few low bits lets its order hold them. It only about breaks even in CPU on that machine, at 7 to 10 ns for 6.4 bits.
