@@ -17,7 +17,7 @@ In the private night the router used 16.6 s against 6.3, and the followers twice
 Three coordinators, 450 light workers and a MinIO took in the night over 2,300 files, all on four cores of a busy machine. A warm leader used 8 to 11 s of CPU for that, and a new one 25.
 Compilers took 30% of it. The rest was flat: footers 12%, the store's client 9%, encoding 6% and estimates 5%.
 
-So every coordinator now takes 44 queries over 1,600 small files through a private leader as it starts (`IntakePractice`). **That saves no CPU:** it costs about 14 s, at a time when the core is free.
+So every coordinator now takes 44 queries over 1,600 small files through a private leader as it starts (`IntakePractice`). **That saves no CPU:** it costs about 14 s, at a time when the core is free. Followers that share their cores with workers, as in `bench/drive local`, take that from a first night which begins at once.
 These are three turns each. Times count from the client's start, which takes about a second.
 
 | | Without | With practice |

@@ -25,3 +25,11 @@ It was not reproduced. A cause inside the guest's kernel, such as compacting mem
 
 The thread that answers pings now times itself (`StallWatch`). A worker that is asked to register again sends its longest recent stall, with the collector's time, the thread's time running,
 waiting for a core and in the control logic, and the machine's stolen time. It becomes an event of the pool, since a node's log is the first thing to be lost.
+
+## What it showed on 450 machines
+
+In two turns, workers logged 70 stalls of a second or more. All but one came within 17 s of a new pool's first job. Collecting garbage took 0.2 s of any at most, and the control logic 0.6 s.
+Typically the thread ran for 0.1 to 0.2 s, and waited about seven times as long for the one core. It was probably decoding its first orders in cold code, beside the compilers, the handshakes and the worker's practice.
+One stall reached 3.6 s, on a machine whose host took 1.1 s of that. Its worker was given up for 0.8 s, which cost one task.
+
+That is a second cause, and is [not mended](../docs/known-issues.md). The cure is to decode and obey orders on another thread, and let the link's own send signs of life meanwhile.

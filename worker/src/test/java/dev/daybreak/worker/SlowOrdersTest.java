@@ -1,0 +1,62 @@
+package dev.daybreak.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
+import dev.daybreak.testkit.KnownIssue;
+import dev.daybreak.wire.Link;
+import dev.daybreak.wire.NodeCredentials;
+import dev.daybreak.wire.Transport;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class SlowOrdersTest {
+  @Test
+  void aWorkerGivesSignsOfLifeWhileAnOrderTakesItLong() {
+    var heard = new LinkedBlockingQueue<ToLeader>();
+    var leader =
+        new Link.Listener<ToLeader, ToWorker>() {
+          @Override
+          public void opened(Link<ToWorker> link) {
+            link.send(new ToWorker.DropJob("job"));
+          }
+
+          @Override
+          public void received(Link<ToWorker> link, ToLeader message) {
+            heard.add(message);
+          }
+
+          @Override
+          public void closed(Link<ToWorker> link) {}
+        };
+    var begun = new CompletableFuture<Boolean>();
+    var done = new CompletableFuture<Boolean>();
+    var worker =
+        new LeaderLinks(
+            _ -> {
+              begun.complete(true);
+              done.join();
+            });
+    NodeCredentials credentials = NodeCredentials.generate();
+    try (var ofLeader = new Transport(credentials, "leader", 1);
+        var ofWorker = new Transport(credentials, "worker", 1)) {
+      var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+      ofWorker.keepConnected(
+          ofLeader.serve(anyPort, ToLeader.class, leader), ToWorker.class, worker);
+      try {
+        begun.join();
+        KnownIssue.shows(
+            "starved-new-worker-given-up",
+            "a sign of life",
+            () -> assertThat(heard.poll(3, TimeUnit.SECONDS)).as("a sign of life").isNotNull());
+      } finally {
+        done.complete(true);
+      }
+    }
+  }
+}
