@@ -53,7 +53,11 @@ Queries that were aimed at how Spark computes found the others, for far less wor
 An interval's type now has Spark's first and last field, which decide its text and its number.
 
 Another 108 trial scripts found one more wrong answer: `GROUP BY` kept maps apart whose entries were in another order.
-`percentile_approx` stays exact. Spark's is less so in groups of thousands, but it depends on how their rows were split.
+`percentile_approx` stays exact. Spark's is less so in groups of thousands, but it depends on how their rows were split:
+the median of 0 to 5,000 is 2,499 from one partition and 2,500 from seven. The two agreed at 100 to 5,000 rows.
+
+A further 1,100 queries showed that the readers of JSON, CSV and XML share fewer spellings than we had assumed. All three
+reject a zone in a `TIMESTAMP_NTZ`, which a cast ignores. Only JSON takes a count of days for a date, and XML only an ISO date.
 
 ## Spark's own examples
 

@@ -10,6 +10,7 @@ import dev.daybreak.plan.Type;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
+import java.time.temporal.TemporalQueries;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -76,7 +77,15 @@ public record DocumentOptions(Map<String, String> given, Map<String, DateTimeFor
 
   /** Reads a date or a timestamp. */
   long parse(Type type, String text, ZoneId zone) {
-    if (patternOf(type, true) instanceof DateTimeFormatter pattern) {
+    DateTimeFormatter pattern = patternOf(type, true);
+    if (!type.equals(Type.DATE) && !type.zoned()) {
+      Rejected.unless(
+          pattern == null
+              ? !SparkTimes.namesZone(text)
+              : pattern.parse(text, TemporalQueries.zone()) == null,
+          "a TIMESTAMP_NTZ has no zone");
+    }
+    if (pattern != null) {
       long micros = DatePatterns.parse(pattern, text, zone, type.zoned());
       return type.equals(Type.DATE) ? Math.floorDiv(micros, Civil.MICROS_PER_DAY) : micros;
     }

@@ -61,7 +61,7 @@ final class IntervalTexts {
                     .map(
                         unit ->
                             (unit == fields.first()
-                                    ? "[+-]?(\\d{1,13}"
+                                    ? "[+-]?(\\d{1,%s}".formatted(mostDigits(unit))
                                     : separatorBefore(unit) + "(\\d{1,2}")
                                 + (unit == ChronoUnit.SECONDS ? "(?:\\.\\d{1,9})?)" : ")"))
                     .collect(Collectors.joining()))
@@ -109,6 +109,10 @@ final class IntervalTexts {
         .multiply(BigDecimal.valueOf(IntervalFields.micros(unit)))
         .toBigInteger()
         .longValueExact();
+  }
+
+  private static int mostDigits(ChronoUnit unit) {
+    return Long.toString(Long.MAX_VALUE / IntervalFields.micros(unit)).length();
   }
 
   private static String separatorBefore(ChronoUnit unit) {

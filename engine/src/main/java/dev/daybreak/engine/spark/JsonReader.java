@@ -197,14 +197,27 @@ final class JsonReader implements SparkKernels.Body {
   private static Object fromString(Type type, String text, Args args) {
     return switch (type.kind()) {
       case DECIMAL -> JavaValues.rounded(CastKernels.decimal(text.replace(",", "")), type);
-      case DATE, TIMESTAMP ->
-          Long.valueOf(DocumentOptions.of(args, 2).parse(type, text, args.zone(1)));
+      case DATE -> Long.valueOf(date(text, args));
+      case TIMESTAMP -> Long.valueOf(DocumentOptions.of(args, 2).parse(type, text, args.zone(1)));
       case BINARY -> Base64.getDecoder().decode(text);
       default -> {
         expect(type.floating() && text.matches("NaN|[+-]INF|[+-]?Infinity"));
         yield Double.valueOf(text.replace("INF", "Infinity"));
       }
     };
+  }
+
+  /** Spark takes a number that is no year for the days since 1970, as it once wrote dates. */
+  private static long date(String text, Args args) {
+    DocumentOptions options = DocumentOptions.of(args, 2);
+    try {
+      return options.parse(Type.DATE, text, args.zone(1));
+    } catch (Rejected e) {
+      if (options.given().containsKey("dateformat")) {
+        throw e;
+      }
+      return Integer.parseInt(text);
+    }
   }
 
   private static void expect(boolean suits) {

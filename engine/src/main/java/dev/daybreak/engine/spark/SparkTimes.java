@@ -93,6 +93,11 @@ public final class SparkTimes {
     return micros(time.atZone(instant ? written : ZoneOffset.UTC));
   }
 
+  static boolean namesZone(String timestamp) {
+    Matcher parts = TIMESTAMP.matcher(CastKernels.trimmed(timestamp));
+    return parts.matches() && parts.group(8) != null;
+  }
+
   private static LocalDate date(Matcher parts) {
     return LocalDate.of(number(parts, 1, 0), number(parts, 2, 1), number(parts, 3, 1));
   }

@@ -2,10 +2,14 @@ package dev.daybreak.engine.spark;
 
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Type;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.w3c.dom.Attr;
 import org.w3c.dom.Element;
+import org.w3c.dom.NamedNodeMap;
 import org.w3c.dom.Node;
 import org.w3c.dom.Text;
 
@@ -38,27 +42,36 @@ final class XmlReader implements SparkKernels.Body {
     return fields;
   }
 
-  /** A name that starts with an underscore is that of an attribute. */
+  /** An attribute's field has its name behind an underscore. An element comes first. */
   private @Nullable Object field(String name, Type type, Element owner, Args args) {
-    if (name.equals(OWN_TEXT)) {
-      String text = ownText(owner);
-      return text.isEmpty() ? null : leaf(type, text, args);
-    }
-    if (name.startsWith("_") && owner.hasAttribute(name.substring(1))) {
-      return leaf(type, owner.getAttribute(name.substring(1)).trim(), args);
+    if (name.equalsIgnoreCase(OWN_TEXT) && !ownText(owner).isEmpty() && matches(OWN_TEXT, name)) {
+      return leaf(type, ownText(owner), args);
     }
     boolean repeats = type.kind() == Type.Kind.ARRAY;
     List<@Nullable Object> found = new ArrayList<>();
     for (Element child : children(owner, Element.class)) {
-      if (child.getTagName().equals(name)) {
+      if (matches(child.getTagName(), name)) {
         found.add(value(repeats ? type.element() : type, child, args));
-      } else {
-        Rejected.unless(
-            !child.getTagName().equalsIgnoreCase(name),
-            "an element's name is in another case than its field's");
       }
     }
-    return found.isEmpty() ? null : repeats ? found : found.getLast();
+    if (!found.isEmpty()) {
+      return repeats ? found : found.getLast();
+    }
+    NamedNodeMap attributes = Objects.requireNonNull(owner.getAttributes());
+    for (int i = 0; i < attributes.getLength(); i++) {
+      if (attributes.item(i) instanceof Attr attribute
+          && matches("_" + attribute.getName(), name)) {
+        return leaf(type, attribute.getValue().trim(), args);
+      }
+    }
+    return null;
+  }
+
+  private static boolean matches(String written, String field) {
+    Rejected.unless(
+        written.equals(field) || !written.equalsIgnoreCase(field),
+        "a name is in another case than its field's");
+    return written.equals(field);
   }
 
   private @Nullable Object value(Type type, Element element, Args args) {
@@ -72,9 +85,15 @@ final class XmlReader implements SparkKernels.Body {
 
   private static @Nullable Object leaf(Type type, String text, Args args) {
     Rejected.unless(!type.nested(), "a text cannot be a nested value");
-    return text.isEmpty() && !type.string()
-        ? null
-        : CsvRows.value(type, text, DocumentOptions.of(args, 2), args.zone(1));
+    if (text.isEmpty() && !type.string()) {
+      return null;
+    }
+    return switch (type.kind()) {
+      case DATE -> Long.valueOf(LocalDate.parse(text).toEpochDay());
+      case FLOAT -> Float.valueOf(text);
+      case DOUBLE -> Double.valueOf(text);
+      default -> CsvRows.value(type, text, DocumentOptions.of(args, 2), args.zone(1));
+    };
   }
 
   private static String ownText(Element element) {

@@ -170,7 +170,7 @@ final class Aggregation {
                 : written.values());
     Input input =
         sets.size() == 1
-            ? new Input(keyColumns, UnaryOperator.identity(), List.of())
+            ? new Input(keyColumns, withSortedMaps(keyColumns), List.of())
             : expand(rows, keyColumns);
     ranks.addTo(rows, input.keys, input.rewrite);
     List<Expr> args =
@@ -208,6 +208,21 @@ final class Aggregation {
                 result,
                 groupingValue(groupingArgs.isEmpty() ? keys : asKeys(groupingArgs), input.keys)));
     return values;
+  }
+
+  /**
+   * In Spark, aggregates see a grouped column's maps sorted too, unless there are grouping sets.
+   */
+  private UnaryOperator<Expr> withSortedMaps(List<Symbol> keyColumns) {
+    Map<Expr, Expr> sorted = new HashMap<>();
+    for (int i = 0; i < keyColumns.size(); i++) {
+      if (context.spark
+          && written.values().get(i) instanceof Symbol key
+          && SortedMaps.areIn(key.type())) {
+        sorted.put(key, keyColumns.get(i));
+      }
+    }
+    return sorted.isEmpty() ? UnaryOperator.identity() : arg -> Trees.replace(arg, sorted);
   }
 
   private List<Expr> asKeys(List<Expr> args) {

@@ -103,6 +103,12 @@ final class SelectBinder {
     if (sets.size() == 1 && !sets.getFirst().containsAll(listed)) {
       throw context.text.unsupported(select, "A key that is not in the only grouping set");
     }
+    if (sets.size() == 1
+        && groupBy != null
+        && !groupBy.items().stream().allMatch(Expression.class::isInstance)
+        && listed.stream().anyMatch(key -> SortedMaps.areIn(key.value().type()))) {
+      throw context.text.unsupported(select, "A map in the only grouping set");
+    }
     if (sets.size() > 1) {
       // Only now are the keys known that the list may read, which are not their values.
       exprs = new ExprBinder(context, scope, fromOrder, exprs.shapes);

@@ -11,10 +11,14 @@ import dev.daybreak.sql.scalar.spark.SparkTypes;
 final class SortedMaps {
   private SortedMaps() {}
 
+  static boolean areIn(Type type) {
+    return SparkTypes.holds(type, part -> part.kind() == Type.Kind.MAP);
+  }
+
   /** The value with each map in it sorted. */
   static Expr in(Expr value) {
     Type type = value.type();
-    if (!SparkTypes.holds(type, part -> part.kind() == Type.Kind.MAP)) {
+    if (!areIn(type)) {
       return value;
     }
     return switch (type.kind()) {

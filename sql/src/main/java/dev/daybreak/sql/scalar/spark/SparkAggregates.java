@@ -114,6 +114,7 @@ final class SparkAggregates {
           if (c.size() == 0) {
             return shared.apply(c, rows);
           }
+          SparkTypes.requireOrder(c.type(0));
           // Spark takes the least of tied values if it is asked to choose, and otherwise any.
           return new Rows(List.of(new Ordering(c.get(0), false, false)), rows.filter, rows.group)
               .shared("mode", c.get(0));
