@@ -146,7 +146,7 @@ final class OwnedSplits {
     double waitMicros =
         Math.max(waitedMicros, byBacklog ? weighedBacklogMicros(stage, owner) / owner.slots : 0);
     if (!outweighsMove(waitMicros, stage, split)
-        && !(idle && shortensLongBacklog(stage, split, owner))) {
+        && !(idle && shortensLongBacklog(stage, split, backlogMicros(owner) / owner.slots))) {
       return Splits.NONE;
     }
     backlogs.merge(owner, -stage.micros(stage.splits.cost(split)), Double::sum);
@@ -154,12 +154,12 @@ final class OwnedSplits {
   }
 
   /** A small gain on each split adds up, if its owner has many seconds of them left. */
-  private boolean shortensLongBacklog(StageState stage, int split, Worker owner) {
+  private boolean shortensLongBacklog(StageState stage, int split, double leftMicros) {
     return stage.cpu.isKnown()
         && stage.job.shared == null
         && OwnerSeats.ownerOf(stage, split) == null
         && stage.affinity.cpuMicros(split) >= moveMicros(stage, split)
-        && backlogMicros(owner) / owner.slots >= Tuning.RETRY_MICROS;
+        && leftMicros >= Tuning.RETRY_MICROS;
   }
 
   /** The slot time of the tasks that a worker has, and of the splits that wait for it alone. */
