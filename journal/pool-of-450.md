@@ -15,3 +15,20 @@ So the pool does not collapse, but a worker does only about half as much as one 
 
 The traces showed that an overfull holder ended most stages, and that totals moved 430 million blocks. The changes for those could be tried only in the model, which lacks the stores and the network.
 **In turns on one pool of 450, are they faster than 46e31d92, do more replicas help, and what does the bare network give?** A smaller pool has other numbers of replicas and rounds.
+
+| One turn each, s | First night | Second | Totals | 22 wiped and the leader killed | From peers in the second night, GB |
+|---|--:|--:|--:|--:|--:|
+| d9c10c52 | 75.2 | 52.4 | 72.0 | 60.8 | 207 |
+| That, with replicas of tables up to 32 lanes | 63.9 | 49.3 | | | 220 |
+| 46e31d92 | 78.6 | 53.6 | 52.1 | | 246 |
+
+Every answer was right. The second turn gave one healthy worker up, during its small warming jobs.
+
+- **The changes saved 8% of the second night's CPU, and hardly any of its time.** The model had promised a tenth. More replicas seem to help, and were kept.
+- **Totals was much slower.** Its scan was 90% done at 24 s, and then waited 28 s for one store, which also served twins. Twins now wait while a store turns requests away, and the longer scan tasks were taken out. Neither was shown to be the cause.
+- **The bare network gave a worker a median of 66 MB/s,** all to all, and the slowest 25. Earlier pools of 30 and 220 gave 127 and 96. So the network by itself loses about as much as the night does.
+
+## The code of 0.4.0
+
+**On 220 workers and in turns, is the final code faster than 46e31d92, in totals too? What is its efficiency against 30 workers, and do workers of eight slots do as much for each core?**
+The changes since d9c10c52 act on slow stores and unequal machines, which one machine lacks.
