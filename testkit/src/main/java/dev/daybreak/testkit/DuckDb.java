@@ -30,6 +30,8 @@ public final class DuckDb implements AutoCloseable {
     try {
       DuckDb db = new DuckDb(DriverManager.getConnection("jdbc:duckdb:", settings));
       db.execute("SET TimeZone = 'UTC'");
+      // It can take a file for the one of the same name and size that it has just replaced.
+      db.execute("SET enable_external_file_cache = false");
       return db;
     } catch (SQLException e) {
       throw new IllegalStateException("Cannot start DuckDB", e);
