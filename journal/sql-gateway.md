@@ -51,21 +51,26 @@ The first is now held for 4 s, and later ones for a quarter of the statement's a
 
 ## Results
 
-On ab048bc7, which still measured the pause, with dbt-core 1.11.7, and dbt-spark 1.11.1 and dbt-adapters 1.24.6 from their source. An empty module stood in for `sqlparams`, which only ODBC uses.
+On fdeb721c, with dbt-core 1.11.7, and dbt-spark 1.11.1 and dbt-adapters 1.24.6 from their source. An empty module stood in for `sqlparams`, which only ODBC uses.
 Clients used a follower of a local pool with two workers of two slots, all on four cores of a loaded machine. A proxy gave HTTPS and lost the replies.
 
 | Suite | Result |
 |---|---|
 | Two nights of seeds, views, three kinds of incremental model, a snapshot and tests, over the binary port and over HTTPS | 16 of 16 each |
 | Over the binary port, with the leader killed in the second night's `INSERT` | 16 of 16 each |
-| Over HTTPS with the last poll of each new `INSERT` lost, and that again with the leader killed in one | 16 of 16 each. Seven tables had the same counts of rows in all five runs |
+| Over HTTPS with the last poll of each new `INSERT` lost, and that again with the leader killed in one | 16 of 16 each |
+| Over the binary port, with the first poll of each new `INSERT` kept from the gateway, and the leader killed in one | 16 of 16 each |
+| Over the binary port, with the socket cut in place of the answer to an `INSERT`'s poll | **14 of 16** in that night. The model failed, and its `INSERT` had acted once. Seven tables had the same counts of rows in all seven runs |
+| With the manual's profile and a team's token, on a pool with its own certificates | 16 of 16 each, once the team was also granted dbt's schema for failed tests |
 | jaffle-shop-classic, over the binary port, and over HTTPS with polls lost | 28 of 28 each |
-| dbt-spark's functional suite, with the profile `apache_spark` | 76 passed, 3 failed, 71 skipped, in 144 s |
+| dbt-spark's functional suite, with the profile `apache_spark` | 76 passed, 3 failed, 71 skipped, in 198 s |
 
 The three failures are of empty seeds, which need a later dbt-core than we could install. Spark 4.1.2 had 70 passed, 3 failed and 70 skipped, of the suite's version 1.10.3. We did not run it on this one.
-A poll cannot be lost on the binary port without its socket, which dbt does not open again.
 
-With PyHive, on the warm pool:
+A network cannot lose a poll on the binary port without its socket. dbt retries on that dead socket, so no server can save the model, and it fails on Spark too.
+To reach the gateway's rule for retries at all, the proxy answered the poll itself with an empty frame. One that forged such a frame in place of the gateway's last answer would make the statement run twice.
+
+With PyHive, on a warm pool of ab048bc7, as are the other figures of this section:
 
 | Statement | Median |
 |---|--:|
@@ -87,10 +92,37 @@ Silent sockets were closed after 10 s on the binary port and 30 s over HTTP, and
 
 ## A million rows
 
-Five columns, 53 MB as CSV, through Hive's JDBC driver took 2.8 to 2.9 s once warm, of which the job took 0.75 s.
-We had no Thrift server of Spark's. Spark 4.1.4's `collect()` of the same Iceberg table, which that server does before it sends a row, took 0.95 s on the same cores.
+The goal was twice the speed of Spark's Thrift server, and it is **missed**: we are about 1.3 to 1.6 times as fast.
 
-So the goal of twice Spark's speed is almost surely missed: the job alone, which sorts every result, takes most of that time. With `fetchSize=10000` the rows took 1.9 to 3.0 s, as the machine's load varied.
-The gateway takes about 2 s of CPU, the leader 0.9 s for Base64 and JSON, and the driver 0.1 s.
-We tried writing Thrift's columns straight from the CSV bytes, with no boxed values. On a new pool, its third to sixth runs took 2.8 to 2.3 s. That could not be told from the noise, and it is not kept.
-Fetching several pieces at once, or as raw bytes, was not tried.
+The rows have five columns, and 53 MB as CSV. Hive's JDBC driver reads them from an Iceberg table, and checks their values.
+Client and server share four cores of a busy machine. Spark 4.1.2 is that of conda-forge's `pyspark`, in local mode.
+
+We first knew only Spark's `collect()`, at 0.95 s against our 2.8 s. But its server then needs as long again and more to send the rows, so we were about level.
+A profile of the gateway had a sixth of its samples in Thrift's writes of single values, and most of the rest in making and parsing strings.
+
+These are the last three of six or eight runs in a row, each on a new pool. The job takes 0.6 to 0.8 s of each, since it sorts every result.
+
+| Variant | Seconds | Of those, after the job |
+|---|---|---|
+| Spark's server | 2.47, 2.48, 2.27 | 1.48, 1.54, 1.33 |
+| Before (abc7b182) | 2.87, 2.71, 2.49 | 2.09, 1.99, 1.87 |
+| The same pool, with `fetchSize=10000` and a profiler | 2.35, 2.39, 2.27 | 1.69, 1.77, 1.72 |
+| That size advised by the server, columns written as Thrift sends them (`WireColumn`), and a fast parser of doubles | 1.66, 1.55, 1.53 | 0.91, 0.88, 0.82 |
+| **Also three pieces fetched ahead, in place of one (`Pieces`)** | 1.58, 1.45, 1.36 | 0.84, 0.81, 0.74 |
+| Eight pieces of 512 KiB ahead, in place of three of 2 MiB | 1.66, 1.69, 1.65 | 0.89, 0.93, 0.90 |
+| Fields found first, and then converted column by column | 1.66, 1.56, 1.68 | 0.86, 0.92, 0.93 |
+| The same, with the columns in parallel | 1.66, 1.55, 1.61 | 0.86, 0.83, 0.82 |
+
+The last three are not kept. An earlier try of `WireColumn` alone could not be told from the noise. Fetching ahead gains little on loopback, and was not measured with a remote store.
+It makes an open large result count for 8 MiB of its team's memory, in place of 4.7.
+
+We then alternated the three servers for three rounds of three runs, after six to warm up. Other work now used the same cores, with a load of over 100 on 32.
+
+| Server | Median, s | Range |
+|---|--:|---|
+| Before (abc7b182) | 3.45 | 3.22 to 4.52 |
+| After (fdeb721c) | 2.27 | 1.92 to 2.89 |
+| Spark | 2.92 | 2.42 to 4.37 |
+| Spark, with `fetchSize=10000` | 3.36 | 2.35 to 3.65 |
+
+What is left is the sort, and text: workers print numbers that the gateway parses again, and the leader wraps them in Base64 and JSON. Workers could write Thrift's columns themselves. That was not tried.
