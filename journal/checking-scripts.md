@@ -37,18 +37,18 @@ repeat unseen. A statement of unknown outcome may act once or not at all. Only a
 
 - **The first runs hardly folded**, though their jobs had owners. A Java agent that logs each seat, fold and take-over showed it. Wide tasks had combined the rows first, and what was left was too little for a fold.
   It took fewer row groups than a wide task needs, sums that do not compress, and workers of 256 to 400 MB. The agent's lines also let the faults aim at owners.
-- **Two checks at once on four cores** did a third of the statements or fewer, as the runs of 1e2b2ca8 show.
+- **Two checks at once on four cores** did far fewer statements, as the runs of 1e2b2ca8 show.
 
 ## Findings
 
-None lost a row, acted twice or answered wrongly.
+No run lost a row, acted twice or answered wrongly. The cause of the fourth finding could.
 
 | | What happened | State |
 |---|---|---|
 | 1 | In a REST catalog, a `CREATE TABLE AS` never ended if a renamed table took its name first. It looked for its own files in the winner, whose metadata lies in another folder, and tried again for ever. No fault was needed | Fixed: `CatalogCommitTest.aCreationThatLosesToARenamedTableFails` |
 | 2 | A script that gives rows, and whose other statements have nothing to do, is taken as one query, so its detail lists no statements | By design. The judge now accepts it, and still checks that those statements had nothing to do |
 | 3 | An `ALTER TABLE` whose table was dropped just before its commit failed as `ACCESS_DENIED` | Fixed in 5c4663f1 |
-| 4 | `rewrite_data_files` failed as `UNKNOWN_NAME` if a column was added or dropped between two of its looks at the table. It changed nothing | Open |
+| 4 | `rewrite_data_files` failed as `UNKNOWN_NAME` if a column was added or dropped between two of its looks at the table. That changed nothing, and was first reported as harmless. But if two columns swapped names there, it committed their values swapped. The check renames no columns, so it missed that | Open |
 | 5 | An `INSERT … REPLACE WHERE` with three values committed just after a fourth column was added, and left that null. Run afterwards it would have been refused, so strictly no order explains it | By design: a commit tolerates a new optional column. The judge now accepts this one case |
 
 ## Runs
@@ -75,9 +75,11 @@ These are all the runs that were started. *Changes* are statements that succeede
 | 1e2b2ca8 | 978054 | REST | 14 | 278 | 5 | 14 | None |
 | d9c10c52 | 73501 | Both, on nine machines | See below | 805 | 80 | 112 | None |
 | 1e2b2ca8 | 268450 | Warehouse | 15 | 123 | 2 | 18 | None |
+| 1e2b2ca8 | 805907 | REST | 15 | 153 | 3 | 0 | None |
+| 1e2b2ca8 | 369617 | Warehouse | 14 | 88 | 1 | 8 | None |
 
-Together they made 10,629 changes, of which Spark made 759 and the gateway 1,659, and 4,354 reads. 419 changes were sent twice, as dbt would. Of 343 faults on the one machine, 104 struck a leader and 60 a
-worker that had just taken a seat or folded. The proxy spoilt 4,059 calls. Workers told a leader of 208 seats that they already had, and 58 times a split was taken from a slow owner.
+Together they made 10,870 changes, of which Spark made 782 and the gateway 1,673, and 4,517 reads. 425 changes were sent twice, as dbt would. Of 372 faults on the one machine, 110 struck a leader and 63 a
+worker that had just taken a seat or folded. The proxy spoilt 4,146 calls. Workers told a leader of 224 seats that they already had, and 58 times a split was taken from a slow owner.
 
 The older promises were checked by the wider form of the earlier check, with 150 s of load each:
 
@@ -86,15 +88,16 @@ The older promises were checked by the wider form of the earlier check, with 150
 | 29283232 | 61004 | coarse | 33 | 36 | None |
 | fc91845e | 692702 | capped | 35 | 56 | None |
 | 1e2b2ca8 | 877354 | coarse | 33 | 49 | None |
+| 1e2b2ca8 | 125172 | capped | 31 | 21 | None |
 
 ### On separate machines
 
 Nine machines ran a pool with each kind of catalog, side by side: three for coordinators, five for workers, and one for the clients and the store. Spark was not there. For eight minutes they were partitioned and
-lost power, which drops what was not synced. On d9c10c52 a machine's programs were started again 19 times. The longest time in which no client got a job's status was 24 s.
+lost power, which drops what was not synced. On d9c10c52 machines lost power 19 times, once all three coordinators together. The longest time in which no client got a job's status was 24 s.
 
-After 9 of 22 elections there, the workers joined only 4.5 to 5.2 s after the new leader began. On one machine that mostly took under 1 s. The cause was not found. The agent turns the start-up caches off, so cold code is the first suspect.
+After 10 of 22 elections there, the workers joined only 4.5 to 5.2 s after the new leader began. On one machine that mostly took under 1 s. The cause was not found. The agent turns the start-up caches off, so cold code is the first suspect.
 
 ## Not tried
 
-A restored `state`, time travel, limits and revoked grants within a script, the expiry of results, the gateway's limits, a retry that only a cookie shows, and any pool of over five workers.
+A restored `state`, renamed columns, time travel, limits and revoked grants within a script, the expiry of results, the gateway's limits, a retry that only a cookie shows, and any pool of over five workers.
 The REST catalog was Iceberg's test server, and the store MinIO. Spark only read the warehouse.
