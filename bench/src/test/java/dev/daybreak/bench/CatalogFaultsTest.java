@@ -12,6 +12,7 @@ import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.script.Resources;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.CatalogSettings;
+import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
 import java.lang.reflect.InvocationTargetException;
@@ -26,6 +27,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -133,6 +135,72 @@ class CatalogFaultsTest {
         requireUntouchedByAnotherTry(rig, intent);
       }
     }
+  }
+
+  /** The first try's note gets an error, and lands just before the second try's. */
+  @ParameterizedTest
+  @CsvSource({
+    "TABLE lake.u (n INT), DOUBTFUL",
+    "TABLE lake.u (n INT), GIVEN_UP",
+    "VIEW lake.u AS SELECT 1 AS n, GIVEN_UP"
+  })
+  void aCreationsLateNoteStillFindsWhatItNames(String what, StoreException.Kind error)
+      throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
+      CatalogIntent intent = rig.intent("CREATE " + what);
+      List<Object[]> notes = new CopyOnWriteArrayList<>();
+      Resources late =
+          rig.resourcesOver(
+              beforeWrites(
+                  rig.stores,
+                  (_, args) -> {
+                    if (args[0] instanceof String url && url.endsWith(".created")) {
+                      notes.add(args);
+                      if (notes.size() == 1) {
+                        throw new StoreException(error, "No reply");
+                      }
+                      rig.stores.put(url, (byte[]) notes.getFirst()[1], Condition.IF_ABSENT);
+                    }
+                  }));
+      assertThatThrownBy(() -> CatalogChanges.apply(intent, "job", false, late))
+          .hasMessageContaining("No reply");
+
+      CatalogChanges.apply(intent, "job", true, late);
+      assertThat(notes).hasSize(2);
+      assertThat(namesInLake(rig)).containsExactly("u");
+    }
+  }
+
+  @Test
+  void aCatalogThatAllowsOneTableInAFolderIsRidOfAnEarlierTrys() throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
+      CatalogIntent intent = rig.intent("CREATE TABLE lake.u (n INT)");
+      var first = new AtomicBoolean(true);
+      rig.proxy.follow(
+          request -> {
+            if (!new String(request.body(), UTF_8).contains("assert-create")) {
+              return request.pass();
+            }
+            if (!namesInLake(rig).isEmpty()) {
+              return request.reply(403, "The folder is taken");
+            }
+            byte[] reply = request.pass();
+            return first.getAndSet(false) ? request.reply(504, "No reply") : reply;
+          });
+      assertThatThrownBy(() -> rig.apply(intent, "job", false)).hasMessageContaining("No reply");
+
+      rig.apply(intent, "job", true);
+      assertThat(namesInLake(rig)).containsExactly("u");
+    }
+  }
+
+  /** With those that SHOW hides. */
+  private static List<String> namesInLake(ScriptRig rig) {
+    var lake = Namespace.of("lake");
+    return Stream.of(rig.server.tables().listTables(lake), rig.server.tables().listViews(lake))
+        .flatMap(List::stream)
+        .map(TableIdentifier::name)
+        .toList();
   }
 
   /** Its n-th change is held back, or lands with no reply. Later all of them come again. */

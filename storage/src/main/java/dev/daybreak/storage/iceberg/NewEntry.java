@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: only the noted one is renamed, and a rename consumes it: either the one that
  * publishes it, or the one that withdraws it. A plain creation could be repeated, since one that
  * has been dropped looks like one that was never made.
+ *
+ * <p>A try's table stays until another has been noted, where the catalog allows that. Its note may
+ * land late, and a noted table that is gone looks as if it had been published.
  */
 final class NewEntry {
   private static final String PREFIX = "daybreak_new_";
@@ -96,6 +99,9 @@ final class NewEntry {
   Optional<String> create(
       Function<TableIdentifier, RestNames.Entry> creation, UUID key, Attempt attempt) {
     Optional<String> uuid = findOrMake(creation, key, attempt);
+    if (uuid.isPresent() && attempt.mayHaveActed()) {
+      var _ = dropUnnoted(attempt);
+    }
     // A table in a transit may need its name back. One that is opened later withdraws this entry.
     for (Transit transit : Transit.of(names.client(), name)) {
       var _ = transit.close(null);
@@ -126,19 +132,27 @@ final class NewEntry {
       }
       return Optional.empty();
     }
-    if (attempt.mayHaveActed()) {
-      dropUnnoted(attempt);
-    }
     TableIdentifier own =
         TableIdentifier.of(
             name.namespace(),
             ownPrefix + RestNames.digitsOf(UUID.randomUUID().toString()).substring(0, 10) + "0");
-    String uuid = creation.apply(own).uuid();
+    String uuid;
+    try {
+      uuid = creation.apply(own).uuid();
+    } catch (StoreException e) {
+      // A catalog may allow only one table in a folder.
+      if (Races.isDeclined(e) && attempt.mayHaveActed() && dropUnnoted(attempt)) {
+        throw new StoreException(
+            StoreException.Kind.CONDITION_FAILED, String.valueOf(e.getMessage()), e);
+      }
+      throw e;
+    }
     try {
       attempt.confirm();
       io.files().put(url, (uuid + " " + own.name()).getBytes(UTF_8), Condition.IF_ABSENT);
     } catch (StoreException e) {
       if (e.kind() != StoreException.Kind.DOUBTFUL
+          && e.kind() != StoreException.Kind.GIVEN_UP
           && noteAt(url).filter(note -> note.name.equals(own)).isEmpty()) {
         names.drop(own);
       }
@@ -148,14 +162,17 @@ final class NewEntry {
     return Optional.of(uuid);
   }
 
-  /** Those of earlier tries that failed before their note. */
-  private void dropUnnoted(Attempt attempt) {
+  /** Those of earlier tries that failed before their note. Returns whether there were any. */
+  private boolean dropUnnoted(Attempt attempt) {
+    boolean any = false;
     for (TableIdentifier own : ownNames()) {
       if (notes().noneMatch(note -> own.equals(note.name) || own.equals(withdrawn(note.name)))) {
         attempt.confirm();
         names.drop(own);
+        any = true;
       }
     }
+    return any;
   }
 
   /**
