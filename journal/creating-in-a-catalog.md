@@ -34,3 +34,11 @@ Only Iceberg's own server was tried. One that forbids two tables in one folder w
 
 The short fault check had shown the false reply to a rename only as a timeout, since it waited 16 minutes for the lost table's files to be swept. It did so in three runs of five on a loaded machine.
 It now gives its verdict first.
+
+## A note that lands late
+
+In the fault check (seed 862372, at `18000673`), a creation ended as `OUTCOME_UNKNOWN` though nobody had touched its table. The logs fit this cause, which a test then reproduced for `CREATE TABLE` and `CREATE VIEW`:
+the write of a try's note got an error, the try's table was dropped, and the note landed afterwards. A noted table that is gone looks as if it had been published and dropped.
+
+A try's table is now dropped only once another has been noted, since the note is written only if there is none. A catalog that allows one table in a folder declines the next try,
+so there the earlier table still goes first, and a late note still gives `OUTCOME_UNKNOWN`.
