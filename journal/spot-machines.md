@@ -45,6 +45,15 @@ Notice to the whole pool half-way through a job redid nothing, whether the new w
 
 The example autoscaler was given 24 jobs that would take its one worker 150 s, due in 82. It grew to four workers, met every deadline by 72 s, and had shrunk to one, with nothing redone.
 
+## Holders that kept all their splits
+
+[The manual's nights](../docs/scheduling.md#a-pool-that-changes) came later, on four workers. The lost zone redid 29 slot-seconds. 62225b15 redid 68 on the same data and pool, in a night of 274 s with fewer repeats,
+and 100 when every worker was killed and replaced. The latter was not run on the new code.
+
+The doubled pool first took 1.16 times its ideal, and its last quarter ran on one to three workers. A new rule kept a split with the holder of its input unless it cost four times its sending.
+The night's readers cost twice, so a holder with a larger share of the exchange fell behind in every job, and nobody could help it. With idle workers allowed to take from a long backlog, idle slot time fell from 382 to 144 s,
+and the night took 1.08 times its ideal, though a simulator shared its cores for half of it.
+
 ## Why losses had become dearer
 
 Three of eight workers were wiped in a night of 30 s, which redid 18 and 22 slot-seconds of about 210. About two thirds of that were shared scans and gathers. An exchange is needed from its gather until its last
