@@ -73,6 +73,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An old backup of the state erased the coordinators' newer logs](restored-state-erases-disks.md)
 - [A write undid a rollback to the snapshot that it had first seen](rollback-to-base-unnoticed.md)
 - [New files of a table at s3a:// were named s3://, which Spark cannot read](s3a-table.md)
+- [A write swapped the values of two columns that had just swapped names](swapped-names-swap-values.md)
 - [A manifest or a list that was cut short read as empty, and an append dropped every earlier row](short-manifest-drops-rows.md)
 - [An output was published again after a SlowDown](slowdown-publishes-twice.md)
 - [Commits succeeded, and a read-only hint stayed old](stale-hint.md)

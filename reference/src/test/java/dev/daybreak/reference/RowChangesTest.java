@@ -45,7 +45,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes a table, and DuckDB's copy of it, and looks at which files that has read and written. */
@@ -386,6 +388,108 @@ class RowChangesTest {
     expectSameRows("compacted");
   }
 
+  private static Stream<Arguments> statementsAndChangesOfColumns() {
+    return Stream.of(
+            "CALL system.rewrite_data_files(table => 't', options => map('rewrite-all', 'true'))",
+            "UPDATE t SET a = a + 1 WHERE id = 1",
+            "DELETE FROM t WHERE id = 1",
+            "INSERT OVERWRITE t SELECT * FROM t")
+        .flatMap(
+            sql ->
+                Stream.of(
+                        "ALTER TABLE t DROP COLUMN b",
+                        "ALTER TABLE t ADD COLUMN c INT",
+                        "ALTER TABLE t DROP COLUMN b; ALTER TABLE t ADD COLUMN b INT",
+                        "ALTER TABLE t ALTER COLUMN b TYPE BIGINT",
+                        swapOfNames(""),
+                        swapOfNames("s."))
+                    .map(other -> Arguments.of(sql, other)));
+  }
+
+  private static String swapOfNames(String prefix) {
+    return """
+    ALTER TABLE t RENAME COLUMN %1$sa TO z;
+    ALTER TABLE t RENAME COLUMN %1$sb TO a;
+    ALTER TABLE t RENAME COLUMN %1$sz TO b"""
+        .formatted(prefix);
+  }
+
+  private void runInWarehouse(String sql, String table, ObjectStore store) {
+    ReferenceScript.run(
+        sql.replaceAll("\\bt\\b", table),
+        Map.of(),
+        null,
+        store,
+        TestTable.options().withCatalog(Catalog.warehouse(store, folder.toString())));
+  }
+
+  /** Creates the warehouse's tables "raced" and "serial", which have the same rows. */
+  private void createTwins() {
+    for (String name : List.of("raced", "serial")) {
+      runInWarehouse(
+          """
+          CREATE TABLE t AS SELECT range AS id, 10 AS a, 20 AS b, {'a': 30, 'b': 40} AS s
+          FROM range(3)""",
+          name,
+          tables.store);
+    }
+  }
+
+  private String urlOf(String twin) {
+    return IcebergUrl.of(folder.resolve("default").resolve(twin).toString());
+  }
+
+  private void expectSameTwins() throws IOException {
+    for (String name : List.of("raced", "serial")) {
+      ReferenceScript.run(
+          "SELECT * EXCLUDE (s), s.a AS sa, s.b AS sb FROM t ORDER BY id",
+          Map.of("t", TableSpec.of(urlOf(name))),
+          folder.resolve(name + ".csv").toString(),
+          tables.store,
+          TestTable.options());
+    }
+    assertThat(Files.readAllLines(folder.resolve("raced.csv")))
+        .hasSizeGreaterThan(2)
+        .isEqualTo(Files.readAllLines(folder.resolve("serial.csv")));
+  }
+
+  /** Runs a script on "raced" between a write's look at that table and the pinning of its files. */
+  private ObjectStore storeThatAlters(String sql) {
+    var looked = new AtomicBoolean();
+    var changed = new AtomicBoolean();
+    return tables.storeThatFirst(
+        (_, _) -> {
+          if (isCalledBy(Targets.class)) {
+            looked.set(true);
+          } else if (looked.get() && isCalledBy(SnapshotReader.class) && !changed.getAndSet(true)) {
+            TestTable.aside(() -> runInWarehouse(sql, "raced", tables.store));
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @MethodSource("statementsAndChangesOfColumns")
+  void aStatementComesAfterAChangeOfColumnsDuringItsPlanning(String sql, String other)
+      throws IOException {
+    createTwins();
+    runInWarehouse(other + ";" + sql, "serial", tables.store);
+    runInWarehouse(sql, "raced", storeThatAlters(other));
+    expectSameTwins();
+  }
+
+  @Test
+  void aJobThatOverwritesItsInputFailsIfNamesAreSwappedDuringItsPlanning() throws IOException {
+    createTwins();
+    runInWarehouse(swapOfNames(""), "serial", tables.store);
+    ObjectStore store = storeThatAlters(swapOfNames(""));
+    var how = new TableWrite(TableWrite.Mode.OVERWRITE, List.of());
+    Map<String, TableSpec> own = Map.of("t", TableSpec.of(urlOf("raced")));
+    assertThatThrownBy(
+            () -> Reference.run("FROM t", own, urlOf("raced"), how, store, TestTable.options()))
+        .hasMessageContaining("another writer changed its columns");
+    expectSameTwins();
+  }
+
   @Test
   void aTableCanBeOverwrittenFromItsOwnPast() {
     create(100, "day");
@@ -503,6 +607,16 @@ class RowChangesTest {
         .isEqualTo(2);
     assertThat(tables.query("FROM t WHERE id IN (4, 5)")).containsExactly("4,0,v4,,", "5,1,v5,,n");
     expectSameRows("merged");
+  }
+
+  @Test
+  void aMergeThatReadsItsOwnTableCanAddAColumn() {
+    create(10);
+    run(
+        """
+        MERGE WITH SCHEMA EVOLUTION INTO t USING (SELECT id, s AS note FROM t) f
+        ON t.id = f.id WHEN MATCHED THEN UPDATE SET note = f.note""");
+    assertThat(tables.query("FROM t WHERE id = 5")).containsExactly("5,1,v5,v5");
   }
 
   /** More files than a stage has buckets, so each bucket stands for two. */

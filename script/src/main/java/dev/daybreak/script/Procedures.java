@@ -130,6 +130,7 @@ record Procedures(Binding binding) {
     }
     Script rows = binding.scriptOf(rowsOf(table, "ORDER BY", arguments.text("sort_order")));
     PinnedTable pinned = requireNonNull(binding.pin(Set.of(table.name())).get(table.name()));
+    target.requireSameColumns(pinned);
     Set<String> chosen =
         rule.choose(
             CatalogNames.forReading(binding.resources()).files(table),

@@ -11,6 +11,7 @@ import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.RowEdit;
+import dev.daybreak.plan.table.TableRead;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.plan.table.Transform;
@@ -118,7 +119,12 @@ record RowChanges(Binding binding) {
                 .keySet());
     if (changed.readsRows()) {
       PinnedTable rows = requireNonNull(binding.pin(Set.of(target.name)).get(target.name));
+      target.table.requireSameColumns(rows);
       tables.put(RowEdit.ROWS, EditedFiles.numbered(wider == null ? rows : wider.over(rows)));
+    } else if (tables.get(target.name) instanceof PinnedTable input
+        && input.read() instanceof TableRead read
+        && read.uuid().equals(table.version().uuid())) {
+      target.table.requireSameColumns(input);
     }
     return new Bound.Write(
         target.url,

@@ -71,6 +71,14 @@ public record FieldIds(
         .orElse(null);
   }
 
+  /** Whether a column, and each of its parts, has the same id and name here. */
+  boolean has(int id, String name, List<TableOutput.Column> parts) {
+    FieldIds inner = children.get(id);
+    return name.equals(columns.get(id))
+        && parts.stream()
+            .allMatch(part -> inner != null && inner.has(part.id(), part.name(), part.children()));
+  }
+
   /** Every id that has had this name, dropped ones too, the latest last. */
   public List<Integer> holdersOf(String name) {
     return holders.getOrDefault(name, Stream.ofNullable(mapping.get(name)).toList());

@@ -24,8 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     its columns, and {@code partition} has those positions
  * @param keys the positions of the columns whose hash decides a row's file
  * @param edit null unless the job is a statement
- * @param reads the snapshots of the table, other than the base's, that the job's input was pinned
- *     at
+ * @param reads the versions of the table, other than the base's, that the job's input was pinned at
  * @param hashedNames null unless the table asks for a hash before each file's name, so that a
  *     bucket can spread them
  */
@@ -91,13 +90,23 @@ public record TableOutput(
     for (PinnedTable input : inputs) {
       if (base != null
           && input.read() instanceof TableRead read
-          && read.uuid().equals(base.uuid())
-          && !Objects.equals(read.snapshot(), base.snapshot())) {
-        others.add(read);
+          && read.uuid().equals(base.uuid())) {
+        FieldIds ids = Objects.requireNonNull(input.schema().fieldIds());
+        boolean otherColumns =
+            !columns.stream()
+                .filter(each -> !adds(each))
+                .allMatch(each -> ids.has(each.id, each.name, each.children));
+        if (otherColumns || !Objects.equals(read.snapshot(), base.snapshot())) {
+          others.add(new TableRead(read.url(), read.uuid(), read.snapshot(), otherColumns));
+        }
       }
     }
     return new TableOutput(
         mode, base, columns, partition, keys, derived, edit, others, hashedNames);
+  }
+
+  private boolean adds(Column column) {
+    return edit != null && edit.added().stream().map(Field::name).anyMatch(column.name::equals);
   }
 
   /** The name that a data file gets in this table. */

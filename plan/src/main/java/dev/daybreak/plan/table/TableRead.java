@@ -1,5 +1,8 @@
 package dev.daybreak.plan.table;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,5 +10,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param url by which it was read, since a copy of a table has the same uuid
  * @param snapshot null if it had none
+ * @param otherColumns whether the names that a job writes did not mean the same columns then
  */
-public record TableRead(String url, String uuid, @Nullable Long snapshot) {}
+public record TableRead(
+    String url,
+    String uuid,
+    @Nullable Long snapshot,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean otherColumns) {
+  public TableRead(String url, String uuid, @Nullable Long snapshot) {
+    this(url, uuid, snapshot, false);
+  }
+}

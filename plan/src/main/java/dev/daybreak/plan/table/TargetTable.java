@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.daybreak.plan.Call;
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
@@ -19,6 +22,26 @@ import org.jspecify.annotations.Nullable;
  */
 public record TargetTable(
     Version version, List<Column> columns, List<PartitionField> partition, boolean hashedNames) {
+  /**
+   * Fails, so that the statement is bound again, if the table's files were pinned with other
+   * columns. Values are read and written by name, so two swapped names would swap their values.
+   */
+  public void requireSameColumns(PinnedTable pinned) {
+    FieldIds ids = requireNonNull(pinned.schema().fieldIds());
+    List<Field> fields = pinned.schema().columns();
+    boolean same = fields.size() == columns.size();
+    for (int i = 0; same && i < columns.size(); i++) {
+      Column column = columns.get(i);
+      same =
+          ids.has(column.id, column.name, column.children)
+              && (column.type == null || fields.get(i).equals(new Field(column.name, column.type)));
+    }
+    if (!same) {
+      throw new JobException(
+          ErrorCode.WRITE_CONFLICT, "Another writer has just changed the table's columns.");
+    }
+  }
+
   /** One of the values that it is partitioned by, which follows from the column of this id. */
   public record PartitionField(int source, Transform transform) {
     public Expr valueOf(Symbol column) {

@@ -259,7 +259,8 @@ final class NextVersion {
         throw changed("column \"%s\"".formatted(column.name()));
       }
     }
-    if (!unmatched.isEmpty()) {
+    if (!unmatched.isEmpty()
+        || output.reads().stream().anyMatch(read -> read.otherColumns() && isOfTarget(read))) {
       throw changed("its columns");
     }
     if (!output.partitionFields().equals(table.partition())) {
