@@ -48,7 +48,7 @@ No run lost a row, acted twice or answered wrongly. The cause of the fourth find
 | 1 | In a REST catalog, a `CREATE TABLE AS` never ended if a renamed table took its name first. It looked for its own files in the winner, whose metadata lies in another folder, and tried again for ever. No fault was needed | Fixed: `CatalogCommitTest.aCreationThatLosesToARenamedTableFails` |
 | 2 | A script that gives rows, and whose other statements have nothing to do, is taken as one query, so its detail lists no statements | By design. The judge now accepts it, and still checks that those statements had nothing to do |
 | 3 | An `ALTER TABLE` whose table was dropped just before its commit failed as `ACCESS_DENIED` | Fixed in 5c4663f1 |
-| 4 | `rewrite_data_files` failed as `UNKNOWN_NAME` if a column was added or dropped between two of its looks at the table. That changed nothing, and was first reported as harmless. But if two columns swapped names there, it committed their values swapped. The check renames no columns, so it missed that | Open |
+| 4 | `rewrite_data_files` failed as `UNKNOWN_NAME` if a column was added or dropped between two of its looks at the table. That changed nothing, and was first reported as harmless. But if two columns swapped names there, it committed their values swapped. The check renames no columns, so it missed that | [Fixed](bugs/swapped-names-swap-values.md) |
 | 5 | An `INSERT … REPLACE WHERE` with three values committed just after a fourth column was added, and left that null. Run afterwards it would have been refused, so strictly no order explains it | By design: a commit tolerates a new optional column. The judge now accepts this one case |
 
 ## Runs
