@@ -2,6 +2,7 @@ package dev.daybreak.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.bench.faults.StoreRequest;
@@ -15,6 +16,7 @@ import dev.daybreak.storage.iceberg.CatalogSettings;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.testkit.KnownIssue;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
@@ -149,19 +151,7 @@ class CatalogFaultsTest {
     try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
       CatalogIntent intent = rig.intent("CREATE " + what);
       List<Object[]> notes = new CopyOnWriteArrayList<>();
-      Resources late =
-          rig.resourcesOver(
-              beforeWrites(
-                  rig.stores,
-                  (_, args) -> {
-                    if (args[0] instanceof String url && url.endsWith(".created")) {
-                      notes.add(args);
-                      if (notes.size() == 1) {
-                        throw new StoreException(error, "No reply");
-                      }
-                      rig.stores.put(url, (byte[]) notes.getFirst()[1], Condition.IF_ABSENT);
-                    }
-                  }));
+      Resources late = withLateNote(rig, error, notes);
       assertThatThrownBy(() -> CatalogChanges.apply(intent, "job", false, late))
           .hasMessageContaining("No reply");
 
@@ -192,6 +182,46 @@ class CatalogFaultsTest {
       rig.apply(intent, "job", true);
       assertThat(namesInLake(rig)).containsExactly("u");
     }
+  }
+
+  @Test
+  void butThereALateNoteFindsNothing() throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
+      CatalogIntent intent = rig.intent("CREATE TABLE lake.u (n INT)");
+      rig.proxy.follow(
+          request ->
+              new String(request.body(), UTF_8).contains("assert-create")
+                      && !namesInLake(rig).isEmpty()
+                  ? request.reply(403, "The folder is taken")
+                  : request.pass());
+      Resources late =
+          withLateNote(rig, StoreException.Kind.DOUBTFUL, new CopyOnWriteArrayList<>());
+      assertThatThrownBy(() -> CatalogChanges.apply(intent, "job", false, late))
+          .hasMessageContaining("No reply");
+
+      KnownIssue.shows(
+          "late-note-is-unknown",
+          "may have changed lake.u",
+          () ->
+              assertThatCode(() -> CatalogChanges.apply(intent, "job", true, late))
+                  .doesNotThrowAnyException());
+    }
+  }
+
+  private static Resources withLateNote(
+      ScriptRig rig, StoreException.Kind error, List<Object[]> notes) {
+    return rig.resourcesOver(
+        beforeWrites(
+            rig.stores,
+            (_, args) -> {
+              if (args[0] instanceof String url && url.endsWith(".created")) {
+                notes.add(args);
+                if (notes.size() == 1) {
+                  throw new StoreException(error, "No reply");
+                }
+                rig.stores.put(url, (byte[]) notes.getFirst()[1], Condition.IF_ABSENT);
+              }
+            }));
   }
 
   /** With those that SHOW hides. */
