@@ -156,3 +156,11 @@ Private tables multiply the footers by the teams, so [having workers read them](
 
 The 103 queries of TPC-DS took a leader 32, 20 and 18 core-seconds in three nights, beside the workers' 32, 16 and 12 slot-seconds, with lanes of 16,384 rows. In the later two, the stager was 9% of the Java samples,
 the optimizer 5%, the binder 5%, encoding plans and messages 14%, the scheduler 9% and answering the client's polls 6%. So planning is not most of it, and nothing was changed.
+
+## Stealing that never ended
+
+One fault seed in 100,000, number 5732773, left two jobs running forever. A one-slot owner had two tasks that fetched from a paused worker. `Stealing` took each back after 2.1 s,
+and the owner, which then had room, was given it again. A simulated fetch times out after 3 s, so no task lasted long enough to act on the failure.
+
+Now a split that is stolen after a second or more beside an empty slot is left twice as long the next time. First steals, and steals from workers whose slots are full, are as before.
+That seed's jobs end by 11.1 s. A ban on second steals was not tried, since it would leave a task on a worker whose fetches never end. The effect on a real night was not measured.

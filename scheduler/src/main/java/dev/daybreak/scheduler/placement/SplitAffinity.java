@@ -12,6 +12,7 @@ import dev.daybreak.scheduler.membership.Worker;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,9 @@ public final class SplitAffinity {
 
   /** Since when workers that have none of its splits have come, and no owner has. */
   @Nullable Long passedOverSince;
+
+  /** By first split, how long a task had been stuck without its input when it was last stolen. */
+  final Map<Integer, Long> stuckMicros = new HashMap<>();
 
   public SplitAffinity(StageState stage) {
     this.stage = stage;

@@ -39,6 +39,7 @@ public final class Stealing {
       }
       for (Attempt attempt : worker.unstarted().reversed()) {
         if (wanted > 0 && worker.active > worker.slots && movable(attempt)) {
+          noteIfStuck(attempt);
           attempts.recall(attempt);
           wanted--;
         }
@@ -74,8 +75,30 @@ public final class Stealing {
         && stage.inputsReady()
         && stage.job.pausedUntil <= state.now
         && stage.job.mayUse(state.vacancies.idle.getFirst(), state.now)
+        && !needsLongerForInput(attempt)
         && worthFetchingAgain(attempt)
         && placement.worthMoving(attempt);
+  }
+
+  private void noteIfStuck(Attempt attempt) {
+    long waited = state.now - attempt.sinceMicros;
+    if (awaitsInput(attempt) && waited >= Tuning.STUCK_MICROS) {
+      attempt.stage.affinity.stuckMicros.put(attempt.range.start(), waited);
+    }
+  }
+
+  /**
+   * A stolen task's fetches start over. So each try gets twice as long as the last, or none might
+   * last until a silent holder times out.
+   */
+  private boolean needsLongerForInput(Attempt attempt) {
+    return awaitsInput(attempt)
+        && attempt.stage.affinity.stuckMicros.get(attempt.range.start()) instanceof Long last
+        && state.now - attempt.sinceMicros < 2 * last;
+  }
+
+  private static boolean awaitsInput(Attempt queued) {
+    return queued.worker.running < queued.worker.slots && !queued.stage.inputs.isEmpty();
   }
 
   /**

@@ -111,6 +111,11 @@ class SimulationTest {
   }
 
   @Test
+  void aTaskIsNotStolenForeverBeforeItsPausedHolderTimesOut() {
+    assertThat(passing(5_732_773).jobsSucceeded()).isPositive();
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     for (long seed = 1; seed <= 100; seed++) {
       assertThat(Simulation.run(seed, null)).isEqualTo(Simulation.run(seed, _ -> {}));
