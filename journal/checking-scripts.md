@@ -32,6 +32,7 @@ That order must keep each script's own, and put a request after any that had bee
 repeat unseen. A statement of unknown outcome may act once or not at all. Only a client's act excuses a failure, with one exception: a stop of all coordinators excuses `OUTCOME_UNKNOWN`.
 
 **The judge can fail.** A clean record was doctored in 23 ways, such as a lost row, an older table, an insert that is counted twice and a cancelled statement that has acted. It caught all 107 copies.
+The final judge caught all 101 copies of another record, in 24 ways. A first try gave 100, as the false digest was an empty result's true one.
 
 ## What failed in the method
 
@@ -48,12 +49,12 @@ No run lost a row, acted twice or answered wrongly. The cause of the fourth find
 | 1 | In a REST catalog, a `CREATE TABLE AS` never ended if a renamed table took its name first. It looked for its own files in the winner, whose metadata lies in another folder, and tried again for ever. No fault was needed | Fixed: `CatalogCommitTest.aCreationThatLosesToARenamedTableFails` |
 | 2 | A script that gives rows, and whose other statements have nothing to do, is taken as one query, so its detail lists no statements | By design. The judge now accepts it, and still checks that those statements had nothing to do |
 | 3 | An `ALTER TABLE` whose table was dropped just before its commit failed as `ACCESS_DENIED` | Fixed in 5c4663f1 |
-| 4 | `rewrite_data_files` failed as `UNKNOWN_NAME` if a column was added or dropped between two of its looks at the table. That changed nothing, and was first reported as harmless. But if two columns swapped names there, it committed their values swapped. The check renames no columns, so it missed that | [Fixed](bugs/swapped-names-swap-values.md) |
+| 4 | `rewrite_data_files` failed as `UNKNOWN_NAME` if a column was added or dropped between two of its looks at the table. That changed nothing, and was first reported as harmless. But if two columns swapped names there, it committed their values swapped. The check renames no columns, so it missed that | Fixed in 7bf41115. A directed script shows the swap on 1e2b2ca8, and neither bug on 349064db |
 | 5 | An `INSERT … REPLACE WHERE` with three values committed just after a fourth column was added, and left that null. Run afterwards it would have been refused, so strictly no order explains it | By design: a commit tolerates a new optional column. The judge now accepts this one case |
 
 ## Runs
 
-These are all the runs that were started. *Changes* are statements that succeeded and are no query or setting. One machine ran them, mostly on four cores, beside other work.
+These are all the runs on one machine up to 349064db, which has the last fix to tables, and the first run on separate machines. *Changes* are statements that succeeded and are no query or setting. A run on one machine had four cores, beside other work.
 
 | Commit | Seed | Catalog | Faults of nodes | Changes | Large jobs | Folds | Breaches |
 |---|---|---|--:|--:|--:|--:|---|
@@ -77,9 +78,19 @@ These are all the runs that were started. *Changes* are statements that succeede
 | 1e2b2ca8 | 268450 | Warehouse | 15 | 123 | 2 | 18 | None |
 | 1e2b2ca8 | 805907 | REST | 15 | 153 | 3 | 0 | None |
 | 1e2b2ca8 | 369617 | Warehouse | 14 | 88 | 1 | 8 | None |
+| 1e2b2ca8 | 508722 | REST | 16 | 145 | 3 | 9 | The judge did not expect a stated limit: an insert into two tables fails if the second is replaced meanwhile |
+| 349064db | 498159 | REST | 17 | 599 | 10 | 17 | None |
+| 349064db | 423809 | Warehouse | 15 | 499 | 9 | 11 | None |
+| 349064db | 110398 | Warehouse | 17 | 595 | 15 | 31 | None |
+| 349064db | 672885 | REST | 16 | 370 | 9 | 21 | None |
+| 349064db | 417357 | REST | 17 | 417 | 12 | 3 | None |
+| 349064db | 100297 | Warehouse | 17 | 330 | 13 | 54 | None |
+| 349064db | 177797 | Warehouse | 15 | 546 | 10 | 12 | None |
+| 349064db | 701147 | REST | 15 | 637 | 13 | 3 | None |
+| 349064db | 960529 | REST | 17 | 446 | 10 | 29 | None |
 
-Together they made 10,870 changes, of which Spark made 782 and the gateway 1,673, and 4,517 reads. 425 changes were sent twice, as dbt would. Of 372 faults on the one machine, 110 struck a leader and 63 a
-worker that had just taken a seat or folded. The proxy spoilt 4,146 calls. Workers told a leader of 224 seats that they already had, and 58 times a split was taken from a slow owner.
+Together they made 15,454 changes, of which Spark made 1,117 and the gateway 2,390, and 6,520 reads. 614 changes were sent twice, as dbt would. Of 534 faults on the one machine, 162 struck a leader and 80 a
+worker that had just taken a seat or folded. The proxy spoilt 6,210 calls. Workers told a leader of 293 seats that they already had, and 70 times a split was taken from a slow owner.
 
 The older promises were checked by the wider form of the earlier check, with 150 s of load each:
 
@@ -88,12 +99,17 @@ The older promises were checked by the wider form of the earlier check, with 150
 | 29283232 | 61004 | coarse | 33 | 36 | None |
 | fc91845e | 692702 | capped | 35 | 56 | None |
 | 1e2b2ca8 | 877354 | coarse | 33 | 49 | None |
-| 1e2b2ca8 | 125172 | capped | 31 | 21 | None |
+| 1e2b2ca8 | 125172 | capped | 31 | 21 | None. Two workers went silent with no fault, while a build and another check shared the cores |
+| 1e2b2ca8 | 557463 | full | 39 | 36 | None |
+| 349064db | 579538 | full | 38 | 80 | None |
+| 349064db | 837885 | small | 28 | 92 | A job that lost a creation never ended, and three runs stayed: the check's gateway to the catalog answered 501 to its drop |
+| 349064db | 705894 | coarse | 29 | 134 | None |
+| 349064db | 837885, with a gateway that passes drops on | small | 27 | 113 | None |
 
 ### On separate machines
 
-Nine machines ran a pool with each kind of catalog, side by side: three for coordinators, five for workers, and one for the clients and the store. Spark was not there. For eight minutes they were partitioned and
-lost power, which drops what was not synced. On d9c10c52 machines lost power 19 times, once all three coordinators together. The longest time in which no client got a job's status was 24 s.
+Nine machines ran a pool with each kind of catalog, side by side: three for coordinators, five for workers, and one for the clients and the store. Spark was not there. For eight minutes they were [partitioned and
+lost power](power-and-partitions.md), which drops what was not synced. On d9c10c52 machines lost power 19 times, once all three coordinators together. The longest time in which no client got a job's status was 24 s.
 
 After 10 of 22 elections there, the workers joined only 4.5 to 5.2 s after the new leader began. On one machine that mostly took under 1 s. The cause was not found. The agent turns the start-up caches off, so cold code is the first suspect.
 
