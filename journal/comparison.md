@@ -30,7 +30,7 @@ A higher bar mends TPC-H and costs the night 15%, so it stayed. The host withhel
 Comet's first, and under 4 in the other turns.
 
 Instead `f5d4f34` shares no exchange for a scan whose join drops most of it. TPC-H then moved 1.1 GB, and
-[took as long as on `55aba27`](../docs/benchmarks.md#beside-the-last-release).
+[took as long as on `55aba27`](#020-beside-010).
 
 We had two guesses for the slower small jobs, and neither held. They are as slow with nothing shared, so it is not the shared exchanges. They
 are still slower than `55aba27`'s in a cluster's second night, with the same CPU in the coordinators, so cold code is not the whole of it.
@@ -128,3 +128,32 @@ clean, and 1.58 times with losses, on 60% of its CPU time.
   Only 14 to 17 slot-seconds are recomputed; [the replacements start cold](cold-workers.md).
 - **The ratio to Comet may be smaller on the Xeon that Comet was tuned on.** Comet took 52 s there and 62 s here, DuckDB
   24 s and 33 s, and Spark 128 s and 129 s. Daybreak was not timed there.
+
+## 0.2.0 beside 0.1.0
+
+The night's figures are of commit `9e9013f`, on 32-core AMD EPYC virtual machines (family 25, model 1) that ran nothing else. The night has scale
+1.25 and seed 40927, and TPC-H scale 10. What is compared took turns for three rounds on one machine, by [the method](../docs/benchmarks.md#the-method)
+of `bench/compare`, and every answer was right. Runs are listed in the order taken. CPU is the workers', and it and the ratios are of medians.
+Runs of one thing differ by up to a quarter, so a small difference means nothing.
+
+To repeat it, run `bench/compare 55aba27 daybreak --seed 40927`, and again with `--workload tpch --faults`.
+
+| What | Commit | Makespan, s | CPU, s | Small jobs' p95, s |
+|---|---|---|---|---|
+| The night | `55aba27` | 15.0, 15.1, 13.5 | 228 | 2.4, 2.2, 1.6 |
+| | **`9e9013f`** | 13.2, 13.2, 14.2 | 200 | 3.2, 2.9, 2.6 |
+| A second night on that cluster | `55aba27` | 12.8, 13.3, 11.8 | 192 | 1.8, 2.6, 1.6 |
+| | **`9e9013f`** | 11.4, 11.1, 11.6 | 167 | 2.2, 2.3, 2.9 |
+| The night with three losses | `55aba27` | 17.9, 17.3, 17.3 | 261 | 1.9, 1.9, 2.6 |
+| | **`9e9013f`** | 18.4, 16.6, 17.9 | 263 | 3.6, 3.3, 2.9 |
+| TPC-H, all together | `55aba27` | 6.1, 5.8, 6.1 | 80 | |
+| | **`f5d4f34`** | 6.0, 5.8, 6.0 | 83 | |
+
+The clean night takes 12% less time, and with losses about the same. **The night's small jobs are slower**, for no known reason.
+TPC-H takes the same time. It is of a later commit, which [shares fewer exchanges](#what-sharing-exchanges-costs-on-loopback);
+the night was not timed here again after that change.
+
+## 0.4.0 beside 0.3.0, on a noisy machine
+
+Before [the manual's race](../docs/benchmarks.md#beside-the-last-release), 96628b99 ran at scale 1 on a machine whose host was busy. Its clean nights took 11.9, 13.1 and 9.6 s, against 15.6, 12.6 and 10.4 on 62225b15.
+With losses they took 15.8, 11.0 and 14.7 s, against 18.4, 17.3 and 13.9. So it lost one round of each.

@@ -13,7 +13,7 @@ one-core workers, 22 stores, three coordinators and a client, and then 30 worker
 
 ## The answer, on c74db447
 
-[The manual](../docs/scaling.md#separate-machines) has the figures. Those of 62225b15 were taken on
+The figures of 62225b15 were taken on
 other machines of the same kind, on another day, with the same seed, so the two columns are no
 alternating race.
 
@@ -133,9 +133,15 @@ Every answer was right, and every run was slower. But these were other machines,
 So the 30 and the 48 wait for a more urgent question. **On the same 220 machines, in turns, is the new code slower than 16ade06d?**
 The same machines then show whether early take-over is right under faults, and what nicer tasks gain by themselves.
 
-It is faster. By then 46e31d92 also had nicer tasks and early take-over, and [the manual](../docs/scaling.md#separate-machines) has its three turns. By medians, the first night took 30% less time,
+It is faster. By then 46e31d92 also had nicer tasks and early take-over, and took three turns. By medians, the first night took 30% less time,
 the second 16% and totals 19%. The third turn's second night was slower than the old build's. That turn had three false silences, all of one worker, [very likely its host's doing](false-silences.md); the old build had none.
 A clean second night now redoes or discards 39 to 84 slot-seconds, against 7 to 12.
+
+| On 220, s | 16ade06d | 46e31d92 |
+|---|---|---|
+| The first night | 61.5, 60.7, 59.6 | 41.9, 42.6, 52.4 |
+| The second night | 45.4, 43.0, 40.6 | 36.2, 36.0, 45.3 |
+| Totals | 38.5, 42.9, 41.2 | 33.4, 32.0, 36.4 |
 
 | One more turn each of 46e31d92, s | First night | Second | Totals | Private tables | 11 wiped and the leader killed |
 |---|--:|--:|--:|--:|--:|

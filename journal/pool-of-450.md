@@ -26,9 +26,25 @@ Every answer was right. The second turn gave one healthy worker up, during its s
 
 - **The changes saved 8% of the second night's CPU, and hardly any of its time.** The model had promised a tenth. More replicas seem to help, and were kept.
 - **Totals was much slower.** Its scan was 90% done at 24 s, and then waited 28 s for one store, which also served twins. Twins now wait while a store turns requests away, and the longer scan tasks were taken out. Neither was shown to be the cause.
-- **The bare network gave a worker a median of 66 MB/s,** all to all, and the slowest 25. Earlier pools of 30 and 220 gave 127 and 96. So the network by itself loses about as much as the night does.
+- **The bare network gave a worker a median of 66 MB/s,** all to all, and the slowest 25. Earlier pools of 30 and 220 gave 127 and 96. So the network by itself loses half.
+- The driver's router listed each new job's output folder on all 45 stores, which limited the intake. That is mended, and any gain from that is not Daybreak's.
 
 ## The code of 0.4.0
 
 **On 220 workers and in turns, is the final code faster than 46e31d92, in totals too? What is its efficiency against 30 workers, and do workers of eight slots do as much for each core?**
 The changes since d9c10c52 act on slow stores and unequal machines, which one machine lacks.
+
+[The manual](../docs/scaling.md#separate-machines) has the runs of 74f40070. Between them, on the same 220 machines and with the same driver, 46e31d92 took:
+
+| s | 46e31d92 | 74f40070, by medians |
+|---|---|--:|
+| First night | 54.8, 49.9, 45.7 | 19% less |
+| Second night | 39.5, 33.3, 35.3 | 3% less, which is noise |
+| Totals | 33.9, 33.8, 33.8 | 6% less, but its first turn was slower |
+
+**The efficiency is 60 to 67%, and not the 80% that we had guessed.** That guess set new runs on 220 beside old ones on 30, and the 30 had gained as much: their second night fell from 28.4 to 20.5 s.
+By the same measure, 450 workers reach about 40%, not half. A machine of the 220 takes 22 s of CPU in that night, against 16, and is idle for a third of it.
+
+Eight workers of eight slots took 500 core-seconds for the second night, and 30 of two slots 615. Eight slots on one core recomputed nothing, but discarded 14 to 43 slot-seconds of duplicates, against up to 32.
+
+The final code was not run on 450, so it is not known whether totals is still slower there. All the pools of this page and of [the race](race-with-comet.md) took about 890 core-hours, and each was given back once its results had been fetched.
