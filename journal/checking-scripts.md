@@ -106,6 +106,9 @@ The older promises were checked by the wider form of the earlier check, with 150
 | 349064db | 705894 | coarse | 29 | 134 | None |
 | 349064db | 837885, with a gateway that passes drops on | small | 27 | 113 | None |
 
+After the last fix, to stealing, b3818d2b passed six fresh seeds of the check of scripts, with 3,228 changes and 99 faults. It passed two of three of the wider check.
+In seed 138920, two uploads of a coordinator's start-up trial stayed open. That coordinator was probably killed during the trial.
+
 ### On separate machines
 
 Nine machines ran a pool with each kind of catalog, side by side: three for coordinators, five for workers, and one for the clients and the store. Spark was not there. For eight minutes they were [partitioned and
