@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Handshake extends ByteToMessageDecoder {
   /** Raised whenever a message, a block, the hash of a key or a kernel's answer changes. */
-  static final int VERSION = 6;
+  static final int VERSION = 7;
 
   static final int MAGIC = 0x44425257;
   private static final int CHALLENGE_BYTES = 16;
