@@ -22,14 +22,20 @@ import sqlalchemy
 from conftest import Cluster, until
 from lossy_proxy import LossyProxy
 from pyhive import hive
-from TCLIService.ttypes import TGetOperationStatusReq, TOperationState, TStatusCode
+from TCLIService.ttypes import (
+    TExecuteStatementReq,
+    TFetchResultsReq,
+    TGetOperationStatusReq,
+    TOperationState,
+    TStatusCode,
+)
 from thrift.transport.THttpClient import THttpClient
 from thrift.transport.TSSLSocket import TSSLSocket
 from thrift.transport.TTransport import TTransportException
 from thrift_sasl import TSaslClientTransport
 from tls_pool import TlsPool, free_ports
 
-from daybreak import State
+from daybreak import Refused, State
 
 MANUAL = (Path(__file__).parents[2] / "docs/clients.md").read_text()
 FROM_DBT = '/* {"app": "dbt", "dbt_version": "1.11.7", "node_id": "model.shop.log"} */\n'
@@ -310,6 +316,121 @@ def test_bad_frames_are_refused_and_an_abandoned_statement_is_cancelled(pool):
     connection._transport.close()
     assert pool.client.wait(job.id).state is State.CANCELLED
     pool.release_work()
+
+
+@pytest.mark.parametrize("rest", ["FROM absent", "INSERT INTO absent SELECT 1", "SELECT 1 / id FROM range(2)"])
+def test_a_failed_call_keeps_what_its_earlier_statements_set(pool, rest):
+    connection = connect(pool)
+    with pytest.raises(hive.OperationalError):
+        run(connection, f"SET region = north; {rest}")
+    assert run(connection, "SET region") == [("region", "north")]
+
+
+def test_a_slow_statement_undoes_no_other_change_of_the_session(pool):
+    connection = connect(pool)
+    run(connection, "CREATE SCHEMA meanwhile; DECLARE top INT")
+    pool.hold_work()
+    slow = start(connection, "SET VAR top = (SELECT max(id) FROM range(5))")
+    until(lambda: any(not job.state.ended for job in pool.client.jobs()))
+    run(connection, "USE meanwhile")
+    pool.release_work()
+    assert end_of(slow, 0) == TOperationState.FINISHED_STATE
+    assert run(connection, "SELECT current_schema(), top") == [("meanwhile", 4)]
+
+
+def test_a_copy_of_a_numbered_call_gets_the_first_reply(pool):
+    connection = connect(pool, "http")
+    run(connection, "CREATE TABLE copied (n INT)")
+    cursor = connection.cursor()
+    cursor.execute("SELECT id FROM range(3)")
+    fetch = TFetchResultsReq(cursor._operationHandle, maxRows=2)
+    for number, rows in (1, [0, 1]), (1, [0, 1]), (2, [2]), (2, [2]):
+        connection.client._seqid = number
+        assert connection.client.FetchResults(fetch).results.columns[0].i64Val.values == rows
+    insert = TExecuteStatementReq(connection.sessionHandle, "INSERT INTO copied VALUES (1)")
+    for number in 3, 3, 4:
+        connection.client._seqid = number
+        assert connection.client.ExecuteStatement(insert).status.statusCode == TStatusCode.SUCCESS_STATUS
+    assert run(connect(pool), "SELECT count(*) FROM copied") == [(2,)]
+
+
+def test_dbts_retry_is_known_by_a_comment_at_its_end(pool):
+    connection = connect(pool, "http")
+    run(connection, "CREATE TABLE appended (n INT)")
+    for cursor in [start(connection, f"insert into appended select 1\n{FROM_DBT}") for _ in range(2)]:
+        end_of(cursor, 0)
+    assert run(connection, "SELECT count(*) FROM appended") == [(1,)]
+
+
+@pytest.mark.parametrize("mark", [FROM_DBT, "", "/* 2 * 3 */ -- more\n"])
+def test_a_staging_view_with_docs_is_temporary(pool, mark):
+    connections = connect(pool), connect(pool)
+    for n, connection in enumerate(connections):
+        run(connection, f"{mark}create or replace view docs__dbt_tmp (n comment 'a') comment 'b' as select {n}")
+    assert [run(connection, "FROM docs__dbt_tmp") for connection in connections] == [[(0,)], [(1,)]]
+
+
+@pytest.mark.parametrize("transport", ["binary", "http"])
+def test_a_revoked_token_fetches_no_more_rows(pool, transport):
+    file = pool.folder / f"{transport}.json"
+    pool.command("token", "create", transport, "--output", file)
+    cursor = connect(pool, transport, json.loads(file.read_text())["token"]).cursor()
+    cursor.execute("SELECT id FROM range(5)")
+    tokens = json.loads(pool.command("token", "list", "--json"))
+    pool.command("token", "revoke", next(token["id"] for token in tokens if token["team"] == transport))
+    with pytest.raises(hive.OperationalError, match="UNAUTHENTICATED"):
+        cursor.fetchall()
+
+
+def test_a_socket_that_closes_during_a_call_cancels_its_statement(pool):
+    connection = connect(pool)
+    pool.hold_work()
+    try:
+        connection.client.send_ExecuteStatement(TExecuteStatementReq(connection.sessionHandle, "FROM range(9)"))
+        job = until(lambda: next((job for job in pool.client.jobs() if not job.state.ended), None))
+        connection._transport.close()
+        assert pool.client.wait(job.id, timeout_s=20).state is State.CANCELLED
+    finally:
+        pool.release_work()
+
+
+@pytest.mark.parametrize("arrived", [False, True])
+def test_an_interrupted_submission_is_cancelled_whenever_it_arrives(pool, monkeypatch, arrived):
+    client, copies = pool.client, []
+    submit = client.submit
+
+    def interrupted(sql, **options):
+        copies.append(lambda: submit(sql, **options))
+        if arrived:
+            copies[0]()
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(client, "submit", interrupted)
+    pool.hold_work()
+    with pytest.raises(KeyboardInterrupt):
+        client.query("FROM range(9)")
+    pool.release_work()
+    if arrived:
+        assert copies[0]().state is State.CANCELLED
+    else:
+        with pytest.raises(Refused, match="cancelled"):
+            copies[0]()
+
+
+def test_a_statement_that_is_cancelled_with_no_leader_never_runs(pool):
+    connection, own = connect(pool), follower(pool)
+    run(connection, "CREATE TABLE spared AS SELECT 1 AS n")
+    for server in pool.description["sql"]:
+        if server != own:
+            pool.signal(server["name"], signal.SIGKILL)
+    drop = start(connection, "/* {\"node_id\": \"withdrawn\"} */ DROP TABLE spared")
+    assert drop.poll().operationState == TOperationState.RUNNING_STATE
+    drop.cancel()
+    drop.poll()
+    pool.command("up", "--dir", pool.file.parent)
+    assert end_of(drop, 0) == TOperationState.CANCELED_STATE
+    assert all(job.name != "withdrawn" for job in pool.client.jobs())
+    assert run(connection, "FROM spared") == [(1,)]
 
 
 def test_a_connection_outlives_the_leader(pool):

@@ -27,6 +27,7 @@ WriteMode = Literal["create", "append", "overwrite_partitions", "overwrite"]
 
 ROWS = "rows:"
 PARQUET_ROWS = "rows:parquet"
+SPARK_ROWS = "rows:spark"
 POLL_S = 10.0
 MAX_WAIT_S = 30.0
 # A subclass may show itself in any way, so each value is written as its base type would be. A subtype comes first.
@@ -114,11 +115,12 @@ class Client:
         ]
 
     def _run(self, sql: str, output: str, options: Mapping[str, Any]) -> str:
-        job = self.submit(sql, output=output, **options)
+        key = str(uuid.uuid4()) if options.get("key") is None else options["key"]
         try:
+            job = self.submit(sql, output=output, **{**options, "key": key})
             return self.wait(job.id).check().id
         except KeyboardInterrupt:
-            self.cancel(job.id)
+            self._leader.send("POST", "/v1/cancel", {"key": key, "team": options.get("team")})
             raise
 
     def _pages(self, job_id: str, form: str) -> Iterator[Any]:
@@ -236,7 +238,7 @@ def _text(name: str, value: Parameter) -> str:
 
 
 def _is_no_path(output: Location) -> bool:
-    return output in (ROWS, PARQUET_ROWS) or _names_table(output)
+    return output in (ROWS, PARQUET_ROWS, SPARK_ROWS) or _names_table(output)
 
 
 def _names_table(output: Location) -> bool:

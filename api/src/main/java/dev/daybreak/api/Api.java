@@ -38,6 +38,12 @@ public final class Api {
   /** POST gives {@link JobStatus}, which says whether the job ended some other way first. */
   public static final String JOB_CANCEL = "/v1/jobs/{id}/cancel";
 
+  /** POST {@link Cancellation} gives {@link JobList}, with the key's job if it has one. */
+  public static final String CANCEL = "/v1/cancel";
+
+  /** POST {@link SessionMerge} gives {@link Outcome}, with only a session. */
+  public static final String SESSION_MERGE = "/v1/sessions/merge";
+
   /** POST {@link Submission} gives {@link Comparison}, and submits nothing. */
   public static final String JOB_COMPARE = "/v1/jobs/{id}/compare";
 

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
  * How far the statements of a {@link Request} have got.
  *
  * @param job null if they needed none
- * @param session what to send with the next statements; null until these have succeeded, or if they
- *     have not changed it
+ * @param session what to send with the next statements; null until these have ended, or if they
+ *     have not changed it. After a failure, it is as the failed statement found it
  * @param rows the first page of the last statement's rows, once it has succeeded; null if it gives
  *     none
  */

@@ -12,8 +12,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
@@ -74,18 +76,58 @@ final class BinaryPort implements Closeable {
       var out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
       if (logIn(socket, in, out) instanceof Login login) {
         var service = new HiveService(login, connections, Heard.EVERYTHING);
+        // Calls have another thread, so that this one sees the socket close while one waits.
+        CompletableFuture<?> call = CompletableFuture.completedFuture(true);
         try {
-          while (!socket.isClosed()) {
-            write(out, service.process(read(in, HiveService.MAX_MESSAGE_BYTES)));
+          while (awaitFrame(in, service)) {
+            byte[] message = read(in, HiveService.MAX_MESSAGE_BYTES);
+            var _ = call.join();
+            call =
+                CompletableFuture.runAsync(
+                    () -> answer(socket, out, service, message), Thread::startVirtualThread);
           }
         } finally {
           service.closeSessions();
+          // The last call may be opening one.
+          var _ = call.thenRun(service::closeSessions);
         }
       }
-    } catch (IOException | TException | RuntimeException | StackOverflowError _) {
+    } catch (IOException | RuntimeException | StackOverflowError _) {
       // The client has left, or has sent what is no message.
     } finally {
       sockets.remove(socket);
+    }
+  }
+
+  /** False if the client has left, or has been idle for too long. */
+  private static boolean awaitFrame(DataInputStream in, HiveService service) throws IOException {
+    do {
+      try {
+        in.mark(1);
+        boolean more = in.read() >= 0;
+        in.reset();
+        return more;
+      } catch (SocketTimeoutException _) {
+        // It may be waiting for a long statement.
+      }
+    } while (service.hasLiveSession());
+    return false;
+  }
+
+  private static void answer(
+      Socket socket, DataOutputStream out, HiveService service, byte[] message) {
+    try {
+      write(out, service.process(message));
+    } catch (IOException | TException | RuntimeException | StackOverflowError _) {
+      hangUp(socket);
+    }
+  }
+
+  private static void hangUp(Socket socket) {
+    try {
+      socket.close();
+    } catch (IOException _) {
+      // It is gone.
     }
   }
 

@@ -2,6 +2,7 @@ package dev.daybreak.gateway;
 
 import dev.daybreak.api.Outcome;
 import dev.daybreak.api.Rows;
+import dev.daybreak.api.SessionMerge;
 import dev.daybreak.api.Submission;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
@@ -10,6 +11,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -22,6 +24,7 @@ final class Connection {
 
   final UUID id = UUID.randomUUID();
   final Login login;
+  final Replies replies = new Replies(this::hold);
   private final @Nullable String team;
   private final Quota bytes;
   private final Map<UUID, Connection> byOperation;
@@ -83,6 +86,28 @@ final class Connection {
             null,
             "spark");
     return new Outcome.Request(submission, session);
+  }
+
+  /**
+   * Takes over what a request has changed in the session. Other statements may have changed it
+   * since the request was made, and their changes stay.
+   */
+  void adopt(Outcome.Request request, String after, Function<SessionMerge, String> merge) {
+    String expected = request.session();
+    String next = after;
+    while (replaceSession(expected, next) instanceof String current) {
+      expected = current;
+      next = merge.apply(new SessionMerge(request.session(), after, current, team));
+    }
+  }
+
+  /** Null if it is done. Otherwise the session that was found in place of the expected one. */
+  private synchronized @Nullable String replaceSession(@Nullable String expected, String next) {
+    if (!closed && !Objects.equals(session, expected)) {
+      return session;
+    }
+    goOnIn(next);
+    return null;
   }
 
   synchronized void goOnIn(String next) {
@@ -168,6 +193,7 @@ final class Connection {
   synchronized void close() {
     List.copyOf(operations.keySet()).forEach(this::close);
     goOnIn("");
+    replies.close();
     closed = true;
   }
 }

@@ -9,16 +9,26 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What dbt needs beyond the protocol. It marks each statement with its model, in a leading comment.
+ * What dbt needs beyond the protocol. It marks each statement with its model, in a comment before
+ * or after it.
  */
 final class Dbt {
-  private static final String COMMENT = "\\s*+/\\*[^*]*+\\*/";
+  /** What may stand between two words: spaces and comments. */
+  private static final String GAP = "(?:\\s++|--[^\\n]*+|/\\*.*?\\*/)*+";
+
   private static final Pattern NODE =
-      Pattern.compile("\\s*+/\\*[^*]{0,2000}?\"node_id\": *\"([^\"*]{1,400})\"");
+      Pattern.compile("/\\*[^*]{0,2000}?\"node_id\": *\"([^\"*]{1,400})\"");
   private static final Pattern STAGING_VIEW =
       Pattern.compile(
-          "(?i)" + COMMENT + "\\s*+create or replace ()view `?\\w+__dbt_tmp`?\\s+as\\b");
-
+          String.join(
+              GAP,
+              "(?is)",
+              "create",
+              "or",
+              "replace",
+              "()view\\b",
+              "`?\\w+__dbt_tmp\\b`?+",
+              "(?!\\.)"));
   private static final Duration FIRST_HOLD = Duration.ofSeconds(4);
   private static final Duration LONGEST_HOLD = Duration.ofSeconds(20);
 
@@ -38,7 +48,7 @@ final class Dbt {
   /** The model, test or seed that a statement is for. */
   static Optional<String> nodeOf(String sql) {
     Matcher node = NODE.matcher(sql);
-    return node.lookingAt() ? Optional.ofNullable(node.group(1)) : Optional.empty();
+    return node.find() ? Optional.ofNullable(node.group(1)) : Optional.empty();
   }
 
   /**
@@ -85,7 +95,7 @@ final class Dbt {
    */
   static String withOwnStagingView(String sql) {
     Matcher view = STAGING_VIEW.matcher(sql);
-    return view.lookingAt() && nodeOf(sql).isPresent()
+    return view.lookingAt()
         ? sql.substring(0, view.start(1)) + "temporary " + sql.substring(view.start(1))
         : sql;
   }

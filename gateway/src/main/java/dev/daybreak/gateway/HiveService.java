@@ -8,10 +8,10 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.hive.service.rpc.thrift.TCLIService;
@@ -77,6 +77,7 @@ import org.apache.hive.service.rpc.thrift.TUploadDataResp;
 import org.apache.thrift.TApplicationException;
 import org.apache.thrift.TException;
 import org.apache.thrift.protocol.TBinaryProtocol;
+import org.apache.thrift.protocol.TMessage;
 import org.apache.thrift.transport.TIOStreamTransport;
 import org.apache.thrift.transport.TMemoryInputTransport;
 import org.jspecify.annotations.Nullable;
@@ -99,9 +100,10 @@ final class HiveService implements TCLIService.Iface {
   private final Login login;
   private final Connections connections;
   private final Heard heard;
-  private final Set<Connection> opened = new HashSet<>();
+  private final Set<Connection> opened = ConcurrentHashMap.newKeySet();
   private final TCLIService.Processor<HiveService> processor = new TCLIService.Processor<>(this);
   private boolean leftRunning;
+  private int callNumber;
 
   HiveService(Login login, Connections connections, Heard heard) {
     this.login = login;
@@ -112,10 +114,50 @@ final class HiveService implements TCLIService.Iface {
   /** The reply to one message. It throws if that is malformed. */
   byte[] process(byte[] message) throws TException {
     var reply = new ByteArrayOutputStream();
-    processor.process(
-        new TBinaryProtocol(new TMemoryInputTransport(message), message.length, MAX_ITEMS),
-        new TBinaryProtocol(new TIOStreamTransport(reply)));
+    processor.process(reading(message), new TBinaryProtocol(new TIOStreamTransport(reply)));
     return reply.toByteArray();
+  }
+
+  /** The same over HTTP, where a message may come twice. */
+  byte[] processOnce(byte[] message) throws TException {
+    TBinaryProtocol in = reading(message);
+    TMessage call = in.readMessageBegin();
+    callNumber = call.seqid;
+    return changedBy(call, in) instanceof Connection connection
+        ? connection.replies.once(callNumber, message, () -> process(message))
+        : process(message);
+  }
+
+  /**
+   * The session in which a call runs a statement or moves a cursor. Other calls can be repeated.
+   */
+  private @Nullable Connection changedBy(TMessage call, TBinaryProtocol in) throws TException {
+    try {
+      return switch (call.name) {
+        case "ExecuteStatement" -> {
+          var arguments = new TCLIService.ExecuteStatement_args();
+          arguments.read(in);
+          yield connections.get(requireNonNull(arguments.getReq()).getSessionHandle(), login);
+        }
+        case "FetchResults" -> {
+          var arguments = new TCLIService.FetchResults_args();
+          arguments.read(in);
+          yield connections.holding(requireNonNull(arguments.getReq()).getOperationHandle(), login);
+        }
+        default -> null;
+      };
+    } catch (JobException _) {
+      // The call itself says that its handle is unknown.
+      return null;
+    }
+  }
+
+  private static TBinaryProtocol reading(byte[] message) throws TException {
+    return new TBinaryProtocol(new TMemoryInputTransport(message), message.length, MAX_ITEMS);
+  }
+
+  boolean hasLiveSession() {
+    return opened.stream().anyMatch(connection -> !connection.isIdleFor(Connections.IDLE_FOR));
   }
 
   /** Whether the reply to an HTTP request leaves its client waiting for a statement's end. */
@@ -159,6 +201,7 @@ final class HiveService implements TCLIService.Iface {
             throw e;
           }
           opened.add(connection);
+          connection.replies.openedBy(callNumber);
           reply.setSessionHandle(new TSessionHandle(Handles.of(connection.id)));
           reply.setConfiguration(ADVICE);
         });
@@ -301,6 +344,8 @@ final class HiveService implements TCLIService.Iface {
             return;
           }
           Cursor rows = rowsOf(request.getOperationHandle());
+          // Rows that were read ahead are not for a token that has been revoked since.
+          var _ = login.client().identity();
           long offset = rows.position();
           TFetchOrientation way = request.getOrientation();
           if (way != TFetchOrientation.FETCH_NEXT

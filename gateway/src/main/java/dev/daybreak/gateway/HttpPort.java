@@ -76,7 +76,7 @@ final class HttpPort implements Closeable {
       return;
     }
     var service = new HiveService(login, connections, heardBy(exchange));
-    byte[] reply = service.process(message);
+    byte[] reply = service.processOnce(message);
     exchange
         .getResponseHeaders()
         .set("Set-Cookie", service.leftRunning() ? RUNNING_COOKIE : END_COOKIE);

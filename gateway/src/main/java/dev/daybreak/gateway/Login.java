@@ -8,7 +8,7 @@ import java.security.MessageDigest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A token that the pool has accepted. The pool checks it again with each statement.
+ * A token that the pool has accepted. The pool checks it again with each statement and fetch.
  *
  * @param team null for an operator
  */

@@ -1,9 +1,13 @@
 package dev.daybreak.gateway;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.api.Cancellation;
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.JobStatus;
 import dev.daybreak.api.Outcome;
 import dev.daybreak.api.Rows;
+import dev.daybreak.api.SessionMerge;
 import dev.daybreak.api.client.Client;
 import dev.daybreak.api.client.RefusedException;
 import dev.daybreak.api.client.UnreachableException;
@@ -23,6 +27,7 @@ final class StatementRun {
   private final Client client;
   private volatile boolean cancelled;
   private volatile @Nullable String job;
+  private volatile @Nullable Cancellation cancellation;
 
   StatementRun(Connection connection) {
     this.connection = connection;
@@ -31,35 +36,62 @@ final class StatementRun {
 
   /** Returns once the statements have succeeded, and throws otherwise. */
   Result execute(String sql) {
+    Outcome.Request request = connection.requestFor(sql);
+    var byKey =
+        new Cancellation(requireNonNull(request.submission().key()), request.submission().team());
+    cancellation = byKey;
     if (cancelled) {
-      throw new JobException(ErrorCode.CANCELLED, "The statement was cancelled.");
+      throw neverRan();
     }
-    Outcome outcome = submit(connection.requestFor(sql));
+    Outcome outcome = submit(request, byKey);
     String id = outcome.job() instanceof JobStatus status ? status.id() : null;
     job = id;
     while (outcome.job() instanceof JobStatus status && !status.state().ended()) {
       outcome = follow(status.id(), outcome);
     }
+    // The statements before one that has failed are not undone, and neither are their settings.
+    if (outcome.session() instanceof String next) {
+      connection.adopt(request, next, this::merge);
+    }
     if (outcome.job() instanceof JobStatus status && status.state() != JobState.SUCCEEDED) {
       throw new Failure.Raised(
           new Failure(String.valueOf(status.errorCode()), String.valueOf(status.reason())));
     }
-    if (outcome.session() instanceof String next) {
-      connection.goOnIn(next);
-    }
     return outcome.rows() instanceof Rows rows ? new Result(rows, id) : Result.NONE;
   }
 
-  private Outcome submit(Outcome.Request request) {
-    for (boolean inDoubt = false; ; inDoubt = true) {
+  private static JobException neverRan() {
+    return new JobException(ErrorCode.CANCELLED, "The statement was cancelled.");
+  }
+
+  private Outcome submit(Outcome.Request request, Cancellation byKey) {
+    for (boolean inDoubt = false; !cancelled; inDoubt = true) {
       try {
-        return client.execute(request, Duration.ZERO);
+        return client.execute(request, Duration.ZERO, () -> cancelled);
+      } catch (UnreachableException _) {
+        // Statements wait for a leader.
+      } catch (RefusedException e) {
+        throw inDoubt && e.code().equals(ErrorCode.UNAUTHENTICATED.name()) ? unknown(e) : e;
+      }
+    }
+    try {
+      return client.outcome(
+          client.cancel(byKey).orElseThrow(StatementRun::neverRan).id(), Duration.ZERO);
+    } catch (UnreachableException | RefusedException e) {
+      throw unknown(e);
+    }
+  }
+
+  private String merge(SessionMerge sessions) {
+    while (true) {
+      try {
+        return client.merge(sessions);
       } catch (UnreachableException e) {
         if (cancelled) {
           throw unknown(e);
         }
       } catch (RefusedException e) {
-        throw inDoubt && e.code().equals(ErrorCode.UNAUTHENTICATED.name()) ? unknown(e) : e;
+        throw unknown(e);
       }
     }
   }
@@ -91,11 +123,11 @@ final class StatementRun {
   /** It ends as cancelled, unless it is already committing. */
   void cancel() {
     cancelled = true;
-    if (job instanceof String id) {
+    if (cancellation instanceof Cancellation byKey) {
       Thread.startVirtualThread(
           () -> {
             try {
-              var _ = client.cancel(id);
+              var _ = client.cancel(byKey);
             } catch (UnreachableException | RefusedException _) {
               // Whoever follows the job tries again, and reports it.
             }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.Api;
+import dev.daybreak.api.Cancellation;
 import dev.daybreak.api.Explanation;
 import dev.daybreak.api.Grants;
 import dev.daybreak.api.Health;
@@ -18,6 +19,7 @@ import dev.daybreak.api.Outcome;
 import dev.daybreak.api.Outlook;
 import dev.daybreak.api.PoolStatus;
 import dev.daybreak.api.Rows;
+import dev.daybreak.api.SessionMerge;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.api.TeamSettings;
@@ -29,8 +31,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.type.TypeReference;
@@ -73,24 +77,39 @@ public final class Client {
 
   /** Runs statements in a session, and waits so long for any job that they need. It acts once. */
   public Outcome execute(Outcome.Request request, Duration wait) {
+    return execute(request, wait, () -> false);
+  }
+
+  /** The same, but no further copy of the request is sent once it is withdrawn. */
+  public Outcome execute(Outcome.Request request, Duration wait, BooleanSupplier withdrawn) {
     Submission submission = request.submission();
     var keyed =
         submission.key() == null
             ? new Outcome.Request(
                 submission.withKey(UUID.randomUUID().toString()), request.session())
             : request;
-    return outcome("POST", Api.STATEMENTS, keyed, wait);
+    return outcome("POST", Api.STATEMENTS, keyed, wait, withdrawn);
   }
 
   /** What has come of such a job, as soon as it has ended or {@code wait} is over. */
   public Outcome outcome(String id, Duration wait) {
-    return outcome("GET", route(Api.JOB_OUTCOME, id), null, wait);
+    return outcome("GET", route(Api.JOB_OUTCOME, id), null, wait, () -> false);
   }
 
-  private Outcome outcome(String method, String path, @Nullable Object body, Duration wait) {
+  public String merge(SessionMerge sessions) {
+    return requireNonNull(call("POST", Api.SESSION_MERGE, sessions, Outcome.class).session());
+  }
+
+  private Outcome outcome(
+      String method, String path, @Nullable Object body, Duration wait, BooleanSupplier withdrawn) {
     JsonNode answer =
         leader.send(
-            method, path + "?wait_ms=" + wait.toMillis(), body, wait, reply -> reply.has("job"));
+            method,
+            path + "?wait_ms=" + wait.toMillis(),
+            body,
+            wait,
+            reply -> reply.has("job"),
+            withdrawn);
     return new Outcome(
         answer.hasNonNull("job") ? Api.JSON.treeToValue(answer.get("job"), JobStatus.class) : null,
         answer.hasNonNull("session") ? answer.get("session").asString() : null,
@@ -134,6 +153,11 @@ public final class Client {
 
   public JobStatus cancel(String id) {
     return call("POST", route(Api.JOB_CANCEL, id), Map.of(), JobStatus.class);
+  }
+
+  /** The key's job. If it has none, it never will. */
+  public Optional<JobStatus> cancel(Cancellation cancellation) {
+    return call("POST", Api.CANCEL, cancellation, JobList.class).jobs().stream().findFirst();
   }
 
   /** One page of jobs. {@link JobList} names the filters. */

@@ -40,6 +40,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -113,6 +114,17 @@ final class LeaderConnection {
       @Nullable Object body,
       Duration held,
       Predicate<JsonNode> isAnswer) {
+    return send(method, path, body, held, isAnswer, () -> false);
+  }
+
+  /** The same, unless the request is withdrawn before one of its tries. */
+  JsonNode send(
+      String method,
+      String path,
+      @Nullable Object body,
+      Duration held,
+      Predicate<JsonNode> isAnswer,
+      BooleanSupplier withdrawn) {
     byte[] request = body == null ? null : encode(body);
     String name = method.equals("GET") ? null : UUID.randomUUID().toString();
     long giveUpNanos = System.nanoTime() + patience.toNanos();
@@ -126,6 +138,9 @@ final class LeaderConnection {
     boolean mayHaveActed = false;
     int turn = coordinators.indexOf(target);
     for (int attempt = 1; ; attempt++) {
+      if (withdrawn.getAsBoolean()) {
+        throw new UnreachableException("The request was withdrawn before a leader answered it.");
+      }
       String hint = null;
       disowning.remove(target);
       try {

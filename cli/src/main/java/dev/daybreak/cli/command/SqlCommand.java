@@ -1,5 +1,6 @@
 package dev.daybreak.cli.command;
 
+import dev.daybreak.api.Cancellation;
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.JobStatus;
 import dev.daybreak.api.Rows;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -43,6 +45,7 @@ public final class SqlCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     Client client = cluster.connect();
+    String key = UUID.randomUUID().toString();
     var submission =
         new Submission(
             sql,
@@ -52,12 +55,12 @@ public final class SqlCommand implements Callable<Integer> {
             false,
             team,
             "sql",
-            null,
+            key,
             null,
             List.of(),
             null,
             query.dialect());
-    JobStatus job = follow(client, client.submit(submission).id());
+    JobStatus job = run(client, submission, key);
     if (job.state() != JobState.SUCCEEDED) {
       return Exit.of(job.state());
     }
@@ -80,23 +83,26 @@ public final class SqlCommand implements Callable<Integer> {
   }
 
   /** Nobody is left to read the rows of a command that is interrupted, so that cancels its job. */
-  private JobStatus follow(Client client, String id) {
-    Thread cancel = Thread.ofPlatform().unstarted(() -> cancel(id));
+  private JobStatus run(Client client, Submission submission, String key) {
+    Thread cancel = Thread.ofPlatform().unstarted(() -> cancel(key));
     Runtime.getRuntime().addShutdownHook(cancel);
-    JobStatus ended = WaitCommand.follow(client, id);
     try {
-      Runtime.getRuntime().removeShutdownHook(cancel);
-    } catch (IllegalStateException _) {
-      // The hook is running.
+      return WaitCommand.follow(client, client.submit(submission).id());
+    } finally {
+      try {
+        Runtime.getRuntime().removeShutdownHook(cancel);
+      } catch (IllegalStateException _) {
+        // The hook is running.
+      }
     }
-    return ended;
   }
 
-  private void cancel(String id) {
+  private void cancel(String key) {
     try {
-      var _ = ClusterFile.connect(cluster.file(), Duration.ZERO).cancel(id);
+      var _ =
+          ClusterFile.connect(cluster.file(), Duration.ZERO).cancel(new Cancellation(key, team));
     } catch (UnreachableException | RefusedException e) {
-      Terminal.note("%s was not cancelled. %s".formatted(id, e.getMessage()));
+      Terminal.note("The job with the key %s was not cancelled. %s".formatted(key, e.getMessage()));
     }
   }
 

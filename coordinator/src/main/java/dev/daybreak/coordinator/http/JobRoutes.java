@@ -3,6 +3,7 @@ package dev.daybreak.coordinator.http;
 import static dev.daybreak.coordinator.http.Route.Access.TOKEN;
 
 import dev.daybreak.api.Api;
+import dev.daybreak.api.Cancellation;
 import dev.daybreak.api.Comparison;
 import dev.daybreak.api.Explanation;
 import dev.daybreak.api.JobDetail;
@@ -21,6 +22,7 @@ import dev.daybreak.coordinator.log.Action;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.log.Verdict;
+import dev.daybreak.coordinator.submit.CancelledKeys;
 import dev.daybreak.coordinator.submit.Submitter;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
@@ -81,7 +83,11 @@ final class JobRoutes {
             .by(this::detail),
         Route.of("POST", Api.JOB_CANCEL, TOKEN, "Cancels a job, unless it is already committing")
             .gives(JobStatus.class)
-            .by(this::cancel),
+            .by(request -> cancel(request, request.variable("id"))),
+        Route.of("POST", Api.CANCEL, TOKEN, "Cancels a key's job, even one that has yet to arrive")
+            .takes(Cancellation.class)
+            .gives(JobList.class)
+            .by(this::cancelKey),
         Route.of("POST", Api.JOB_COMPARE, TOKEN, "Says whether a job can stand in for a submission")
             .takes(Submission.class)
             .gives(Comparison.class)
@@ -192,8 +198,15 @@ final class JobRoutes {
     return request.query("since", Instant::parse, "an ISO 8601 time");
   }
 
-  private JobStatus cancel(Request request) {
-    String id = request.variable("id");
+  private JobList cancelKey(Request request) {
+    Cancellation asked = request.body(Cancellation.class);
+    String team = request.team(asked.team());
+    CancelledKeys.add(supervisor.leadership(), request.sender(), team, asked.key());
+    Optional<String> job = read(reports -> reports.log().withKey(team, asked.key()));
+    return new JobList(job.map(id -> cancel(request, id)).stream().toList(), null);
+  }
+
+  private JobStatus cancel(Request request, String id) {
     String team = request.team(read(reports -> job(reports, id).team()));
     String by = request.caller().team() == null ? "an operator" : "team " + team;
     if (supervisor.leadership().cancel(id, "Cancelled by " + by + ".", request.sender().token())

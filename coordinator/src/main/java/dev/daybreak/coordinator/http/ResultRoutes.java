@@ -9,6 +9,7 @@ import dev.daybreak.api.JobState;
 import dev.daybreak.api.JobStatus;
 import dev.daybreak.api.Outcome;
 import dev.daybreak.api.Rows;
+import dev.daybreak.api.SessionMerge;
 import dev.daybreak.coordinator.leader.Reports;
 import dev.daybreak.coordinator.leader.ScriptReports;
 import dev.daybreak.coordinator.log.Action;
@@ -61,6 +62,10 @@ final class ResultRoutes {
             .query("wait_ms")
             .gives(Outcome.class)
             .by(request -> outcome(request, request.variable("id"))),
+        Route.of("POST", Api.SESSION_MERGE, TOKEN, "Merges the sessions of concurrent statements")
+            .takes(SessionMerge.class)
+            .gives(Outcome.class)
+            .by(this::merge),
         Route.of("GET", Api.JOB_ROWS, TOKEN, "Gives a page of a job's result")
             .query("from")
             .gives(Rows.class)
@@ -69,6 +74,11 @@ final class ResultRoutes {
             .query("from")
             .gives(Rows.Piece.class)
             .by(request -> page(request, results::piece)));
+  }
+
+  private Outcome merge(Request request) {
+    SessionMerge asked = request.body(SessionMerge.class);
+    return new Outcome(null, sessions.merge(request.team(asked.team()), asked), null);
   }
 
   private Route.Raw execute(Request request) {
@@ -81,7 +91,7 @@ final class ResultRoutes {
   private Route.Raw outcome(Request request, String id) {
     JobStatus status = jobs.statusAfterWait(request, id);
     var _ = request.team(status.team());
-    if (status.state() != JobState.SUCCEEDED) {
+    if (!status.state().ended()) {
       return Route.Raw.json(200, new Outcome(status, null, null));
     }
     record Left(@Nullable Blob session, Action.@Nullable ReturnRows result) {}
@@ -96,7 +106,7 @@ final class ResultRoutes {
               }
               return new Left(
                   job.cursor() instanceof Cursor cursor ? cursor.session() : null,
-                  resultOf(job, reports));
+                  status.state() == JobState.SUCCEEDED ? resultOf(job, reports) : null);
             });
     return bounded(
         request,

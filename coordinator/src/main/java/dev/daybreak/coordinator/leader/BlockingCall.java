@@ -237,7 +237,12 @@ public sealed interface BlockingCall {
       implements OfScript {}
 
   /** The statements before this one have only changed the session, and this one cannot be run. */
-  record Unbound(int statement, Failed cause) implements OfScript {}
+  record Unbound(int statement, Failed cause, @Nullable Blob session) implements OfScript {
+    /** With the session as it was logged last. */
+    Unbound(int statement, Failed cause) {
+      this(statement, cause, null);
+    }
+  }
 
   /** No table shows a statement from that one on. */
   record NoneForgotten() implements OfScript {}

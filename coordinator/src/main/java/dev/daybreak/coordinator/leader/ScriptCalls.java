@@ -151,14 +151,14 @@ public final class ScriptCalls {
         job.team(),
         () -> {
           Next next = afterAssignment(call, job, statements, before);
+          Blob session = next.session().equals(before) ? null : pack(next.session());
           if (next.failure() instanceof JobException failure) {
             BlockingCall.Failed cause = judge.apply(failure);
             return cause.code().fault() == ErrorCode.Fault.ENVIRONMENT
                 ? cause
-                : new BlockingCall.Unbound(next.statement(), cause);
+                : new BlockingCall.Unbound(next.statement(), cause, session);
           }
-          return turnOf(
-              call, next, statements, next.session().equals(before) ? null : pack(next.session()));
+          return turnOf(call, next, statements, session);
         });
   }
 

@@ -243,8 +243,8 @@ final class ScriptRun extends JobRun {
             new Turn(next.statement(), jobs, next.assignment(), next.intent(), leader.now().wall());
         propose(turned(next.session(), turn), next.jobs(), granted);
       }
-      case BlockingCall.Unbound(int statement, BlockingCall.Failed cause) ->
-          failAt(statement, cause.code(), cause.message());
+      case BlockingCall.Unbound(int statement, BlockingCall.Failed cause, var session) ->
+          failAt(statement, session, cause.code(), cause.message());
       case BlockingCall.Failed cause when cause.code().fault() != ErrorCode.Fault.ENVIRONMENT ->
           failAt(bind.statement(), cause.code(), cause.message());
       case BlockingCall.Failed cause when !cancelled() -> calls.retry(bind, cause);
@@ -263,11 +263,17 @@ final class ScriptRun extends JobRun {
   }
 
   private void failAt(int statement, ErrorCode code, @Nullable String cause) {
+    failAt(statement, null, code, cause);
+  }
+
+  /** The session is the one that the statement found, or null if that is logged already. */
+  private void failAt(
+      int statement, @Nullable Blob session, ErrorCode code, @Nullable String cause) {
     JobState state = code == ErrorCode.CANCELLED ? JobState.CANCELLED : JobState.FAILED;
     int at = Math.min(statement, statements - 1);
     end(
         at,
-        null,
+        session,
         state,
         code,
         isAdmitted()

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -329,6 +330,11 @@ public final class JobLog {
 
   public @Nullable LoggedJob find(String id) {
     return jobs.get(id);
+  }
+
+  /** The id of the job that a team has submitted under a key. */
+  public Optional<String> withKey(String team, String key) {
+    return Optional.ofNullable(byKey.get(new Key(team, key)));
   }
 
   /** A job that is known to be here. */

@@ -100,13 +100,17 @@ record ScriptIntake(SqlScripts scripts, BlockingCalls calls, Sessions sessions) 
       SessionState session,
       Terms terms) {
     ScriptCalls.Next next = calls.scripts().advance(job, statements, 0, session);
+    boolean changed = !next.session().equals(session);
     if (next.failure() instanceof JobException failure) {
+      if (changed && terms.takesAnswer()) {
+        // A refusal cannot return what the statements before have set. A failed script does.
+        return Optional.empty();
+      }
       throw failure;
     }
     if (next.statement() < statements.size() - 1) {
       return Optional.empty();
     }
-    boolean changed = !next.session().equals(session);
     OutputFormat format = ScriptCalls.formatOf(job.submission());
     Bound work = next.work();
     Query query =

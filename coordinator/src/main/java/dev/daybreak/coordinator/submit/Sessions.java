@@ -3,10 +3,13 @@ package dev.daybreak.coordinator.submit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.daybreak.api.SessionMerge;
+import dev.daybreak.coordinator.leader.ScriptCalls;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.script.SessionChanges;
 import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.function.UnaryOperator;
@@ -23,6 +26,18 @@ public record Sessions(UnaryOperator<String> derive) {
     return proofOf(team, session.digest())
         + "."
         + Base64.getEncoder().encodeToString(requireNonNull(session.bytes()));
+  }
+
+  public String merge(String team, SessionMerge asked) {
+    Requests.require(
+        asked.after() != null && asked.current() != null,
+        "The request needs 'after' and 'current'.");
+    var changes =
+        new SessionChanges(
+            ScriptCalls.unpack(open(team, asked.before())),
+            ScriptCalls.unpack(open(team, asked.after())));
+    return seal(
+        team, ScriptCalls.pack(changes.applyTo(ScriptCalls.unpack(open(team, asked.current())))));
   }
 
   /** Null for a new session. */

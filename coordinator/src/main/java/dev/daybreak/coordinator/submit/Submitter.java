@@ -143,7 +143,13 @@ public final class Submitter {
   private Taken take(Leadership leader, Asked asked) {
     Precondition isNew =
         (log, _) -> log.repeatOf(asked.team(), asked.request().key(), asked.fingerprint());
-    Precondition isOpen = asked.caller().token().and(isNew).and(asked.caller().notRefused());
+    Precondition isOpen =
+        asked
+            .caller()
+            .token()
+            .and(isNew)
+            .and(CancelledKeys.lack(asked.team(), asked.request().key()))
+            .and(asked.caller().notRefused());
     while (true) {
       // An earlier verdict goes through the log too: it may not be witnessed yet.
       Taken taken =
