@@ -13,7 +13,6 @@ import dev.daybreak.sql.syntax.RowChange;
 import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.Statement;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Follows a session through a script that has not run, as far as the text alone tells. */
@@ -51,10 +50,19 @@ final class Foresight {
           case Expression.Numeral number when number.isInteger() -> number.written();
           case Name name -> Variables.textOf(session, Names.fold(name.toString())).orElse(UNKNOWN);
           case Invocation call when call.name().equals("||") || call.name().equals("concat") ->
-              call.args().stream().map(part -> textOf(part, session)).collect(Collectors.joining());
+              joined(call.args(), session);
           default -> UNKNOWN;
         };
     return text.length() > MAX_NAME_CHARS ? UNKNOWN : text;
+  }
+
+  /** Stops once the text is too long for a name. */
+  private static String joined(List<Expression> parts, SessionState session) {
+    var text = new StringBuilder();
+    for (int i = 0; i < parts.size() && text.length() <= MAX_NAME_CHARS; i++) {
+      text.append(textOf(parts.get(i), session));
+    }
+    return text.toString();
   }
 
   /** What a statement does to a name. */

@@ -3,6 +3,8 @@ package dev.daybreak.script;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.sql.syntax.StatementText;
@@ -29,6 +31,9 @@ public record SessionState(
     Map<String, Literal> variables) {
   public static final SessionState INITIAL =
       new SessionState(Map.of(), "default", List.of(), Map.of());
+
+  /** The leader holds a session uncompressed, for each script that it is binding. */
+  private static final int MAX_CHARACTERS = 16_000_000;
 
   /** Views and functions may have the same names. */
   public enum Kind {
@@ -67,10 +72,11 @@ public record SessionState(
   public SessionState with(Definition definition) {
     List<Definition> others = without(definition.kind, definition.name).definitions;
     return new SessionState(
-        settings,
-        namespace,
-        Stream.concat(others.stream(), Stream.of(definition)).toList(),
-        variables);
+            settings,
+            namespace,
+            Stream.concat(others.stream(), Stream.of(definition)).toList(),
+            variables)
+        .grownFrom(this);
   }
 
   public SessionState without(Kind kind, String name) {
@@ -85,7 +91,8 @@ public record SessionState(
 
   /** A null value removes the setting. */
   public SessionState withSetting(String name, @Nullable String value) {
-    return new SessionState(changed(settings, name, value), namespace, definitions, variables);
+    return new SessionState(changed(settings, name, value), namespace, definitions, variables)
+        .grownFrom(this);
   }
 
   public SessionState withoutSettings() {
@@ -95,7 +102,35 @@ public record SessionState(
   /** A null value drops the variable. */
   public SessionState withVariable(String name, @Nullable Literal value) {
     return new SessionState(
-        settings, namespace, definitions, changed(variables, NameCase.fold(name), value));
+            settings, namespace, definitions, changed(variables, NameCase.fold(name), value))
+        .grownFrom(this);
+  }
+
+  /** Refuses growth past the limit. A larger session that 0.4.0 stored can still shrink. */
+  private SessionState grownFrom(SessionState before) {
+    long characters = characters();
+    if (characters > MAX_CHARACTERS && characters > before.characters()) {
+      throw new JobException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A session's settings, variables, views and functions can have %d characters in all. Drop some."
+              .formatted(MAX_CHARACTERS));
+    }
+    return this;
+  }
+
+  private long characters() {
+    long sum = 0;
+    for (var setting : settings.entrySet()) {
+      sum += setting.getKey().length() + setting.getValue().length();
+    }
+    for (var variable : variables.entrySet()) {
+      sum += variable.getKey().length() + Variables.lengthOf(variable.getValue());
+    }
+    for (Definition definition : definitions) {
+      sum += definition.source.sql().length();
+      sum += definition.columns.stream().mapToLong(String::length).sum();
+    }
+    return sum;
   }
 
   private static <V> Map<String, V> changed(Map<String, V> map, String key, @Nullable V value) {

@@ -48,14 +48,16 @@ public final class Variables {
     };
   }
 
+  static int lengthOf(Literal value) {
+    return switch (value) {
+      case Literal.Text text -> text.value().length();
+      case Literal.Nested nested -> nested.bytes().length();
+      case Literal.Null _, Literal.Exact _, Literal.Real _ -> 0;
+    };
+  }
+
   public static SessionState assign(SessionState session, String name, Literal value) {
-    int length =
-        switch (value) {
-          case Literal.Text text -> text.value().length();
-          case Literal.Nested nested -> nested.bytes().length();
-          case Literal.Null _, Literal.Exact _, Literal.Real _ -> 0;
-        };
-    if (length > MAX_BYTES) {
+    if (lengthOf(value) > MAX_BYTES) {
       throw tooLarge();
     }
     if (!name.equals(SEVERAL)) {

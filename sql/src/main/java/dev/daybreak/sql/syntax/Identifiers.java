@@ -41,6 +41,7 @@ public final class Identifiers {
             .append('\'')
             .append(value.replace("\\", "\\\\").replace("'", "\\'"))
             .append('\'');
+        Substitution.requireSize(filled);
         copied = token.getStopIndex() + 1;
       }
     }
