@@ -4,7 +4,6 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from datetime import date, datetime
 from decimal import Decimal
-from itertools import chain
 from typing import Any, NamedTuple
 
 VALUE_BY_TYPE: dict[str, Callable[[str], Any]] = {
@@ -29,13 +28,22 @@ class Rows:
         first = next(pages)
         self.columns = [Column(column["name"], column["type"]) for column in first["columns"]]
         self._readers = [VALUE_BY_TYPE.get(_kind(column.type), str) for column in self.columns]
-        self._texts = chain.from_iterable(page["rows"] for page in chain([first], pages))
+        self._pages = pages
+        self._page = first
+        self._texts = iter(first["rows"])
 
     def __iter__(self) -> Iterator[tuple[Any, ...]]:
         return self
 
     def __next__(self) -> tuple[Any, ...]:
-        row = zip(self._readers, next(self._texts), strict=True)
+        # Invariant: only the last page ends the rows. A failed fetch also exhausts the iterator of pages.
+        while (texts := next(self._texts, None)) is None:
+            if self._page.get("next") is None:
+                raise StopIteration
+            if (page := next(self._pages, None)) is None:
+                raise RuntimeError("The result has more rows, but a fetch has failed. Read it again with Client.rows.")
+            self._page, self._texts = page, iter(page["rows"])
+        row = zip(self._readers, texts, strict=True)
         return tuple([None if text is None else read(text) for read, text in row])
 
 
