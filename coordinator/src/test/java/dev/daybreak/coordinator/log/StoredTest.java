@@ -241,7 +241,8 @@ class StoredTest {
   void aLaterFormatIsRefusedByName() throws IOException {
     byte[] bytes = Stored.encode(batch());
     bytes[0]++;
-    assertThatThrownBy(() -> Stored.decode(bytes, Batch.class)).hasMessageContaining("format 4");
+    String later = "format " + bytes[0];
+    assertThatThrownBy(() -> Stored.decode(bytes, Batch.class)).hasMessageContaining(later);
   }
 
   /** Version 0.3.0 reads up to format 2, and drops the fields that it does not know. */
@@ -430,6 +431,6 @@ class StoredTest {
         .isEqualTo(batch);
     byte[] saved = Files.readAllBytes(samples.resolve("snapshot"));
     assertSameButForMoments(Stored.decode(saved, Snapshot.class), log);
-    assertThat(Stored.encode(batch)[0]).isEqualTo(saved[0]);
+    assertThat(Stored.encode(batch)[0]).as("which 0.4.0 must refuse").isGreaterThan(saved[0]);
   }
 }
