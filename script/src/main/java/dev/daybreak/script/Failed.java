@@ -10,9 +10,13 @@ public final class Failed {
 
   private Failed() {}
 
-  /** One that has lost a race for its table has committed nothing, and is bound again. */
+  /**
+   * One that has lost a race for its table, or whose plan an upgrade has outdated, has committed
+   * nothing, and is bound again.
+   */
   public static boolean mayRunAgain(ErrorCode code, int attempts) {
-    return code == ErrorCode.WRITE_CONFLICT && attempts < MAX_ATTEMPTS;
+    return (code == ErrorCode.WRITE_CONFLICT || code == ErrorCode.NODE_FAILED)
+        && attempts < MAX_ATTEMPTS;
   }
 
   /** An insert into several tables is not run again once one of them has its rows. */

@@ -33,8 +33,17 @@ import org.jspecify.annotations.Nullable;
 public sealed interface BlockingCall {
   String job();
 
-  /** Pins a job's input and plans its query, within the grants if it has any. */
-  record Pin(String job, Submission submission, Instant at, @Nullable Grants grants)
+  /**
+   * Pins a job's input and plans its query, within the grants if it has any.
+   *
+   * @param earlier the query that another version made, whose input it keeps
+   */
+  record Pin(
+      String job,
+      Submission submission,
+      Instant at,
+      @Nullable Grants grants,
+      @Nullable Blob earlier)
       implements BlockingCall {}
 
   /** Reads a job's logged plan. */

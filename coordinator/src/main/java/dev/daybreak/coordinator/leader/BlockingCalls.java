@@ -198,6 +198,11 @@ public final class BlockingCalls {
 
   /** Pins a job's tables and plans its query, if this node has the disks that they lie on. */
   public Query compile(Submission job, Instant at, @Nullable Grants grants) {
+    return compile(job, at, grants, null);
+  }
+
+  private Query compile(
+      Submission job, Instant at, @Nullable Grants grants, @Nullable Query earlier) {
     List<String> tables = job.tables().values().stream().map(TableDefinition::path).toList();
     Query query =
         onDisk(
@@ -206,14 +211,17 @@ public final class BlockingCalls {
                 disks.reading(
                     tables,
                     grants,
-                    () -> plans.unlogged().planning(() -> plan(job, at, grants), List::of)));
+                    () ->
+                        plans.unlogged().planning(() -> plan(job, at, grants, earlier), List::of)));
     disks.requireMounted(job.tables(), query.tables());
-    return query;
+    return earlier == null ? query : Replanned.inPlaceOf(earlier, query);
   }
 
-  private Query plan(Submission job, Instant at, @Nullable Grants grants) {
+  private Query plan(Submission job, Instant at, @Nullable Grants grants, @Nullable Query earlier) {
     try {
-      return planning.compile(job, at, grants);
+      return earlier == null
+          ? planning.compile(job, at, grants)
+          : planning.compile(job, at, grants, earlier);
     } catch (JobException e) {
       var environment =
           new Environment(at, ZoneOffset.UTC, job.parameters(), Language.named(job.dialect()));
@@ -235,7 +243,9 @@ public final class BlockingCalls {
     return HeapBudget.OF_PROCESS.keeping(
         requireNonNull(job.team()),
         () -> {
-          Query query = compile(job, pin.at(), pin.grants());
+          Query earlier =
+              pin.earlier() instanceof Blob blob ? plans.read(pin.job(), blob, Query.class) : null;
+          Query query = compile(job, pin.at(), pin.grants(), earlier);
           return new BlockingCall.Pinned(
               plans.keep(pin.job(), query), InputDigest.of(job, job.output(), query));
         });

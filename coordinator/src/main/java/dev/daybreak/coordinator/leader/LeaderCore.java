@@ -489,7 +489,7 @@ public final class LeaderCore {
     if (call instanceof BlockingCall.Pin pin && pin.grants() != null) {
       // This may be a later try, and a grant may have been revoked since the first.
       Grants grants = log.settings().grantsOf(log.get(pin.job()).team());
-      current = new BlockingCall.Pin(pin.job(), pin.submission(), pin.at(), grants);
+      current = new BlockingCall.Pin(pin.job(), pin.submission(), pin.at(), grants, pin.earlier());
     }
     effects.add(new Effect.Run(current));
   }

@@ -23,6 +23,11 @@ public interface Planning {
    */
   Query compile(Submission submission, Instant at, @Nullable Grants grants);
 
+  /** The same for a job that another version has planned, as far as can be on the same input. */
+  default Query compile(Submission submission, Instant at, @Nullable Grants grants, Query earlier) {
+    return compile(submission, at, grants);
+  }
+
   /** Lists tables for a statement of a script, within the grants if there are any. */
   default Map<String, PinnedTable> pin(
       String team, Map<String, TableDefinition> tables, @Nullable Grants grants) {

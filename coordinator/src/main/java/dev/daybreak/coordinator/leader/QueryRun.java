@@ -84,18 +84,18 @@ final class QueryRun extends JobRun implements Commit.Context {
 
   private void work(LoggedJob job) {
     Blob query = job.query();
-    if (query == null) {
-      if (phase instanceof Phase.Waiting && !awaitsLook()) {
-        phase = new Phase.Pinning();
-        calls.run(new BlockingCall.Pin(id, job.submission(), job.submitted().at(), grantsOf(job)));
-      }
+    // Invariant: no worker runs a query that another version made. Its constants, casts and types
+    // have that version's meanings, and the kernels this one's.
+    if (query == null || (query.outdated() && !job.upload().publishable())) {
+      pin(job);
       return;
     }
-    if (!leader.holdPlan(this, query)) {
+    if (!query.outdated() && !leader.holdPlan(this, query)) {
       return;
     }
     boolean witnessed = commit.uploadStands(leader.witnessed());
     switch (phase) {
+      case Phase.Waiting _ when query.outdated() -> {}
       case Phase.Waiting _, Phase.Pinning _ -> {
         phase = new Phase.Loading();
         calls.run(new BlockingCall.Load(id, query, job.steps()));
@@ -111,6 +111,24 @@ final class QueryRun extends JobRun implements Commit.Context {
       // Otherwise nothing needs the upload yet, and the witness catches up in its own time.
       leader.awaitWitness(this);
     }
+  }
+
+  private void pin(LoggedJob job) {
+    if (!(phase instanceof Phase.Waiting) || awaitsLook()) {
+      return;
+    }
+    if (job.query() != null && (job.parent() != null || job.submitted().result() != null)) {
+      // Its SQL means nothing without its session. A script has that, and binds it again.
+      end(
+          JobState.FAILED,
+          ErrorCode.NODE_FAILED,
+          "The pool was upgraded before this statement ended. It has had no effect, and can be run again.");
+      return;
+    }
+    phase = new Phase.Pinning();
+    calls.run(
+        new BlockingCall.Pin(
+            id, job.submission(), job.submitted().at(), grantsOf(job), job.query()));
   }
 
   /** Only a running job has steps and stages to hear of. */

@@ -18,7 +18,6 @@ import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.plan.stage.Step;
 import dev.daybreak.plan.stage.TableUse;
 import dev.daybreak.plan.table.PinnedFile;
-import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.scheduler.Event;
 import java.util.ArrayList;
@@ -114,20 +113,13 @@ final class Staging {
   Staging(String job, Blob queryBlob, BlockingCall.Loaded loaded) {
     loaded.query().tables().forEach((name, table) -> tableBytes.put(name, table.sumOfSizes()));
     this.job = job;
-    this.query = queryBlob.plainBytes() == 0 ? ofFirstVersion(loaded.query()) : loaded.query();
+    this.query = loaded.query();
     this.plan = loaded.plan();
     this.digest = queryBlob.digest();
     loaded.steps().forEach(this::add);
     started = !loaded.steps().isEmpty();
     inherited = new TreeMap<>(recorded);
     hasNews = remainder == null && layout == null;
-  }
-
-  /** A job of 0.1.0 keeps its types, so its scans must take what that version's did. */
-  private static Query ofFirstVersion(Query query) {
-    Map<String, PinnedTable> tables = new TreeMap<>(query.tables());
-    tables.replaceAll((_, table) -> table.with(table.schema().asOfFirstVersion()));
-    return new Query(query.select(), tables, query.format(), query.output());
   }
 
   /** Takes in a step that has been logged. */

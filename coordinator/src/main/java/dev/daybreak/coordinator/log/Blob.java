@@ -2,8 +2,10 @@ package dev.daybreak.coordinator.log;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.daybreak.wire.Transport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,18 +13,37 @@ import org.jspecify.annotations.Nullable;
  *
  * @param bytes null if they were too many for the log, and are in the state store instead
  * @param plainBytes the size before compression; zero if version 0.1.0 made it
+ * @param engine the protocol of the version that made it, whose meanings a plan has; null up to
+ *     0.4.0
  */
 @SuppressWarnings("ArrayRecordComponent") // The digest identifies the bytes.
 public record Blob(
-    String digest, byte @Nullable [] bytes, @JsonSetter(nulls = Nulls.AS_EMPTY) long plainBytes) {
+    String digest,
+    byte @Nullable [] bytes,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) long plainBytes,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer engine) {
+  /** One of a version up to 0.4.0. */
+  public Blob(String digest, byte @Nullable [] bytes, long plainBytes) {
+    this(digest, bytes, plainBytes, null);
+  }
+
   public static Blob of(Object value) {
     Stored.Packed packed = Stored.pack(value);
-    return new Blob(Stored.digest(packed.bytes()), packed.bytes(), packed.plainBytes());
+    return new Blob(
+        Stored.digest(packed.bytes()),
+        packed.bytes(),
+        packed.plainBytes(),
+        Transport.PROTOCOL_VERSION);
   }
 
   /** The same, with its bytes in the state store. */
   public Blob elsewhere() {
-    return new Blob(digest, null, plainBytes);
+    return new Blob(digest, null, plainBytes, engine);
+  }
+
+  /** Whether a version made it in which SQL may have meant something else. */
+  public boolean outdated() {
+    return engine == null || engine != Transport.PROTOCOL_VERSION;
   }
 
   /** The bytes that this takes in the log. */

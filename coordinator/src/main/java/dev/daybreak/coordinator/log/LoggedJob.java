@@ -11,6 +11,7 @@ import dev.daybreak.plan.ErrorCode;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -163,7 +164,7 @@ public record LoggedJob(
     }
     return switch (change) {
       case Change.Pinned pinned ->
-          query == null
+          mayTake(pinned.query())
               ? new LoggedJob(
                   number,
                   now,
@@ -202,6 +203,12 @@ public record LoggedJob(
           cursor == null ? null : with(cursor.cancelledFor(reason), startedAt, now);
       case Change.Cleaned _ -> null;
     };
+  }
+
+  /** A query is replaced only by another version's, and not while its answer is being published. */
+  private boolean mayTake(Blob other) {
+    return query == null
+        || (!Objects.equals(query.engine(), other.engine()) && !upload.publishable());
   }
 
   // Invariant: a job whose output can still appear ends only in success. Otherwise a paused

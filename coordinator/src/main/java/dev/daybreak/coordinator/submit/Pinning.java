@@ -47,6 +47,15 @@ final class Pinning {
 
   Map<String, PinnedTable> pin(
       String team, Map<String, TableDefinition> wanted, @Nullable Grants grants) {
+    return pin(team, wanted, grants, Map.of());
+  }
+
+  /** The same, where those that were pinned before keep their files. */
+  Map<String, PinnedTable> pin(
+      String team,
+      Map<String, TableDefinition> wanted,
+      @Nullable Grants grants,
+      Map<String, PinnedTable> earlier) {
     Turns own =
         byTeam.computeIfAbsent(
             team,
@@ -59,14 +68,22 @@ final class Pinning {
     HeapBudget.Share room = HeapBudget.current();
     wanted.forEach(
         (name, table) ->
-            pinning.put(name, Async.start(() -> pin(table, grants, own, files, new Held(room)))));
+            pinning.put(
+                name,
+                Async.start(
+                    () -> pin(table, earlier.get(name), grants, own, files, new Held(room)))));
     Map<String, PinnedTable> pinned = new TreeMap<>();
     pinning.forEach((name, table) -> pinned.put(name, Async.join(table)));
     return pinned;
   }
 
   private PinnedTable pin(
-      TableDefinition table, @Nullable Grants grants, Turns own, AtomicLong files, Held held) {
+      TableDefinition table,
+      @Nullable PinnedTable earlier,
+      @Nullable Grants grants,
+      Turns own,
+      AtomicLong files,
+      Held held) {
     try {
       held.exchange(own.shortListings());
       PinnedTable pinned =
@@ -75,6 +92,7 @@ final class Pinning {
               () ->
                   tables.pin(
                       table.toSpec(SqlCompiler::type),
+                      earlier,
                       url -> {
                         requireRoom(files.incrementAndGet());
                         // The guard throws its own reason rather than answering no.

@@ -16,6 +16,7 @@ import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.plan.stage.Stager;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.planner.AdaptiveStager;
@@ -75,18 +76,33 @@ public final class SqlPlanning implements Planning {
   @Override
   public Query compile(Submission job, Instant at, @Nullable Grants grants) {
     String team = requireNonNull(job.team());
-    return HeapBudget.OF_PROCESS.keeping(team, () -> compile(team, job, at, grants));
+    return HeapBudget.OF_PROCESS.keeping(team, () -> compile(team, job, at, grants, null));
   }
 
-  private Query compile(String team, Submission job, Instant at, @Nullable Grants grants) {
+  @Override
+  public Query compile(Submission job, Instant at, @Nullable Grants grants, Query earlier) {
+    String team = requireNonNull(job.team());
+    return HeapBudget.OF_PROCESS.keeping(team, () -> compile(team, job, at, grants, earlier));
+  }
+
+  private Query compile(
+      String team, Submission job, Instant at, @Nullable Grants grants, @Nullable Query earlier) {
     HeapBudget.Share room = HeapBudget.current();
     TableWrite write = TableWrite.of(job.output(), job.overwrite(), job.write());
-    var table = Async.start(() -> HeapBudget.within(room, () -> look(job.output(), write, grants)));
+    // A table that has appeared since the earlier plan is for the commit to judge.
+    boolean wasAbsent =
+        earlier != null && earlier.output() instanceof TableOutput output && output.base() == null;
+    var table =
+        Async.start(
+            () ->
+                HeapBudget.within(
+                    room, () -> look(job.output(), wasAbsent ? null : write, grants)));
     if (job.tables().values().stream().anyMatch(input -> IcebergUrl.is(input.path()))) {
       // It may read the table that it replaces, which must then be looked at first.
       var _ = Async.join(table);
     }
-    Map<String, PinnedTable> pinned = pinning.pin(team, job.tables(), grants);
+    Map<String, PinnedTable> pinned =
+        pinning.pin(team, job.tables(), grants, earlier == null ? Map.of() : earlier.tables());
     var target =
         new QueryTarget(OutputFormat.of(job.output()), write, Async.join(table).orElse(null));
     var environment =

@@ -9,9 +9,6 @@ import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.log.Snapshot;
-import dev.daybreak.coordinator.log.Stored;
-import dev.daybreak.plan.Query;
-import dev.daybreak.plan.stage.PoolShape;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableOutput;
@@ -22,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -156,18 +154,36 @@ class UpgradeTest {
     assertSucceeded(world, false);
   }
 
-  @Test
-  void onlyAQueryOfTheFirstVersionHasItsTablesMarked() throws IOException {
-    byte[] saved = Files.readAllBytes(Path.of("src/test/resources/stored-v1/plans/filter/query"));
-    var loaded = new BlockingCall.Loaded(Stored.decode(saved, Query.class), "", List.of());
-    for (long plainBytes : List.of(0L, 1L)) {
-      var plan = new Staging(JOB, new Blob("", saved, plainBytes), loaded);
-      Query staged = plan.advance("a", new PoolShape(1, 1, 1), List::of, List.of()).query();
-      Query sent = Blob.of(staged).decode(Query.class);
-      assertThat(sent.tables().values())
-          .isNotEmpty()
-          .allMatch(table -> table.schema().ofFirstVersion() == (plainBytes == 0));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noStageIsPlannedFromAnotherVersionsQuery(boolean table) {
+    int replanned = 0;
+    for (int moves = 0; ; moves++) {
+      World world = start(table);
+      world.run(moves);
+      LoggedJob before = world.logged(JOB);
+      if (before.ending() != null) {
+        break;
+      }
+      List<Blob> earlier = new ArrayList<>();
+      world.upgrade();
+      world.hangs =
+          call -> {
+            if (call instanceof BlockingCall.Pin pin && pin.earlier() != null) {
+              earlier.add(pin.earlier());
+            }
+            assertThat(call instanceof BlockingCall.Load load && load.query().outdated()).isFalse();
+            return false;
+          };
+      world.settle();
+
+      assertSucceeded(world, table);
+      if (before.query() != null && !before.upload().publishable()) {
+        assertThat(earlier).containsOnly(before.query());
+        replanned++;
+      }
     }
+    assertThat(replanned).isGreaterThan(5);
   }
 
   private void assertSucceeded(World world, boolean table) {

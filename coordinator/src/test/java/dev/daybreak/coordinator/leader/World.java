@@ -204,6 +204,10 @@ final class World {
   }
 
   private static Change outdated(Change change) {
+    if (change instanceof Change.Pinned(String job, Blob query, var input)) {
+      return new Change.Pinned(
+          job, new Blob(query.digest(), query.bytes(), query.plainBytes()), input);
+    }
     if (!(change instanceof Change.Stepped stepped)) {
       return change;
     }

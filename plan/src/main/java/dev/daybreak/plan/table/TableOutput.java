@@ -84,6 +84,12 @@ public record TableOutput(
         mode, base, columns, partition, others, derived, edit, reads, hashedNames);
   }
 
+  /** The same files, committed on what another plan of the job saw of the table. */
+  public TableOutput basedAs(TableOutput other) {
+    return new TableOutput(
+        mode, other.base, columns, partition, keys, derived, edit, other.reads, hashedNames);
+  }
+
   /** Another writer may have come between the look at the table and the pinning of these. */
   public TableOutput having(Collection<PinnedTable> inputs) {
     List<TableRead> others = new ArrayList<>();

@@ -123,18 +123,28 @@ public final class Tables {
 
   /** As {@link #pin(TableSpec)}, but reads nothing unless every URL is allowed. */
   public PinnedTable pin(TableSpec spec, Predicate<String> allowed) {
-    return pin(spec, allowed, _ -> {}, () -> {});
+    return pin(spec, null, allowed, _ -> {}, () -> {});
   }
 
-  /** The same. Before it holds over {@link #SHORT_LISTING_FILES} names, it runs a wait for room. */
+  /**
+   * The same. Before it holds over {@link #SHORT_LISTING_FILES} names, it runs a wait for room.
+   *
+   * @param earlier another version's pin of the table, whose files are kept
+   */
   public PinnedTable pin(
       TableSpec spec,
+      @Nullable PinnedTable earlier,
       Predicate<String> allowed,
       Consumer<PinnedFile> beforeReading,
       Runnable beforeLongListing) {
     if (IcebergUrl.is(spec.url())) {
-      return snapshots.pin(
-          store, catalog, spec, url -> Listing.check(allowed, url), beforeLongListing);
+      PinnedTable now =
+          snapshots.pin(
+              store, catalog, spec, url -> Listing.check(allowed, url), beforeLongListing);
+      // A pin that names its snapshot has all its files, and its columns are not inferred.
+      return earlier != null && earlier.read() != null && !earlier.read().equals(now.read())
+          ? earlier
+          : now;
     }
     var hasTurn = new AtomicBoolean();
     Runnable awaitTurn =
@@ -143,14 +153,15 @@ public final class Tables {
             beforeLongListing.run();
           }
         };
-    Listing listing;
+    Listing found;
     try {
-      listing =
+      found =
           Listing.of(
               store, new TableLogs(store, looks, spec.format() != null), spec, allowed, awaitTurn);
     } catch (StoreException e) {
       throw e.asJobException();
     }
+    Listing listing = earlier == null ? found : new Listing(found.root(), earlier.files());
     listing.files().forEach(Tables::requireSpellable);
     listing.files().forEach(beforeReading);
     if (listing.files().isEmpty() && spec.columns().isEmpty()) {

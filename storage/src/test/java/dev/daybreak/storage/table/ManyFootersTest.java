@@ -149,6 +149,6 @@ class ManyFootersTest {
 
   private PinnedTable pin(TableSpec spec, long littleBytes) {
     return new Tables(store, Catalog.NONE, fetcher, 0, littleBytes)
-        .pin(spec, _ -> true, _ -> {}, turns::incrementAndGet);
+        .pin(spec, null, _ -> true, _ -> {}, turns::incrementAndGet);
   }
 }
