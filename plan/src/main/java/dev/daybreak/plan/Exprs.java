@@ -14,6 +14,20 @@ public final class Exprs {
 
   private Exprs() {}
 
+  /**
+   * An untyped null as a null of this type. It is still computed, since it may be a check that
+   * fails.
+   */
+  public static Expr typedNull(Expr untyped, Type type) {
+    Literal none = new Literal.Null(type);
+    if (symbols(untyped).isEmpty() && !calls(untyped, Function.ERROR)) {
+      return none;
+    }
+    return untyped.type().equals(type)
+        ? untyped
+        : Call.of(Function.CASE, type, test(Function.IS_NULL, untyped), none, none);
+  }
+
   public static Set<Symbol> symbols(Expr expr) {
     return symbols(List.of(expr));
   }

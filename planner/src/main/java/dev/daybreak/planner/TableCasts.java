@@ -80,7 +80,7 @@ final class TableCasts {
   static Expr cast(Expr value, String column, Type type) {
     Type own = value.type();
     if (own.equals(type) || own.equals(Type.UNTYPED)) {
-      return own.equals(type) ? value : new Literal.Null(type);
+      return own.equals(type) ? value : Exprs.typedNull(value, type);
     }
     return switch (type.kind()) {
       case ARRAY -> NestedExprs.transform(value, item -> cast(item, column, type.element()));

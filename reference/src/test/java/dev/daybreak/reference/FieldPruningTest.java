@@ -42,7 +42,9 @@ SELECT o.notes['k'].b FROM t ORDER BY o.id | id:int,items:void,notes:map<string,
 SELECT pos, i.qty FROM t LATERAL VIEW OUTER posexplode(o.items) e AS pos, i | id:void,items:array<struct<sku:void,qty:int>>,notes:void
 SELECT filter(o.items, i -> i.qty > 1)[0].sku FROM t | id:void,items:array<struct<sku:string,qty:int>>,notes:void
 SELECT array_distinct(o.items).qty FROM t | id:void,items:array<struct<sku:string,qty:int>>,notes:void
-SELECT o.id FROM (SELECT DISTINCT o FROM t) | id:int,items:array<struct<sku:string,qty:int>>,notes:map<string,struct<a:int,b:int>>
+SELECT o.id FROM (SELECT o FROM t LIMIT 1) | id:int,items:array<struct<sku:string,qty:int>>,notes:map<string,struct<a:int,b:int>>
+          SELECT o.id, row_number() OVER (ORDER BY o.id) FROM t | id:int,items:array<struct<sku:string,qty:int>>,notes:map<string,struct<a:int,b:int>>
+          SELECT o.id FROM (SELECT DISTINCT o FROM t) | id:int,items:array<struct<sku:string,qty:int>>,notes:map<string,struct<a:int,b:int>>
 """)
   void readsOnlyWhatCouldShow(String sql, String fields) {
     assertReads(Language.SPARK, sql, fields);

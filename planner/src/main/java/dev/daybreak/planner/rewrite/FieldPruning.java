@@ -6,7 +6,6 @@ import dev.daybreak.plan.Lambdas;
 import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
-import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import java.util.HashMap;
@@ -21,6 +20,9 @@ import java.util.stream.IntStream;
  *
  * <p>Fields keep their positions, so no other operator changes. What is needed of a value is
  * written as such a type.
+ *
+ * <p>Invariant: the answer is the same if a scan gives more fields, as a shared exchange does. So
+ * an operator that breaks ties on its columns needs them whole.
  */
 public final class FieldPruning {
   private final Map<Symbol, Type> needs = new HashMap<>();
@@ -51,12 +53,6 @@ public final class FieldPruning {
       case Node.Union n -> n.inputs().forEach(input -> pass(n.outputs(), input.outputs()));
       case Node.Unnest n -> needElements(n.text(), needOf(n.part()));
       case Node.Join n -> needWhole(Joins.conditions(n));
-      case Node.Sort n -> needKeys(List.of(), n.order());
-      case Node.TopPerGroup n -> needKeys(n.partition(), n.order());
-      case Node.Window n -> {
-        needKeys(n.partition(), n.order());
-        n.calls().forEach(call -> needWhole(call.args()));
-      }
       case Node.Let _ -> {}
       default -> Nodes.inputs(node).forEach(input -> needWhole(input.outputs()));
     }
@@ -67,10 +63,6 @@ public final class FieldPruning {
     for (int i = 0; i < outputs.size(); i++) {
       need(values.get(i), needOf(outputs.get(i)));
     }
-  }
-
-  private void needKeys(List<Symbol> partition, List<SortKey> order) {
-    needWhole(Nodes.concat(partition, order.stream().map(SortKey::symbol).toList()));
   }
 
   private void needWhole(List<? extends Expr> values) {

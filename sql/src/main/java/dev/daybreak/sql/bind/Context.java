@@ -166,7 +166,7 @@ final class Context {
    * @param ofSets whether they are the sides of a set operation, and not rows of VALUES
    */
   List<Expr> unify(List<Expr> values, boolean ofSets) {
-    if (spark && !values.stream().allMatch(Literals::isUntypedNull)) {
+    if (spark && !values.stream().allMatch(Literals::isKeywordNull)) {
       return ofSets ? unifyInTurn(values) : dialect.unify(values);
     }
     Type type = Coercion.common(values, ofSets);

@@ -19,6 +19,7 @@ import dev.daybreak.plan.table.JsonTextColumn;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.sql.scalar.Dialect;
 import dev.daybreak.sql.scalar.Literals;
+import dev.daybreak.sql.scalar.spark.SparkTypes;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Invocation;
@@ -145,7 +146,7 @@ final class FromBinder {
   private Table item(Source item, Scope scope) {
     return switch (item) {
       case Source.Named(var _, var name) ->
-          aliased(table(name, scope), name.toString(), List.of(), context);
+          aliased(inDialectsTypes(table(name, scope)), name.toString(), List.of(), context);
       case Source.Renamed(var _, var source, var alias, var columns) ->
           aliased(item(source, scope), alias.last(), columns, context);
       case Source.Join join -> bind(join, scope);
@@ -158,6 +159,28 @@ final class FromBinder {
       case Source.Derived(var _, var query) ->
           aliased(new QueryBinder(context).bind(query, scope), "", List.of(), context);
     };
+  }
+
+  /**
+   * Spark's functions know only Spark's types. A file, or a view in DuckDB's dialect, has others.
+   */
+  private Table inDialectsTypes(Table table) {
+    if (!context.spark) {
+      return table;
+    }
+    Map<Symbol, Expr> converted = new LinkedHashMap<>();
+    List<Column> columns = new ArrayList<>();
+    for (Column column : table.columns()) {
+      Expr value = SparkTypes.adopt(column.value());
+      if (value.equals(column.value())) {
+        columns.add(column);
+      } else {
+        Symbol symbol = context.ids.symbol(column.name(), value.type());
+        converted.put(symbol, value);
+        columns.add(column.with(symbol));
+      }
+    }
+    return new Table(Nodes.extend(table.node(), converted), columns, table.order());
   }
 
   private Table table(Name name, Scope scope) {
@@ -333,7 +356,7 @@ final class FromBinder {
                 switch (kind) {
                   case RIGHT -> partner.value();
                   case FULL ->
-                      Literals.isUntypedNull(column.value())
+                      Literals.isKeywordNull(column.value())
                           ? partner.value()
                           : rows.compute(
                                   List.of(

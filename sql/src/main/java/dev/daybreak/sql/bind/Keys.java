@@ -147,7 +147,7 @@ final class Keys {
 
   /** The same value, but a key that is an untyped null is one in every group. */
   Expr keepingNullUntyped(Expr value) {
-    return sets.size() > 1 && values.get(value) instanceof Expr own && Literals.isUntypedNull(own)
+    return sets.size() > 1 && values.get(value) instanceof Expr own && Literals.isKeywordNull(own)
         ? own
         : value;
   }

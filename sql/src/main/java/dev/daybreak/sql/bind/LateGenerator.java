@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 
 /**
- * A generator among the columns of a SELECT in Spark's dialect. It runs after the grouping and the
- * windows, so {@code explode(collect_set(x))} works.
+ * A generator among the columns of a SELECT in Spark's dialect. It runs after the grouping, so
+ * {@code explode(collect_set(x))} works.
  *
  * @param inputs the value of each symbol that stands for an argument
  */

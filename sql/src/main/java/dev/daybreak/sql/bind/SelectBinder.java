@@ -162,10 +162,32 @@ final class SelectBinder {
     if (groupFilter != null) {
       rows.filter(perGroup.apply(groupFilter));
     }
+    // Spark's windows see a generator's rows, unless it has to wait for a grouping or for them.
+    boolean generatesFirst =
+        !exprs.aggregation.isNeeded()
+            && exprs.calls.lateGenerators.stream()
+                .flatMap(generator -> generator.inputs().values().stream())
+                .noneMatch(exprs::usesWindow);
+    if (generatesFirst) {
+      generate(select, perGroup);
+    }
     exprs.windows.addTo(rows, List.of(), perGroup);
     if (qualify != null) {
       rows.filter(perGroup.apply(qualify));
     }
+    if (!generatesFirst) {
+      generate(select, perGroup);
+    }
+    if (!distinctKeys.isEmpty()) {
+      Windows first = new Windows(context);
+      Expr number = first.rank(distinctKeys, Nodes.concat(order, fromOrder));
+      first.addTo(rows, List.of(), perGroup);
+      rows.filter(Comparisons.equal(number, Build.bigint(1)));
+    }
+    return finish(order, perGroup, select.distinct(), tail);
+  }
+
+  private void generate(Query.Block select, UnaryOperator<Expr> perGroup) {
     for (LateGenerator generator : exprs.calls.lateGenerators) {
       if (!Collections.disjoint(
           Trees.freeSymbols(rows.node()), generator.items().node().outputs())) {
@@ -176,13 +198,6 @@ final class SelectBinder {
       generator.computeInputs(rows, perGroup);
       joinItems(generator.items());
     }
-    if (!distinctKeys.isEmpty()) {
-      Windows first = new Windows(context);
-      Expr number = first.rank(distinctKeys, Nodes.concat(order, fromOrder));
-      first.addTo(rows, List.of(), perGroup);
-      rows.filter(Comparisons.equal(number, Build.bigint(1)));
-    }
-    return finish(order, perGroup, select.distinct(), tail);
   }
 
   /** Binds the output columns, and gives the items of their UNNEST, if they have one. */
@@ -242,6 +257,7 @@ final class SelectBinder {
     Set<Symbol> ungrouped = new HashSet<>(rows.node().outputs());
     Map<Expr, Expr> values = exprs.aggregation.addTo(rows);
     fromOrder.forEach(key -> values.put(key.value(), new Literal.Null(key.value().type())));
+    fromOrder.clear();
     rows.node().outputs().forEach(ungrouped::remove);
     context.subqueries.settle(rows.node().outputs());
     return expr -> {
@@ -291,7 +307,7 @@ final class SelectBinder {
             "With SELECT DISTINCT, ORDER BY may use the output columns only.");
       }
     }
-    boolean inherits = keys.isEmpty() && !distinct && !exprs.aggregation.isNeeded();
+    boolean inherits = keys.isEmpty() && !distinct;
     List<SortKey> sortKeys = rows.computeOrder(inherits ? fromOrder : keys);
     // The output columns come first, so that a LIMIT breaks ties as the output is ordered.
     Node node =
@@ -314,9 +330,7 @@ final class SelectBinder {
                 i ->
                     Column.of(
                         outputs.columns().get(i).name(),
-                        values.get(i) instanceof Literal && Literals.isUntypedNull(values.get(i))
-                            ? Literals.NULL
-                            : symbols.get(i)))
+                        Literals.isKeywordNull(values.get(i)) ? Literals.NULL : symbols.get(i)))
             .toList();
     return new Table(node, columns, sortKeys).beside(Column.tablesBeside(outputs.columns()));
   }

@@ -66,7 +66,7 @@ final class SetOperations {
                     i ->
                         Column.of(
                             inputs.getFirst().columns().get(i).name(),
-                            columns.get(i).stream().allMatch(Literals::isUntypedNull)
+                            columns.get(i).stream().allMatch(Literals::isKeywordNull)
                                 ? Literals.NULL
                                 : outputs.get(i)))
                 .toList(),

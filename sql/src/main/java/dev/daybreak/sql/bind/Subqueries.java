@@ -95,7 +95,7 @@ final class Subqueries {
 
   Expr scalar(Table table) {
     Expr value = onlyColumn(table);
-    if (Literals.isUntypedNull(table.values().getFirst())) {
+    if (Literals.isKeywordNull(table.values().getFirst())) {
       return Literals.NULL;
     }
     if (givesOneRow(table.node()) && value instanceof Symbol symbol) {

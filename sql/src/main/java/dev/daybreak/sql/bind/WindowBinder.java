@@ -126,8 +126,8 @@ final class WindowBinder {
     }
     // A function that picks one of its values does not give a NULL a type.
     return !args.isEmpty()
-            && Literals.isUntypedNull(args.getFirst())
-            && (args.size() < 3 || Literals.isUntypedNull(args.getLast()))
+            && Literals.isKeywordNull(args.getFirst())
+            && (args.size() < 3 || Literals.isKeywordNull(args.getLast()))
         ? Literals.NULL
         : result;
   }

@@ -61,7 +61,7 @@ final class WithQuery {
                     (column, symbol) ->
                         Column.of(
                             column.name(),
-                            Literals.isUntypedNull(column.value()) ? Literals.NULL : symbol))
+                            Literals.isKeywordNull(column.value()) ? Literals.NULL : symbol))
                 .toList(),
             Streams.zip(keys.stream(), table.order().stream(), (symbol, key) -> key.on(symbol))
                 .toList())

@@ -260,7 +260,7 @@ public final class Aggregates {
             : new OrderedAggregates(name, order, filter, group).call(args);
     // A function that picks one of its values does not give a NULL a type.
     return !args.isEmpty()
-            && Literals.isUntypedNull(args.getFirst())
+            && Literals.isKeywordNull(args.getFirst())
             && result.type().equals(Literals.NULL.type())
             && !name.startsWith("bit")
         ? Literals.NULL

@@ -6,6 +6,7 @@ import dev.daybreak.engine.text.WrittenInterval;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
@@ -166,7 +167,7 @@ public final class Coercion {
   public static Expr cast(Function function, Expr value, Type type) {
     Type from = value.type();
     if (Literals.isUntypedNull(value)) {
-      return new Literal.Null(type);
+      return Exprs.typedNull(value, type);
     }
     if (from.equals(type)) {
       return value instanceof Literal ? Build.coalesce(value, value) : value;

@@ -22,6 +22,11 @@ public final class Literals {
     return expr == NULL || expr.type().equals(Type.UNTYPED);
   }
 
+  /** Whether it is an untyped null that needs no computing, unlike the result of assert_true. */
+  public static boolean isKeywordNull(Expr expr) {
+    return expr instanceof Literal && isUntypedNull(expr);
+  }
+
   /** A number that is written without an exponent. */
   public static Literal exact(BigDecimal value) {
     BigInteger digits = value.unscaledValue();

@@ -25,9 +25,7 @@ public final class Nested {
 
   /** The keyword NULL as the part of a nested value, which leaves its type open. */
   public static Expr part(Expr value) {
-    return value instanceof Literal && Literals.isUntypedNull(value)
-        ? new Literal.Null(Type.UNTYPED)
-        : value;
+    return Literals.isKeywordNull(value) ? new Literal.Null(Type.UNTYPED) : value;
   }
 
   /** The array of the items, in the type that a dialect gives them all. */

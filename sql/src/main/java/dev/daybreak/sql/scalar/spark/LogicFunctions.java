@@ -149,9 +149,7 @@ final class LogicFunctions {
     }
     if (!ansi && a.equals(Type.VARCHAR) != b.equals(Type.VARCHAR)) {
       Type other = a.equals(Type.VARCHAR) ? b : a;
-      return other.heldAsDecimal()
-          ? Type.DOUBLE
-          : other.equals(Type.UNTYPED) ? Type.VARCHAR : other;
+      return other.scale() > 0 ? Type.DOUBLE : other.equals(Type.UNTYPED) ? Type.VARCHAR : other;
     }
     Type other = a.equals(Type.BOOLEAN) ? b : a;
     return !ansi

@@ -38,13 +38,17 @@ record SparkCasts(Mode mode, SparkDialect session) {
   Expr cast(Expr value, Type to) {
     Type from = SparkTypes.of(value);
     if (from.equals(Type.UNTYPED)) {
-      // An error has no type either, but must still be raised.
-      return Exprs.calls(value, Function.ERROR)
-          ? Build.onlyIf(Build.isNull(value), new Literal.Null(to))
-          : new Literal.Null(to);
+      return Exprs.typedNull(value, to);
     }
     if (from.equals(to)) {
       return value;
+    }
+    // The rows that a statement changes keep their nanoseconds, and the kernels take microseconds.
+    if (to.nanos()) {
+      return Call.of(Function.CAST, to, cast(value, to.inMicros()));
+    }
+    if (from.nanos()) {
+      return cast(SparkTypes.adopt(value), to);
     }
     if (to.nested() && SparkTypes.holds(to, TimeArithmetic.CALENDAR::equals)) {
       throw new JobException(

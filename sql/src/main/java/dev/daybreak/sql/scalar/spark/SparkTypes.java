@@ -1,7 +1,9 @@
 package dev.daybreak.sql.scalar.spark;
 
+import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Function;
 import dev.daybreak.plan.IntervalFields;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
@@ -72,6 +74,23 @@ public final class SparkTypes {
                   .collect(Collectors.joining(",", "struct<", ">"));
       default -> type.kind().name().toLowerCase(Locale.ROOT);
     };
+  }
+
+  /** A stored value in a type that Spark has: its timestamps are cut to microseconds. */
+  public static Expr adopt(Expr value) {
+    Type type = value.type();
+    if (!holds(type, Type::nanos)) {
+      return value;
+    }
+    return type.nested()
+        ? NestedExprs.convert(value, inMicros(type), (part, _) -> adopt(part))
+        : Call.of(Function.CAST, type.inMicros(), value);
+  }
+
+  private static Type inMicros(Type type) {
+    return type.nested()
+        ? type.holding(type.children().stream().map(child -> inMicros(child.type())).toList())
+        : type.nanos() ? type.inMicros() : type;
   }
 
   /** A value's type, which is UNTYPED for the keyword NULL. */
