@@ -58,9 +58,8 @@ record TableFit(Select select, TableOutput output) {
   private static void requireEveryColumn(TargetTable table, Select select) {
     List<String> missing =
         table.columns().stream()
-            // No query can give a type that cannot be written. Those for 0.3.0 gave no nested one.
-            .filter(
-                column -> (column.type() != null && !column.type().nested()) || !column.omissible())
+            // No query can give a type that cannot be written.
+            .filter(column -> column.type() != null || !column.omissible())
             .filter(
                 column ->
                     select.names().stream().noneMatch(name -> NameCase.same(name, column.name())))

@@ -177,12 +177,19 @@ class IcebergWriteTest {
 
   @Test
   void aColumnThatCannotBeWrittenMayBeLeftOut() {
-    Types.ListType list = Types.ListType.ofOptional(3, Types.LongType.get());
-    Schema schema = new Schema(required(1, "id", Types.LongType.get()), optional(2, "tags", list));
+    Schema schema =
+        new Schema(
+            required(1, "id", Types.LongType.get()), optional(2, "tag", Types.UUIDType.get()));
     tables.create(schema, PartitionSpec.unpartitioned(), 2);
     tables.write("SELECT 1 AS id", Mode.APPEND);
     assertThat(tables.query("SELECT id FROM t")).containsExactly("1");
     assertThat(tables.liveFiles().getFirst().valueCounts()).containsOnlyKeys(1);
+  }
+
+  @Test
+  void aNestedColumnMayNotBeLeftOut() {
+    tables.write("SELECT 1 AS id, [1, 2] AS stops", Mode.CREATE);
+    assertRefused("SELECT 1 AS id", Mode.OVERWRITE, "leaves out the table's columns [stops");
   }
 
   @Test

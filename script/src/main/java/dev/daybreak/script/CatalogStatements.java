@@ -10,6 +10,7 @@ import dev.daybreak.sql.syntax.CatalogStatement;
 import dev.daybreak.sql.syntax.CatalogStatement.IfTaken;
 import dev.daybreak.sql.syntax.CatalogStatement.Kind;
 import dev.daybreak.sql.syntax.Expression.Name;
+import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.TableNames;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.CatalogLookup;
@@ -52,6 +53,30 @@ final class CatalogStatements {
           new Descriptions(binding).describe(describe.query());
       case CatalogStatement.Call call -> new Procedures(binding).bind(call);
     };
+  }
+
+  /**
+   * A table's partitions are those of its rows, so there is nothing to do. But files that were put
+   * in its folder for it to take in would be left out.
+   */
+  static Bound bind(Statement.Repair repair, Binding binding) {
+    if (!CatalogNames.isTemporary(repair.table(), binding)) {
+      Resources resources = binding.resources();
+      String name = binding.tableName(repair.table());
+      TableInfo table =
+          CatalogNames.forShowing(resources)
+              .table(name)
+              .orElseThrow(() -> CatalogNames.missing("table", name));
+      if (resources.store().folders(IcebergUrl.place(table.url())).stream()
+          .anyMatch(folder -> folder.contains("="))) {
+        throw binding
+            .text()
+            .unsupported(
+                repair,
+                "Taking in the partition folders that lie in a table's folder (move them out, name them with --table, and INSERT their rows)");
+      }
+    }
+    return new Bound.SessionChange(binding.session());
   }
 
   private Bound bound(@Nullable CatalogIntent intent) {

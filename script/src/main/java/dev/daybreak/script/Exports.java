@@ -94,8 +94,11 @@ public record Exports(Binding binding, Statement.Export export) {
     if (!compression.matches("(?i)none|uncompressed")) {
       throw binding.text().unsupported(export, "Compressed text");
     }
-    boolean header =
-        Boolean.parseBoolean(options.remove("header")) && export.format().equals("csv");
+    String asked = requireNonNullElse(options.remove("header"), "false");
+    if (!asked.matches("(?i)true|false")) {
+      throw new JobException(ErrorCode.INVALID_ARGUMENT, "The option header is true or false.");
+    }
+    boolean header = Boolean.parseBoolean(asked) && export.format().equals("csv");
     Select select = rows.select();
     var ids = new Ids(select.nextId());
     Symbol line = ids.symbol("line", Type.VARCHAR);

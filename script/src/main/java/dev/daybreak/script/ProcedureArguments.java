@@ -3,6 +3,7 @@ package dev.daybreak.script;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.Type;
 import dev.daybreak.sql.syntax.CatalogStatement;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.NamedArgument;
@@ -58,7 +59,18 @@ final class ProcedureArguments {
     return given.get(name) instanceof Expression value ? numberOf(value, "BIGINT") : null;
   }
 
+  /** A cast would take a number for seconds, so a time in milliseconds would lie far ahead. */
   @Nullable Long millis(String name) {
+    if (given.get(name) instanceof Expression time
+        && textOf(time) != null
+        && isNumber(typeOf(time))) {
+      throw binding
+          .text()
+          .error(
+              ErrorCode.TYPE_MISMATCH,
+              time,
+              "%s must be a time. Write TIMESTAMP '2026-01-31 00:00:00'.".formatted(name));
+    }
     String type = binding.environment().language() == Language.SPARK ? "TIMESTAMP" : "TIMESTAMPTZ";
     return given.get(name) instanceof Expression value
             && numberOf(value, type) instanceof Long micros
@@ -95,6 +107,19 @@ final class ProcedureArguments {
       case Expression other ->
           throw binding.text().unsupported(other, "Anything but a written-out list or map here");
     };
+  }
+
+  private static boolean isNumber(Type type) {
+    return type.integral()
+        || List.of(Type.Kind.DECIMAL, Type.Kind.FLOAT, Type.Kind.DOUBLE).contains(type.kind());
+  }
+
+  private Type typeOf(Expression value) {
+    return binding
+        .check(binding.scriptOf(StoredDefinitions.select(List.of(value), null)))
+        .fields()
+        .getFirst()
+        .type();
   }
 
   private @Nullable String textOf(Expression value) {

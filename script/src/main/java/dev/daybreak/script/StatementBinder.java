@@ -22,7 +22,8 @@ public final class StatementBinder {
   /**
    * A script whose syntax is right.
    *
-   * @param writes whether any statement writes rows to a table
+   * @param writes whether any statement could change stored data, even if it now finds nothing to
+   *     do. Such a script is logged under its key, or a second copy could drop a newer table
    */
   public record Checked(List<StatementText> statements, boolean writes) {}
 
@@ -49,12 +50,12 @@ public final class StatementBinder {
       Statement statement = source.parse(environment.language(), environment.parameters());
       Foresight.requireKnownTargets(statement, session, text);
       session = text.at(statement, () -> Foresight.after(statement, before, environment));
-      switch (statement) {
-        case Statement.Command command -> throw text.unsupported(command, command.name());
-        case RowChange _, Statement.Export _ -> writes = true;
-        case CatalogStatement.CreateTable table -> writes |= table.query() != null;
-        default -> {}
+      if (statement instanceof Statement.Command command) {
+        throw text.unsupported(command, command.name());
       }
+      writes |=
+          statement instanceof Statement.Export
+              || !Foresight.targetsOf(statement, before).isEmpty();
     }
     return new Checked(statements, writes);
   }
@@ -120,6 +121,7 @@ public final class StatementBinder {
           when SessionStatements.drop(drop, session).orElse(null) instanceof Bound dropped ->
           dropped;
       case Statement.Tuning _ -> new Bound.SessionChange(session);
+      case Statement.Repair repair -> CatalogStatements.bind(repair, binding);
       case Statement.Export export -> new Exports(binding, export).bind();
       case RowChange change -> new RowChanges(binding).bind(change);
       case CatalogStatement.CreateTable create when create.query() instanceof Query query ->

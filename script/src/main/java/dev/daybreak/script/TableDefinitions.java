@@ -19,11 +19,16 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds what CREATE TABLE and ALTER say of columns, partitions and properties, to edits. */
 record TableDefinitions(Binding binding) {
+  /** Spark does not store these when ALTER sets them: the first, for one, rolls the table back. */
+  private static final Set<String> COMMANDS =
+      Set.of("current-snapshot-id", "cherry-pick-snapshot-id", "sort-order", "identifier-fields");
+
   List<TableEdit> definitionOf(CatalogStatement.CreateTable create) {
     List<TableInfo.Column> columns = new ArrayList<>();
     List<TableInfo.PartitionField> partitioning = new ArrayList<>();
@@ -124,6 +129,14 @@ record TableDefinitions(Binding binding) {
           case TableEdit.UnsetProperties(var keys) -> keys;
           default -> List.of();
         });
+    if (edit instanceof TableEdit.SetProperties(var values)) {
+      for (String key : values.keySet()) {
+        if (COMMANDS.contains(NameCase.fold(key))) {
+          throw new JobException(
+              ErrorCode.NOT_SUPPORTED, "The property %s cannot be set.".formatted(key));
+        }
+      }
+    }
     return edit;
   }
 

@@ -90,7 +90,8 @@ command
            | WORD? what=FUNCTIONS) ((IN | FROM) target)? (LIKE? string)?)                 # show
   | (DESCRIBE | DESC)
     ((schema | FUNCTION | TABLE)? (EXTENDED | FORMATTED)? target path? | QUERY? query)    # describe
-  | (ANALYZE | REFRESH | MSCK | REPAIR) ~';'*                                             # refresh
+  | (ANALYZE | REFRESH) ~';'*                                                             # refresh
+  | MSCK? REPAIR TABLE target ((ADD | DROP | WORD) PARTITIONS)?                           # repair
   | EXPLAIN (EXTENDED | FORMATTED)? query                                                 # explain
   | (RESET | SHOW | ADD) ~';'*                                                  # utility
   ;
@@ -369,6 +370,8 @@ REFERENCE : '${' [A-Za-z0-9_.:-]+ '}' {spark}? ;
 DOLLAR_STRING : '$' ([A-Za-z_] [A-Za-z_0-9]*)? '$' ;
 BLOCK_COMMENT : '/*' ;
 BLANK : ([ \t\r\n\f\u00A0\uFEFF]+ | '--' ~[\r\n]*) -> skip ;
+// In Spark, a backslash at the end of a comment's line takes in the next line.
+LONG_COMMENT : '--' (~[\r\n]* '\\\n')+ ~[\r\n]* {spark}? -> skip ;
 UNREADABLE : . ;
 
 fragment DIGITS : [0-9]+ ('_' [0-9]+)* ;

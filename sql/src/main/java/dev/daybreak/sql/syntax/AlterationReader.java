@@ -60,7 +60,8 @@ final class AlterationReader {
       case ChangeColumnContext rule -> changeColumn(rule);
       case PartitionFieldsContext rule -> partitionFields(rule);
       case SetOptionContext rule -> {
-        if (rule.tableOption().properties() == null && rule.tableOption().comment() == null) {
+        if (rule.tableOption().OPTIONS() != null
+            || (rule.tableOption().properties() == null && rule.tableOption().comment() == null)) {
           throw refusal(rule, "A change of a table's place or format");
         }
         add(

@@ -171,9 +171,9 @@ record CatalogReader(Terminals terminals, QueryReader queries) {
               Map.of(),
               queries.query(view.query()),
               stored(view.query().getStart(), view));
-      // A table's partitions are those of its rows.
-      case AddPartitionsContext add when add.LOCATION().isEmpty() -> new Statement.Tuning(at);
-      case RecoverPartitionsContext _ -> new Statement.Tuning(at);
+
+      case AddPartitionsContext add when add.LOCATION().isEmpty() -> new Statement.Repair(at, name);
+      case RecoverPartitionsContext _ -> new Statement.Repair(at, name);
       case AddPartitionsContext _ ->
           throw terminals.text().unsupported(at, "A partition's LOCATION (INSERT its rows)");
       default ->

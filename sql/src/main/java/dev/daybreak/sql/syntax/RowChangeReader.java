@@ -30,6 +30,7 @@ record RowChangeReader(Terminals terminals, QueryReader queries) {
     return rule.change() != null
         || rule.command() instanceof TruncateContext
         || (rule.command() instanceof AlterContext alter
+            && alter.partition() == null
             && alter.alteration() instanceof DropPartitionsContext)
         || (rule.queryTerm() != null
             && rule.queryTerm().simpleQuery() != null

@@ -75,12 +75,15 @@ public record Script(
           }
         }
         case Statement.Tuning _ -> {}
+        // Plain files are listed for each job, and a table of the catalog has a name in two parts.
+        case Statement.Repair repair when repair.table().isSimple() -> {}
         case Statement.Reset _,
             Statement.ShowSettings _,
             Statement.Explain _,
             Statement.Export _,
             Statement.SetVariables _,
             Statement.Use _,
+            Statement.Repair _,
             Statement.DropTemporary _ ->
             throw needsScript(text, statement, "This statement");
         case RowChange _ -> throw needsScript(text, statement, "A change of a table's rows");

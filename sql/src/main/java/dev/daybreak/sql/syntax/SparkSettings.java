@@ -17,7 +17,8 @@ public record SparkSettings(boolean ansi, ZoneId zone, boolean lastKeyWins) {
 
   /** Other names are those of variables, or configure Spark's machines. */
   private static final Pattern MAY_CHANGE_ANSWERS =
-      Pattern.compile("spark\\.(sql|wap|datasource)\\..*");
+      Pattern.compile(
+          "spark\\.((sql|wap|datasource)\\..*|databricks\\.delta\\.(schema|replaceWhere)\\..*)");
 
   private static final Pattern ONLY_TUNE =
       Pattern.compile(
@@ -25,10 +26,13 @@ public record SparkSettings(boolean ansi, ZoneId zone, boolean lastKeyWins) {
               + "|autoBroadcastJoinThreshold|broadcastTimeout|constraintPropagation\\.enabled|debug\\.maxToStringFields"
               + "|(execution|planChangeLog|sources\\.(bucketing|v2\\.bucketing))\\..*|hive\\.(convertMetastore.*|metastorePartitionPruning|manageFilesourcePartitions)"
               + "|legacy\\.(createHiveTableByDefault|allowNonEmptyLocationInCTAS)|catalogImplementation|warehouse\\.dir"
-              + "|(csv|sources)\\.compression.*|pivotMaxValues|parquet\\.outputTimestampType|subexpressionElimination\\..*"
+              + "|(csv|sources)\\.compression.*|pivotMaxValues|subexpressionElimination\\..*"
               + "|iceberg\\.(vectorization\\.enabled|planning\\.preserve-data-grouping|distribution-mode|compression-.*|advisory-partition-size)|parquet\\.writeLegacyFormat|maxPlanStringLength"
               + "|files\\.(maxPartitionBytes|maxRecordsPerFile|openCostInBytes|m..PartitionNum)"
               + "|(parquet|orc)\\.(compression\\.codec|enableVectorizedReader|filterPushdown))");
+
+  /** Its third value cuts times to milliseconds. */
+  private static final String WRITES_TIMES = "spark.sql.parquet.outputTimestampType";
 
   private static final Pattern WRITES_DATES =
       Pattern.compile("spark\\.sql\\.(legacy\\.)?parquet\\.(datetime|int96)RebaseModeInWrite");
@@ -37,6 +41,7 @@ public record SparkSettings(boolean ansi, ZoneId zone, boolean lastKeyWins) {
   private static final Map<String, String> DEFAULTS =
       Map.ofEntries(
           Map.entry("spark.sql.ansi.doubleQuotedIdentifiers", "false"),
+          Map.entry("spark.databricks.delta.schema.autoMerge.enabled", "false"),
           Map.entry("spark.sql.caseSensitive", "false"),
           Map.entry("spark.sql.crossJoin.enabled", "true"),
           Map.entry("spark.sql.cteRecursionLevelLimit", "100"),
@@ -89,6 +94,7 @@ public record SparkSettings(boolean ansi, ZoneId zone, boolean lastKeyWins) {
     if (MAY_CHANGE_ANSWERS.matcher(name).matches()
         && !value.equalsIgnoreCase(DEFAULTS.get(name))
         && !(WRITES_DATES.matcher(name).matches() && value.equalsIgnoreCase("CORRECTED"))
+        && !(name.equals(WRITES_TIMES) && value.matches("(?i)INT96|TIMESTAMP_MICROS"))
         && !ONLY_TUNE.matcher(name).matches()) {
       throw new JobException(
           ErrorCode.NOT_SUPPORTED,

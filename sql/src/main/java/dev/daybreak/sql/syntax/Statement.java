@@ -21,6 +21,7 @@ public sealed interface Statement extends Syntax
         Statement.DropTemporary,
         Statement.DropView,
         Statement.Tuning,
+        Statement.Repair,
         Statement.Command {
   /** {@code SET name = value}. */
   record Setting(Position at, String name, String value) implements Statement {}
@@ -79,6 +80,9 @@ public sealed interface Statement extends Syntax
 
   /** A statement that can change no answer, such as UNCACHE TABLE. */
   record Tuning(Position at) implements Statement {}
+
+  /** REPAIR TABLE, or ADD or RECOVER PARTITIONS, by which Hive takes in folders of files. */
+  record Repair(Position at, Name table) implements Statement {}
 
   /**
    * A statement whose syntax is checked, but which no job can run.

@@ -2,6 +2,7 @@ package dev.daybreak.sql.syntax;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Streams;
+import dev.daybreak.sql.grammar.SqlParser;
 import dev.daybreak.sql.grammar.SqlParser.AlterContext;
 import dev.daybreak.sql.grammar.SqlParser.CacheContext;
 import dev.daybreak.sql.grammar.SqlParser.ColumnDefinitionsContext;
@@ -16,6 +17,7 @@ import dev.daybreak.sql.grammar.SqlParser.DropContext;
 import dev.daybreak.sql.grammar.SqlParser.ExplainContext;
 import dev.daybreak.sql.grammar.SqlParser.ProcedureContext;
 import dev.daybreak.sql.grammar.SqlParser.RefreshContext;
+import dev.daybreak.sql.grammar.SqlParser.RepairContext;
 import dev.daybreak.sql.grammar.SqlParser.SetContext;
 import dev.daybreak.sql.grammar.SqlParser.SetVariableContext;
 import dev.daybreak.sql.grammar.SqlParser.ShowContext;
@@ -31,6 +33,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,12 @@ import org.jspecify.annotations.Nullable;
 final class StatementReader {
   private static final Pattern TIME_ZONE =
       Pattern.compile("(?i)TIME\\s+ZONE\\s*(?:'([^']*)'|\"([^\"]*)\")");
+
+  private static final Pattern QUOTED_VALUE = Pattern.compile("^`([^`]+)`$");
+
+  private static final Pattern ACTS =
+      Pattern.compile(
+          "(?i)INSERT|UPDATE|DELETE|MERGE|TRUNCATE|CREATE|REPLACE|ALTER|DROP|CALL|SET|RESET|USE|DECLARE|EXECUTE|CACHE|REPAIR");
 
   private final Terminals terminals;
   private final QueryReader queries;
@@ -61,6 +70,11 @@ final class StatementReader {
           rule.with(), queries.rest(queries.term(rule.queryTerm()), rule.queryRest()));
     }
     ParserRuleContext command = rule.command();
+    if (command instanceof SetContext
+        || command instanceof RefreshContext
+        || command instanceof UtilityContext) {
+      requireNoStatementIn(command);
+    }
     return switch (command) {
       case SetContext set ->
           set.getChildCount() > 1 ? setting(set) : new Statement.ShowSettings(at, null);
@@ -134,6 +148,7 @@ final class StatementReader {
         String name = reset.getText().substring("RESET".length()).replace("`", "");
         yield new Statement.Reset(at, name.isEmpty() ? null : name);
       }
+      case RepairContext repair -> new Statement.Repair(at, queries.target(repair.target()));
       case AlterContext alter -> catalog.alter(alter);
       case CommentOnContext comment -> catalog.comment(comment);
       case ShowContext show -> catalog.show(show);
@@ -142,6 +157,33 @@ final class StatementReader {
       case SetVariableContext set -> several(set);
       default -> new Statement.Command(at, Ascii.toUpperCase(command.getStart().getText()));
     };
+  }
+
+  /**
+   * These commands take all text up to a semicolon. If that is forgotten, the next statement would
+   * be part of them, and never run.
+   */
+  private void requireNoStatementIn(ParserRuleContext command) {
+    // A variable may hold any words on its own line, and a query on further ones.
+    boolean variable =
+        command instanceof SetContext && !command.getText().matches("(?is)SET`?spark\\.sql\\..*");
+    for (int i = 1; i < command.getChildCount() - 1; i++) {
+      Token word = ((TerminalNode) command.getChild(i)).getSymbol();
+      boolean starts =
+          ACTS.matcher(word.getText()).matches()
+              ? !variable || word.getLine() > command.getStart().getLine()
+              : !variable && word.getType() == SqlParser.SELECT;
+      if (starts
+          && !command.getChild(i - 1).getText().matches("(?i)[=,.(]|TABLE|COLUMNS")
+          && !command.getChild(i + 1).getText().matches("[=,.()]")) {
+        throw terminals
+            .text()
+            .malformed(
+                Position.of(word),
+                "A semicolon is missing before %s. If that is a name, quote it."
+                    .formatted(word.getText()));
+      }
+    }
   }
 
   private Statement several(SetVariableContext rule) {
@@ -192,7 +234,7 @@ final class StatementReader {
         : new Statement.Setting(
             at,
             written.substring(0, sign).replace("`", "").strip(),
-            written.substring(sign + 1).strip());
+            QUOTED_VALUE.matcher(written.substring(sign + 1).strip()).replaceFirst("$1"));
   }
 
   private Statement.Temporary function(CreateFunctionContext rule, String name) {

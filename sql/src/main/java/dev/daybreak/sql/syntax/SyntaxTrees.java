@@ -48,7 +48,8 @@ public final class SyntaxTrees {
               Statement.Use _,
               Statement.DropTemporary _,
               Statement.DropView _,
-              Statement.Tuning _ ->
+              Statement.Tuning _,
+              Statement.Repair _ ->
               parts;
           case Script n -> parts.add(n.definitions()).add(n.query());
           case RowChange n -> parts.add(n.parts());

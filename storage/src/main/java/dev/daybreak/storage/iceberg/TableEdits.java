@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableEdit;
@@ -25,6 +26,7 @@ import org.apache.iceberg.UpdateSchema;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.Term;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
@@ -213,7 +215,19 @@ final class TableEdits {
   }
 
   private static Types.@Nullable NestedField find(List<String> path, Schema schema) {
-    return schema.caseInsensitiveFindField(String.join(".", path));
+    Types.NestedField found = schema.caseInsensitiveFindField(String.join(".", path));
+    if (found == null) {
+      return null;
+    }
+    // The library's index joins names with dots, so `a.b` would also find the field b of a.
+    Map<Integer, Integer> parents = TypeUtil.indexParents(schema.asStruct());
+    int left = path.size();
+    for (Integer id = found.fieldId(); id != null && left > 0; id = parents.get(id)) {
+      if (NameCase.same(schema.findField(id).name(), path.get(left - 1))) {
+        left--;
+      }
+    }
+    return left == 0 ? found : null;
   }
 
   /** As the table spells it. */

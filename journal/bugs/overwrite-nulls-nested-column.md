@@ -1,0 +1,14 @@
+# An output that left out a nested column erased it
+
+- **Harm:** lost data
+- **Found by:** an independent tester (a model), of the manual
+- **Test:** `IcebergWriteTest.aNestedColumnMayNotBeLeftOut`
+
+## How it showed
+A job with `--overwrite` forgot an array column, and succeeded with nulls in it.
+
+## Cause
+An exception from when nested values could not be written.
+
+## Fix
+Only a column that no query can give may be left out.

@@ -1,0 +1,160 @@
+package dev.daybreak.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.plan.JobException;
+import dev.daybreak.script.SessionState;
+import dev.daybreak.script.StatementBinder;
+import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.iceberg.CatalogPlace;
+import dev.daybreak.storage.store.ObjectStores;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a script says is followed, or refused by name. */
+class AcceptedClausesTest {
+  private static final Environment SPARK =
+      new Environment(Instant.EPOCH, ZoneOffset.UTC, Map.of(), Language.SPARK);
+
+  @TempDir Path dir;
+
+  private String run(String script) throws IOException {
+    Path output = dir.resolve("out.csv");
+    Files.deleteIfExists(output);
+    try (ObjectStores store = ObjectStores.fromEnvironment()) {
+      var place = new CatalogPlace.Folder(dir.resolve("warehouse").toString());
+      ReferenceScript.run(
+          script,
+          Map.of(),
+          output.toString(),
+          store,
+          Reference.Options.defaults()
+              .withEnvironment(SPARK)
+              .withCatalog(Catalog.at(place, store)));
+    }
+    return Files.exists(output) ? Files.readString(output) : "";
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET spark.sql.shuffle.partitions = 4",
+        "SET hive.exec.parallel = true",
+        "SET day = 1 -- today",
+        "REFRESH TABLE t",
+        "ANALYZE TABLE t COMPUTE STATISTICS",
+        "RESET day"
+      })
+  void aForgottenSemicolonSwallowsNoStatement(String first) throws IOException {
+    run("CREATE TABLE t (id INT)");
+    assertThatThrownBy(() -> run(first + "\nINSERT INTO t VALUES (1)"))
+        .hasMessageContaining("INSERT");
+    assertThat(run(first + "\n;INSERT INTO t VALUES (2); SELECT * FROM t")).isEqualTo("id\n2\n");
+  }
+
+  @Test
+  void aVariableMayHoldSeveralLinesOfAQuery() throws IOException {
+    assertThat(run("SET items = 1 AS a,\n replace('x', 'x', 'y') AS b; SELECT ${items}"))
+        .isEqualTo("a,b\n1,y\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "current-snapshot-id",
+        "cherry-pick-snapshot-id",
+        "sort-order",
+        "identifier-fields"
+      })
+  void aPropertyThatIsACommandInSparkIsRefused(String key) throws IOException {
+    run("CREATE TABLE t (id INT)");
+    assertThatThrownBy(() -> run("ALTER TABLE t SET TBLPROPERTIES ('%s' = '1')".formatted(key)))
+        .hasMessageContaining("The property " + key);
+  }
+
+  @Test
+  void aNumberIsNoTimeToExpireBy() throws IOException {
+    run("CREATE TABLE t (id INT); INSERT INTO t VALUES (1); INSERT INTO t VALUES (2)");
+    assertThatThrownBy(() -> run("CALL system.expire_snapshots('default.t', 1700000000000)"))
+        .hasMessageContaining("older_than must be a time");
+    assertThat(run("SELECT count(*) AS n FROM default.t.snapshots")).isEqualTo("n\n2\n");
+  }
+
+  @Test
+  void aQuotedNameWithADotIsOneName() throws IOException {
+    run("CREATE TABLE t AS SELECT named_struct('zip', 1, 'town', 2) AS address");
+    assertThat(run("ALTER TABLE t DROP COLUMN IF EXISTS `address.zip`; SELECT address.* FROM t"))
+        .isEqualTo("zip,town\n1,2\n");
+    assertThat(run("ALTER TABLE t DROP COLUMN ADDRESS.zip; SELECT address.* FROM t"))
+        .isEqualTo("town\n2\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE IF EXISTS t",
+        "DROP VIEW IF EXISTS v",
+        "DROP FUNCTION IF EXISTS f",
+        "DROP SCHEMA IF EXISTS s",
+        "CREATE TABLE IF NOT EXISTS t (id INT)",
+        "CALL system.expire_snapshots('t')"
+      })
+  void aStatementThatCouldChangeTheCatalogNeedsALoggedJob(String sql) {
+    assertThat(StatementBinder.check(sql, SessionState.INITIAL, SPARK).writes()).isTrue();
+  }
+
+  @Test
+  void aRepairLeavesOutNoFilesInSilence() throws IOException {
+    run("CREATE TABLE t (n INT, day STRING) USING parquet PARTITIONED BY (day)");
+    List<String> repairs =
+        List.of(
+            "MSCK REPAIR TABLE t",
+            "REPAIR TABLE t SYNC PARTITIONS",
+            "ALTER TABLE t RECOVER PARTITIONS",
+            "ALTER TABLE t ADD PARTITION (day = 'tue')");
+    run("INSERT INTO t VALUES (1, 'mon');" + String.join(";", repairs));
+    Path day = Files.createDirectories(dir.resolve("warehouse/default/t/day=tue"));
+    Files.writeString(day.resolve("a.parquet"), "rows");
+    for (String repair : repairs) {
+      assertThatThrownBy(() -> run(repair)).hasMessageContaining("partition folders");
+    }
+  }
+
+  /** The values are those of Spark 4.1.4. */
+  @Test
+  void settingsAndCommentsAreCutAsInSpark() throws IOException {
+    assertThat(run("SET hub = `OSL`; SELECT '${hub}' AS hub")).isEqualTo("hub\nOSL\n");
+    assertThat(run("SELECT count(*) AS n FROM range(10) -- from D:\\in\\\n WHERE id < 3\n"))
+        .isEqualTo("n\n10\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET spark.sql.shuffle.partitions = 4 INSERT INTO t VALUES (1, 1)",
+        "REFRESH TABLE t\nSELECT assert_true(false)",
+        "SET day = 1\nFROM range(1) INSERT INTO t SELECT 1, 1",
+        "SET spark.sql.parquet.outputTimestampType = TIMESTAMP_MILLIS",
+        "SET spark.databricks.delta.schema.autoMerge.enabled = true",
+        "ALTER TABLE t PARTITION (a = 1) DROP PARTITION (b = 2)",
+        "ALTER TABLE t SET OPTIONS (partitionOverwriteMode 'dynamic')",
+        "INSERT OVERWRITE DIRECTORY '%s/out' USING csv OPTIONS (header 'yes') SELECT 1"
+      })
+  void whatWouldNotBeFollowedIsRefused(String sql) throws IOException {
+    run("CREATE TABLE t (a INT, b INT) PARTITIONED BY (a, b)");
+    assertThatThrownBy(() -> run(sql.replace("%s", dir.toString())))
+        .isInstanceOf(JobException.class);
+  }
+}
