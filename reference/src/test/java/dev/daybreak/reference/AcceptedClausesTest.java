@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.script.StatementBinder;
 import dev.daybreak.sql.Environment;
@@ -18,6 +19,9 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +35,10 @@ class AcceptedClausesTest {
   @TempDir Path dir;
 
   private String run(String script) throws IOException {
+    return run(script, SPARK);
+  }
+
+  private String run(String script, Environment environment) throws IOException {
     Path output = dir.resolve("out.csv");
     Files.deleteIfExists(output);
     try (ObjectStores store = ObjectStores.fromEnvironment()) {
@@ -41,7 +49,7 @@ class AcceptedClausesTest {
           output.toString(),
           store,
           Reference.Options.defaults()
-              .withEnvironment(SPARK)
+              .withEnvironment(environment)
               .withCatalog(Catalog.at(place, store)));
     }
     return Files.exists(output) ? Files.readString(output) : "";
@@ -156,5 +164,71 @@ class AcceptedClausesTest {
     run("CREATE TABLE t (a INT, b INT) PARTITIONED BY (a, b)");
     assertThatThrownBy(() -> run(sql.replace("%s", dir.toString())))
         .isInstanceOf(JobException.class);
+  }
+
+  /** The rows are those of Spark 4.1.4 with a Hive catalog. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE t (n INT) PARTITIONED BY (day STRING) STORED AS PARQUET",
+        "CREATE TABLE t (n INT, day STRING) USING hive PARTITIONED BY (day)",
+        "SET spark.sql.legacy.createHiveTableByDefault = true; CREATE TABLE t (n INT) PARTITIONED BY (day STRING)"
+      })
+  void anOverwriteOfAHiveTableKeepsOtherDays(String create) throws IOException {
+    run(create + "; INSERT INTO t PARTITION (day) VALUES (1, 'mon'), (2, 'tue')");
+    assertThat(run("INSERT OVERWRITE TABLE t PARTITION (day) VALUES (3, 'wed'); SELECT * FROM t"))
+        .isEqualTo("n,day\n1,mon\n2,tue\n3,wed\n");
+  }
+
+  @Test
+  void aDeclaredFormatFollowsItsTable() throws IOException {
+    run("CREATE TABLE t (c VARCHAR(2), day INT) STORED AS ORC PARTITIONED BY (day)");
+    run("INSERT INTO t VALUES ('ab', 1); ALTER TABLE t RENAME COLUMN c TO code");
+    assertThat(run("SHOW CREATE TABLE t")).contains("`code` VARCHAR(2)", "STORED AS");
+    assertThatThrownBy(() -> run("UPDATE t SET code = 'abc'")).hasMessageContaining("too long");
+    run("ALTER TABLE t ALTER COLUMN code TYPE VARCHAR(3); UPDATE t SET code = 'abc'");
+    run("CREATE OR REPLACE TABLE t PARTITIONED BY (day) AS SELECT * FROM t");
+    assertThat(run("INSERT OVERWRITE t VALUES ('abcd', 2); SELECT * FROM t"))
+        .isEqualTo("code,day\nabcd,2\n");
+  }
+
+  @Test
+  void aTargetsColumnMayHaveItsSchema() throws IOException {
+    run("CREATE TABLE t AS SELECT 1 AS id");
+    assertThat(run("UPDATE t SET id = 2 WHERE default.t.id = 1; SELECT * FROM t"))
+        .isEqualTo("id\n2\n");
+  }
+
+  @Test
+  void aStarInAMergeMeansEveryColumn() {
+    try (var tables = new TestTable(dir)) {
+      tables.create(
+          new Schema(
+              Types.NestedField.optional(1, "id", Types.LongType.get()),
+              Types.NestedField.optional(2, "parcel", Types.UUIDType.get())),
+          PartitionSpec.unpartitioned(),
+          2);
+      assertThatThrownBy(
+              () ->
+                  ReferenceScript.run(
+                      "MERGE INTO t USING (SELECT 1 AS id, 'a' AS parcel) f ON t.id = f.id WHEN NOT MATCHED THEN INSERT *",
+                      Map.of("t", TableSpec.of(tables.url())),
+                      null,
+                      tables.store,
+                      TestTable.options()))
+          .hasMessageContaining("cannot be written");
+    }
+  }
+
+  /** As in DuckDB 1.5.1. */
+  @Test
+  void inDuckDbAStarInAMergeGoesByPosition() throws IOException {
+    Environment duckDb = Environment.at(Instant.EPOCH);
+    run("CREATE TABLE t (id INT, day INT)");
+    String merge =
+        "MERGE INTO t USING (SELECT 5 AS %s, 1 AS %s) f ON false WHEN NOT MATCHED THEN INSERT *; FROM t";
+    assertThat(run(merge.formatted("a", "b"), duckDb)).isEqualTo("id,day\n5,1\n");
+    assertThatThrownBy(() -> run(merge.formatted("day", "id"), duckDb))
+        .hasMessageContaining("by position");
   }
 }

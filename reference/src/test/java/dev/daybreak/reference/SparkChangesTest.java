@@ -34,7 +34,21 @@ class SparkChangesTest {
 
   @TestFactory
   Stream<DynamicTest> eachScriptLeavesSparksRows() throws IOException {
-    List<String> all = ExpectedRows.lines("spark/changes.txt").toList();
+    return scriptsOf("spark/changes.txt");
+  }
+
+  @TestFactory
+  Stream<DynamicTest> aDefinitionIsFollowed() throws IOException {
+    return scriptsOf("spark/definitions.txt");
+  }
+
+  @TestFactory
+  Stream<DynamicTest> aTableTakesRowsAsOneOfItsDeclaredFormat() throws IOException {
+    return scriptsOf("spark/formats.txt");
+  }
+
+  private Stream<DynamicTest> scriptsOf(String file) throws IOException {
+    List<String> all = ExpectedRows.lines(file).toList();
     String given =
         all.stream()
             .filter(line -> line.startsWith(GIVEN))

@@ -3,6 +3,7 @@ package dev.daybreak.script;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.table.DeclaredFormat;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableEdit;
 import dev.daybreak.plan.table.TableWrite;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -89,9 +91,15 @@ final class CatalogStatements {
     String name = binding.tableName(create.name());
     TableInfo old = lookup.table(name).orElse(null);
     if (old == null) {
+      if (create.mustExist()) {
+        throw CatalogNames.missing("table", name);
+      }
       String url = newTable(name, create.location());
       return new CatalogIntent.CreateTable(
-          name, url, create.ifTaken(), new TableDefinitions(binding).definitionOf(create));
+          name,
+          url,
+          create.ifTaken(),
+          new TableDefinitions(binding).definitionOf(create, DeclaredFormat.ICEBERG));
     }
     return switch (create.ifTaken()) {
       case FAIL -> throw CatalogChanges.taken("table", old.name());
@@ -106,7 +114,7 @@ final class CatalogStatements {
             old.uuid(),
             old.receipt(),
             true,
-            new TableDefinitions(binding).definitionOf(create));
+            new TableDefinitions(binding).definitionOf(create, old.declared()));
       }
     };
   }
@@ -289,10 +297,9 @@ final class CatalogStatements {
   }
 
   private CatalogIntent alter(CatalogStatement.Alter alter) {
-    List<TableEdit> edits =
-        alter.edits().stream()
-            .map(edit -> new TableDefinitions(binding).editOf(edit, alter.name()))
-            .toList();
+    Function<CatalogStatement.Edit, TableEdit> bind =
+        edit -> new TableDefinitions(binding).editOf(edit, alter.name());
+    List<TableEdit> edits = alter.edits().stream().map(bind).toList();
     if (alter.kind() == Kind.SCHEMA) {
       CatalogLookup.Schema schema = CatalogNames.schema(alter.name(), binding);
       requireSchemaWritable(schema.name(), schema.folder());
@@ -310,7 +317,7 @@ final class CatalogStatements {
           table.uuid(),
           table.receipt(),
           false,
-          edits);
+          new TableFormats(binding).altered(table, alter.edits(), bind));
     }
     CatalogLookup.Stored view =
         lookup.stored(StoredSql.Kind.VIEW, name).orElseThrow(() -> missing(alter.kind(), name));

@@ -8,15 +8,17 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.DeclaredFormat;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.RowEdit;
 import dev.daybreak.plan.table.TableRead;
-import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.plan.table.Transform;
 import dev.daybreak.planner.TableCreation;
 import dev.daybreak.planner.TableStatement;
+import dev.daybreak.sql.bind.DeclaredValues;
 import dev.daybreak.sql.syntax.CatalogStatement;
 import dev.daybreak.sql.syntax.Change;
 import dev.daybreak.sql.syntax.Expression.Name;
@@ -25,8 +27,10 @@ import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.RowChange;
 import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.WriteSettings;
+import dev.daybreak.storage.iceberg.DescribedTarget;
 import dev.daybreak.storage.iceberg.FilePlaces;
 import dev.daybreak.storage.iceberg.ReplacedTable;
+import dev.daybreak.storage.iceberg.TableInfo;
 import dev.daybreak.storage.iceberg.WidenedTable;
 import dev.daybreak.storage.table.EditedFiles;
 import java.util.List;
@@ -45,7 +49,8 @@ record RowChanges(Binding binding) {
    * @param name by which it is pinned
    * @param url by which it is written
    */
-  private record Target(String name, String url, TargetTable table) {}
+  private record Target(
+      String name, String url, TargetTable table, Map<String, String> properties) {}
 
   Bound bind(RowChange statement) {
     List<Target> targets =
@@ -73,15 +78,16 @@ record RowChanges(Binding binding) {
             .findFirst()
             .orElse(null);
     String url = given == null ? binding.locate(name) : locate(resources.table(given).url());
-    TargetTable table =
-        binding.target(url, new TableWrite(TableWrite.Mode.APPEND, List.of())).table();
-    if (table == null) {
+    DescribedTarget found =
+        DescribedTarget.look(resources.store(), resources.catalog(), url, resources::checkWrite);
+    if (found == null) {
       throw new JobException(
           ErrorCode.TABLE_NOT_FOUND,
           "There is no table %s. Correct the name, or create the table first."
               .formatted(given == null ? binding.tableName(name) : "at " + url));
     }
-    return new Target(given == null ? binding.tableName(name) : given, url, table);
+    return new Target(
+        given == null ? binding.tableName(name) : given, url, found.table(), found.properties());
   }
 
   private String locate(String given) {
@@ -105,7 +111,7 @@ record RowChanges(Binding binding) {
             : WidenedTable.look(
                 resources.store(), resources.catalog(), target.url, added, resources::checkWrite);
     TargetTable table = wider == null ? target.table : wider.target();
-    var changed = new Query.Changed(change, table, settingsFor(change));
+    var changed = new Query.Changed(matched(change, target), table, settingsFor(change, target));
     Script script = binding.scriptOf(statement.queryOf(changed));
     Map<String, PinnedTable> tables = binding.pin(script);
     String folder = IcebergUrl.place(target.url) + "/";
@@ -151,17 +157,30 @@ record RowChanges(Binding binding) {
                         ? Stream.of(column.last())
                         : Stream.empty())
             .toList();
-    return binding
-        .check(
-            binding.scriptOf(
-                statement.queryOf(StoredDefinitions.select(List.of(), merge.source()))))
-        .fields()
-        .stream()
-        .filter(
-            field ->
-                lacks(table, field.name())
-                    && (all || copied.stream().anyMatch(NameCase.sameAs(field.name()))))
-        .toList();
+    List<Field> assigned =
+        binding
+            .check(
+                binding.scriptOf(
+                    statement.queryOf(StoredDefinitions.select(List.of(), merge.source()))))
+            .fields()
+            .stream()
+            .filter(field -> all || copied.stream().anyMatch(NameCase.sameAs(field.name())))
+            .toList();
+    for (Field field : assigned) {
+      for (TargetTable.Column column : table.columns()) {
+        if (NameCase.same(column.name(), field.name())
+            && column.type() instanceof Type type
+            && DeclaredValues.rounds(field.type(), type)) {
+          throw binding
+              .text()
+              .unsupported(
+                  merge.table(),
+                  "The evolution of column \"%s\" from %s to %s (ALTER its type first, or cast the source's)"
+                      .formatted(column.name(), type, field.type()));
+        }
+      }
+    }
+    return assigned.stream().filter(field -> lacks(table, field.name())).toList();
   }
 
   private static boolean lacks(TargetTable table, String column) {
@@ -171,13 +190,40 @@ record RowChanges(Binding binding) {
   }
 
   /** In DuckDB's dialect, which has no such setting, a partition's column with no value decides. */
-  private WriteSettings settingsFor(Change change) {
-    return binding.environment().language() == Language.SPARK
-        ? WriteSettings.of(binding::setting)
-        : new WriteSettings(
-            change instanceof Change.Insert insert
-                && insert.partition().stream().anyMatch(each -> each.value() == null),
-            false);
+  private WriteSettings settingsFor(Change change, Target target) {
+    var format = DeclaredFormat.of(target.properties);
+    List<Change.PartitionValue> partition =
+        change instanceof Change.Insert insert ? insert.partition() : List.of();
+    long given = partition.stream().filter(each -> each.value() != null).count();
+    if (binding.environment().language() != Language.SPARK) {
+      return new WriteSettings(given < partition.size(), false, format);
+    }
+    WriteSettings session = WriteSettings.of(binding::setting);
+    boolean dynamic =
+        format.overwriteMode().isEmpty()
+            ? session.dynamic()
+            : format.overwriteMode().equals("dynamic");
+    // A folder that is named in full is emptied, even if it gets no rows.
+    boolean named = format.liesInFolders() && given == target.table.partition().size();
+    return new WriteSettings(dynamic && !named, session.lenient(), format);
+  }
+
+  /** Spark matches an INSERT's columns by name if the table has this property. */
+  private Change matched(Change change, Target target) {
+    return change instanceof Change.Insert insert
+            && insert.columns().isEmpty()
+            && !(insert.rows() instanceof Query.Values)
+            && binding.environment().language() == Language.SPARK
+            && Boolean.parseBoolean(target.properties.get("write.spark.accept-any-schema"))
+        ? new Change.Insert(
+            insert.table(),
+            insert.overwrite(),
+            insert.partition(),
+            List.of(),
+            true,
+            insert.replaced(),
+            insert.rows())
+        : change;
   }
 
   /** A table may have several names. */
@@ -206,6 +252,9 @@ record RowChanges(Binding binding) {
                         IcebergUrl.inCatalog(binding.tableName(create.name())), create.location()));
     ReplacedTable existing =
         ReplacedTable.look(resources.store(), resources.catalog(), url, resources::checkWrite);
+    if (existing == null && create.mustExist()) {
+      throw CatalogNames.missing("table", binding.tableName(create.name()));
+    }
     if (existing != null && create.ifTaken() == CatalogStatement.IfTaken.KEEP) {
       return new Bound.SessionChange(binding.session());
     }
@@ -219,13 +268,29 @@ record RowChanges(Binding binding) {
                   .formatted(binding.tableName(create.name())));
     }
     FilePlaces.requireUsual(create.properties(), IcebergUrl.place(url));
-    var creation =
-        new TableCreation(
-            create.partitioning().stream().map(RowChanges::spelled).toList(),
-            TableDefinitions.allowed(create.properties()),
-            existing);
+    DeclaredFormat format = new TableFormats(binding).of(create, DeclaredFormat.ICEBERG);
+    DeclaredFormat old =
+        existing == null
+            ? DeclaredFormat.ICEBERG
+            : CatalogNames.forWriting(resources)
+                .table(binding.tableName(create.name()))
+                .map(TableInfo::declared)
+                .orElse(DeclaredFormat.ICEBERG);
+    List<String> partitions =
+        TableFormats.partitioningOf(create, format).stream().map(RowChanges::spelled).toList();
     Script script = binding.scriptOf(query);
-    return Bound.Writes.of(url, binding.plan(script, binding.pin(script), creation::queryOf));
+    return Bound.Writes.of(
+        url,
+        binding.plan(
+            script,
+            binding.pin(script),
+            (rows, tables) ->
+                new TableCreation(
+                        partitions,
+                        TableDefinitions.propertiesOf(
+                            create, TableFormats.withTypes(format, rows.fields()), old),
+                        existing)
+                    .queryOf(TableFormats.stored(rows, partitions, format), tables)));
   }
 
   private static String spelled(CatalogStatement.PartitionField field) {

@@ -3,6 +3,7 @@ package dev.daybreak.script;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.DeclaredFormat;
 import dev.daybreak.plan.table.Transform;
 import dev.daybreak.sql.scalar.spark.SparkTypes;
 import dev.daybreak.sql.syntax.Language;
@@ -78,11 +79,17 @@ record Spelling(boolean spark) {
                     column ->
                         name(column.name())
                             + " "
-                            + type(column.type())
+                            + (table.declared().limitOf(column.name()).isEmpty()
+                                ? type(column.type())
+                                : table.declared().limitOf(column.name()))
                             + (column.required() ? " NOT NULL" : "")
                             + otherwise(column)
                             + comment(column))));
-    sql.append("\nUSING iceberg");
+    DeclaredFormat format = table.declared();
+    sql.append(format.name().equals("hive") ? "\nSTORED AS parquet" : "\nUSING " + format.name());
+    if (!format.name().equals("hive") && !format.overwriteMode().isEmpty()) {
+      sql.append(" OPTIONS (partitionOverwriteMode %s)".formatted(text(format.overwriteMode())));
+    }
     if (!table.partitioning().isEmpty()) {
       sql.append(
           table.partitioning().stream()

@@ -1,10 +1,12 @@
 package dev.daybreak.script;
 
+import com.google.common.collect.ImmutableMap;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.DeclaredFormat;
 import dev.daybreak.plan.table.TableEdit;
 import dev.daybreak.sql.bind.BuiltIns;
 import dev.daybreak.sql.syntax.CatalogStatement;
@@ -16,6 +18,7 @@ import dev.daybreak.storage.iceberg.TableInfo;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,14 +32,18 @@ record TableDefinitions(Binding binding) {
   private static final Set<String> COMMANDS =
       Set.of("current-snapshot-id", "cherry-pick-snapshot-id", "sort-order", "identifier-fields");
 
-  List<TableEdit> definitionOf(CatalogStatement.CreateTable create) {
+  /** Takes the format of any table that it replaces. */
+  List<TableEdit> definitionOf(CatalogStatement.CreateTable create, DeclaredFormat old) {
     List<TableInfo.Column> columns = new ArrayList<>();
     List<TableInfo.PartitionField> partitioning = new ArrayList<>();
+    Map<String, List<TableEdit.Part>> parts = new HashMap<>();
+    DeclaredFormat inherited = DeclaredFormat.ICEBERG;
     if (create.like() instanceof Name like
         && !CatalogNames.isTemporary(like, binding)
         && CatalogNames.forReading(binding.resources()).table(binding.tableName(like)).orElse(null)
             instanceof TableInfo model) {
       columns.addAll(model.columns());
+      inherited = model.declared();
       partitioning.addAll(create.partitioning().isEmpty() ? model.partitioning() : List.of());
     } else if (create.like() instanceof Name like) {
       CatalogNames.columnsOf(like, binding)
@@ -54,19 +61,27 @@ record TableDefinitions(Binding binding) {
               column.required(),
               column.comment(),
               defaultOf(column)));
+      parts.put(column.name().last(), column.parts());
     }
-    create
-        .partitioning()
+    DeclaredFormat format = new TableFormats(binding).of(create, inherited);
+    TableFormats.partitioningOf(create, format)
         .forEach(
             field ->
                 partitioning.add(
                     new TableInfo.PartitionField(field.column().last(), field.transform())));
     List<TableEdit> edits = new ArrayList<>();
-    for (TableInfo.Column column : columns) {
+    List<String> partitions = partitioning.stream().map(TableInfo.PartitionField::column).toList();
+    for (TableInfo.Column column :
+        TableFormats.ordered(columns, TableInfo.Column::name, partitions, format)) {
       List<String> path = List.of(column.name());
       edits.add(
           new TableEdit.AddColumn(
-              path, known(column.type(), create), column.required(), false, column.otherwise()));
+              path,
+              known(column.type(), create),
+              column.required(),
+              false,
+              column.otherwise(),
+              parts.getOrDefault(column.name(), List.of())));
       if (column.comment() != null) {
         edits.add(new TableEdit.CommentColumn(path, column.comment()));
       }
@@ -76,8 +91,16 @@ record TableDefinitions(Binding binding) {
             edits.add(
                 new TableEdit.AddPartitionField(
                     field.column(), known(field.transform(), create), null)));
-    edits.add(new TableEdit.SetProperties(allowed(create.properties())));
+    edits.add(new TableEdit.SetProperties(propertiesOf(create, format, old)));
     return edits;
+  }
+
+  static Map<String, String> propertiesOf(
+      CatalogStatement.CreateTable create, DeclaredFormat format, DeclaredFormat old) {
+    return ImmutableMap.<String, String>builder()
+        .putAll(allowed(create.properties()))
+        .putAll(format.propertiesAfter(old))
+        .buildOrThrow();
   }
 
   private <T> T known(@Nullable T part, CatalogStatement statement) {
@@ -99,7 +122,8 @@ record TableDefinitions(Binding binding) {
 
   private static void requireAllowed(Collection<String> keys) {
     for (String key : keys) {
-      if (TableInfo.isOwn(key) || key.startsWith("encryption.")) {
+      if (TableInfo.isOwn(key)
+          || key.matches("(?s)encryption\\..*|delta\\.(appendOnly|constraints\\..*)")) {
         throw new JobException(
             ErrorCode.NOT_SUPPORTED, "The property %s cannot be set or unset.".formatted(key));
       }
@@ -116,7 +140,8 @@ record TableDefinitions(Binding binding) {
                   typeOf(column.name(), column.type()),
                   column.required(),
                   ifAbsent,
-                  defaultOf(column));
+                  defaultOf(column),
+                  column.parts());
           case Edit.SetDefault(var column, var value) ->
               new TableEdit.SetDefault(
                   column.last(), defaultOf(column, value, typeIn(table, column)));

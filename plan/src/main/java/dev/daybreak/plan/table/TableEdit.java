@@ -1,6 +1,9 @@
 package dev.daybreak.plan.table;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
 import java.util.List;
@@ -12,8 +15,30 @@ import org.jspecify.annotations.Nullable;
 public sealed interface TableEdit {
   /** With a default, the rows that the table has get that value too. */
   record AddColumn(
-      List<String> path, Type type, boolean required, boolean ifAbsent, @Nullable Literal otherwise)
-      implements TableEdit {}
+      List<String> path,
+      Type type,
+      boolean required,
+      boolean ifAbsent,
+      @Nullable Literal otherwise,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<Part> parts)
+      implements TableEdit {
+    public AddColumn(
+        List<String> path,
+        Type type,
+        boolean required,
+        boolean ifAbsent,
+        @Nullable Literal otherwise) {
+      this(path, type, required, ifAbsent, otherwise, List.of());
+    }
+  }
+
+  /**
+   * What a new column's type says of a field within it.
+   *
+   * @param path from that column, through any {@code element}, {@code key} and {@code value}
+   */
+  record Part(List<String> path, boolean required, @Nullable String comment) {}
 
   record DropColumn(List<String> path, boolean ifExists) implements TableEdit {}
 

@@ -20,11 +20,13 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.DeclaredFormat;
 import dev.daybreak.plan.table.RowEdit;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.plan.table.Transform;
 import dev.daybreak.sql.SqlException;
 import dev.daybreak.sql.scalar.Build;
+import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Nested;
 import dev.daybreak.sql.syntax.Change;
 import dev.daybreak.sql.syntax.Expression;
@@ -46,6 +48,7 @@ final class ChangedTable {
   private final Name name;
   private final TargetTable table;
   private final StoreAssignment store;
+  private final DeclaredFormat format;
 
   /** Those that can be written, which the query gives in this order. */
   final List<TargetTable.Column> columns;
@@ -61,6 +64,7 @@ final class ChangedTable {
     this.context = context;
     name = changed.change().table();
     table = changed.table();
+    format = changed.settings().format();
     store = new StoreAssignment(context, changed.settings().lenient());
     columns = table.columns().stream().filter(column -> column.type() != null).toList();
   }
@@ -70,7 +74,10 @@ final class ChangedTable {
     context.count(fields.size());
     List<Symbol> symbols =
         fields.stream().map(field -> context.ids.symbol(field.name(), field.type())).toList();
-    String qualifier = requireNonNullElse(alias, name).toString();
+    String qualifier =
+        alias == null && name.isSimple() && context.origin.namespace() instanceof String namespace
+            ? namespace + "." + name
+            : requireNonNullElse(alias, name).toString();
     return new Rows(
         new Node.Scan(context.ids.fresh(), RowEdit.ROWS, symbols, List.of(), symbols),
         symbols.stream()
@@ -108,7 +115,18 @@ final class ChangedTable {
   }
 
   Expr assign(Expr value, TargetTable.Column column, boolean byName) {
-    return store.assign(value, column.name(), typeOf(column), byName);
+    return declared(store.assign(value, column.name(), typeOf(column), byName), column);
+  }
+
+  private Expr declared(Expr value, TargetTable.Column column) {
+    Expr limited = DeclaredValues.limited(value, column.name(), format, store.caster());
+    return isPartition(column) ? DeclaredValues.inPartition(limited, format) : limited;
+  }
+
+  private boolean isPartition(TargetTable.Column column) {
+    return table
+        .partition()
+        .contains(new TargetTable.PartitionField(column.id(), Transform.IDENTITY));
   }
 
   static boolean isDefault(Expression value) {
@@ -135,9 +153,7 @@ final class ChangedTable {
     Set<TargetTable.Column> named = new HashSet<>();
     for (Change.PartitionValue entry : partition) {
       TargetTable.Column column = column(entry.column());
-      if (!table
-          .partition()
-          .contains(new TargetTable.PartitionField(column.id(), Transform.IDENTITY))) {
+      if (!isPartition(column)) {
         throw context.text.error(
             ErrorCode.INVALID_ARGUMENT,
             entry.column(),
@@ -147,17 +163,21 @@ final class ChangedTable {
         throw givenTwice(entry.column());
       }
       if (entry.value() instanceof Expression value) {
-        values.put(
-            column,
-            context.text.at(
-                value,
-                () ->
-                    store.partitionValue(
-                        new ExprBinder(context, scope).bindPerRow(value, "PARTITION"),
-                        typeOf(column))));
+        values.put(column, context.text.at(value, () -> constantOf(value, column, scope)));
       }
     }
     return values;
+  }
+
+  private Literal constantOf(Expression value, TargetTable.Column column, Scope scope) {
+    Literal given =
+        store.partitionValue(
+            new ExprBinder(context, scope).bindPerRow(value, "PARTITION"), typeOf(column));
+    if (format.liesInFolders() && given.equals(Literal.of(""))) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT, "A partition's value cannot be empty in this table.");
+    }
+    return Literals.constant(declared(given, column), "A partition's value");
   }
 
   /** Whether a row has these values. */
@@ -179,7 +199,7 @@ final class ChangedTable {
   }
 
   /** The table was looked at before its rows were pinned. */
-  private Expr valueOf(TargetTable.Column column, Rows rows) {
+  Expr valueOf(TargetTable.Column column, Rows rows) {
     return rows.columns.stream()
         .filter(
             each -> each.name().equals(column.name()) && each.value().type().equals(column.type()))
@@ -245,7 +265,8 @@ final class ChangedTable {
           && scope.matching(word).isEmpty()) {
         values.add(defaultOf(column));
       } else {
-        values.add(changed(valueOf(column, rows), given, 0, exprs));
+        Expr value = changed(valueOf(column, rows), given, 0, exprs);
+        values.add(given.isEmpty() ? value : declared(value, column));
       }
     }
     return values;

@@ -3,11 +3,14 @@ package dev.daybreak.sql.bind;
 import dev.daybreak.plan.AggregateCall;
 import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.Call;
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.JoinKind;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
@@ -242,16 +245,48 @@ final class MergeBinder {
       return target.assigned(
           rule.assignments(), old, rule.rows() != Change.Rows.ONLY_IN_SOURCE, scopeOf(rule.rows()));
     }
-    return target.columns.stream()
-        .map(
-            column -> {
-              Name name = new Name(rule.at(), column.name());
-              return context.text.at(
-                  name,
-                  () ->
-                      target.assign(
-                          FromBinder.column(source, name, context.text).value(), column, true));
-            })
-        .toList();
+    boolean byName = context.text.at(merge.table(), this::starGoesByName);
+    List<Expr> values = new ArrayList<>();
+    for (TargetTable.Column column : target.allColumns()) {
+      Name name = new Name(rule.at(), column.name());
+      if (!merge.evolves() || inSource(column)) {
+        Expr value =
+            byName
+                ? FromBinder.column(source, name, context.text).value()
+                : starColumns().get(values.size()).value();
+        values.add(context.text.at(name, () -> target.assign(value, column, true)));
+      } else if (column.type() != null) {
+        values.add(
+            rule.rows() == Change.Rows.ONLY_IN_SOURCE
+                ? target.leftOut(column)
+                : target.valueOf(column, old));
+      }
+    }
+    return values;
+  }
+
+  /** DuckDB's goes by position. Where both ways fit and they differ, either may be meant. */
+  private boolean starGoesByName() {
+    List<TargetTable.Column> columns = target.allColumns();
+    List<Column> given = starColumns();
+    if (context.spark || merge.evolves() || given.size() != columns.size()) {
+      return true;
+    }
+    if (columns.stream().allMatch(this::inSource)
+        && IntStream.range(0, given.size())
+            .anyMatch(i -> !NameCase.same(given.get(i).name(), columns.get(i).name()))) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The source has the table's columns in another order, and in this dialect a star goes by position. List the columns.");
+    }
+    return false;
+  }
+
+  private List<Column> starColumns() {
+    return source.columns().stream().filter(column -> !column.qualifiedOnly()).toList();
+  }
+
+  private boolean inSource(TargetTable.Column column) {
+    return source.names().stream().anyMatch(NameCase.sameAs(column.name()));
   }
 }

@@ -74,7 +74,7 @@ record StoreAssignment(Context context, boolean lenient) {
     return Literals.constant(caster().cast(Function.CAST, source, type), "A partition's value");
   }
 
-  private Dialect caster() {
+  Dialect caster() {
     return context.dialect instanceof SparkDialect session
         ? new SparkDialect(!lenient, session.zone())
         : context.dialect;

@@ -12,6 +12,7 @@ import dev.daybreak.sql.grammar.SqlParser.OrderWritesContext;
 import dev.daybreak.sql.grammar.SqlParser.PartitionFieldsContext;
 import dev.daybreak.sql.grammar.SqlParser.RenameColumnContext;
 import dev.daybreak.sql.grammar.SqlParser.SetOptionContext;
+import dev.daybreak.sql.grammar.SqlParser.TypeContext;
 import dev.daybreak.sql.grammar.SqlParser.UnsetPropertiesContext;
 import dev.daybreak.sql.syntax.CatalogStatement.ColumnDefinition;
 import dev.daybreak.sql.syntax.CatalogStatement.Edit;
@@ -86,7 +87,7 @@ final class AlterationReader {
   private void changeColumn(ChangeColumnContext rule) {
     Name column = terminals.path(rule.path());
     if (rule.type() != null) {
-      edits.add(new Edit.ChangeType(column, new TypeReader(terminals).type(rule.type())));
+      changeType(column, rule.type());
     } else if (rule.columnOption() != null) {
       option(column, rule.columnOption());
     } else if (rule.NULL() != null) {
@@ -94,11 +95,18 @@ final class AlterationReader {
     } else if (rule.columnDefinition() != null) {
       // Hive's form gives the column a new name and type at once.
       ColumnDefinition changed = options.column(rule.columnDefinition());
-      edits.add(new Edit.ChangeType(column, changed.type()));
+      changeType(column, rule.columnDefinition().type());
       rule.columnDefinition().columnOption().forEach(option -> option(column, option));
       add(new TableEdit.RenameColumn(column.parts(), changed.name().last()));
     } else {
       edits.add(new Edit.SetDefault(column, new Expression.Null(column.at())));
+    }
+  }
+
+  private void changeType(Name column, TypeContext type) {
+    edits.add(new Edit.ChangeType(column, new TypeReader(terminals).type(type)));
+    if (options.partsOf(type, List.of()).stream().anyMatch(TableEdit.Part::required)) {
+      throw refusal(type, "NOT NULL for a field that has rows");
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.daybreak.sql.syntax;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Ascii;
 import dev.daybreak.plan.table.TableEdit;
 import dev.daybreak.sql.grammar.SqlParser;
@@ -44,12 +46,21 @@ record CatalogReader(Terminals terminals, QueryReader queries) {
       throw terminals.text().unsupported(at, "A temporary table (write CREATE TEMPORARY VIEW)");
     }
     if (options.location != null
-        && (rule.EXTERNAL() != null || !options.format.equals("iceberg"))) {
+        && (rule.EXTERNAL() != null
+            || !requireNonNullElse(options.format, "iceberg").equals("iceberg"))) {
       throw terminals.text().unsupported(at, "A table over files (name them with --table)");
     }
     List<ColumnDefinition> columns = new ArrayList<>();
     if (rule.columnDefinitions() != null) {
-      rule.columnDefinitions().columnDefinition().forEach(one -> columns.add(options.column(one)));
+      for (var column : rule.columnDefinitions().columnDefinition()) {
+        if (column.columnOption().stream()
+            .anyMatch(each -> each.FIRST() != null || each.AFTER() != null)) {
+          throw terminals
+              .text()
+              .malformed(Position.of(column), "FIRST and AFTER go with ALTER TABLE.");
+        }
+        columns.add(options.column(column));
+      }
     }
     columns.addAll(options.columns);
     if (Stream.of(!columns.isEmpty(), rule.LIKE() != null, rule.query() != null)
@@ -69,7 +80,9 @@ record CatalogReader(Terminals terminals, QueryReader queries) {
         options.partitioning,
         options.properties,
         options.location,
-        rule.query() == null ? null : queries.query(rule.query()));
+        rule.query() == null ? null : queries.query(rule.query()),
+        new CatalogStatement.Format(options.format, options.options, options.buckets),
+        rule.CREATE() == null);
   }
 
   Statement createView(CreateViewContext rule) {

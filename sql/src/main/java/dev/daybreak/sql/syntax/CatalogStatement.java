@@ -40,6 +40,7 @@ public sealed interface CatalogStatement extends Statement {
    * Its columns are listed, those of another table, or those of its query.
    *
    * @param properties with any COMMENT, as {@code comment}
+   * @param mustExist whether it is REPLACE TABLE, with no CREATE OR
    */
   record CreateTable(
       Position at,
@@ -50,8 +51,19 @@ public sealed interface CatalogStatement extends Statement {
       List<PartitionField> partitioning,
       Map<String, String> properties,
       @Nullable String location,
-      @Nullable Query query)
+      @Nullable Query query,
+      Format format,
+      boolean mustExist)
       implements CatalogStatement {}
+
+  /**
+   * How a table is to be stored.
+   *
+   * @param name after USING, or {@code hive} for STORED AS
+   * @param options which are also among its properties
+   * @param buckets the part of its partitioning that CLUSTERED BY gave
+   */
+  record Format(@Nullable String name, Map<String, String> options, List<PartitionField> buckets) {}
 
   /** The name has several parts if it is that of a struct's field. */
   record ColumnDefinition(
@@ -59,7 +71,8 @@ public sealed interface CatalogStatement extends Statement {
       TypeName type,
       boolean required,
       @Nullable String comment,
-      @Nullable Expression otherwise) {}
+      @Nullable Expression otherwise,
+      List<TableEdit.Part> parts) {}
 
   /** A column, or a function of one. */
   record PartitionField(Name column, Transform transform) {}

@@ -2,19 +2,27 @@ package dev.daybreak.sql.syntax;
 
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Ints;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.table.TableEdit;
 import dev.daybreak.plan.table.Transform;
+import dev.daybreak.sql.grammar.SqlParser.ArrayTypeContext;
 import dev.daybreak.sql.grammar.SqlParser.ColumnDefinitionContext;
 import dev.daybreak.sql.grammar.SqlParser.ColumnOptionContext;
 import dev.daybreak.sql.grammar.SqlParser.CommentContext;
+import dev.daybreak.sql.grammar.SqlParser.FieldContext;
+import dev.daybreak.sql.grammar.SqlParser.MapTypeContext;
 import dev.daybreak.sql.grammar.SqlParser.PartitionFieldContext;
 import dev.daybreak.sql.grammar.SqlParser.PropertiesContext;
 import dev.daybreak.sql.grammar.SqlParser.PropertyContext;
+import dev.daybreak.sql.grammar.SqlParser.StructTypeContext;
 import dev.daybreak.sql.grammar.SqlParser.TableOptionContext;
+import dev.daybreak.sql.grammar.SqlParser.TypeContext;
 import dev.daybreak.sql.syntax.CatalogStatement.ColumnDefinition;
 import dev.daybreak.sql.syntax.CatalogStatement.PartitionField;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Expression.Numeral;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class TableOptions {
   static final String COMMENT = "comment";
 
-  /** These keep any value as it is, so that an Iceberg table gives the same answers. */
+  /** These keep any value as it is, so that an Iceberg table can stand in for them. */
   private static final Set<String> FORMATS =
       Set.of("iceberg", "parquet", "parquetfile", "orc", "avro", "delta", "hive");
 
@@ -45,7 +53,9 @@ final class TableOptions {
   final List<ColumnDefinition> columns = new ArrayList<>();
 
   @Nullable String location;
-  String format = "iceberg";
+  @Nullable String format;
+  final Map<String, String> options = new LinkedHashMap<>();
+  final List<PartitionField> buckets = new ArrayList<>();
 
   TableOptions(Terminals terminals, QueryReader queries, List<TableOptionContext> rules) {
     this.terminals = terminals;
@@ -70,6 +80,7 @@ final class TableOptions {
             .text()
             .unsupported(at, "A table in the format %s (every table is Iceberg)".formatted(format));
       }
+      format = rule.STORED() == null || format.equals("iceberg") ? format : "hive";
     } else if (rule.comment() != null) {
       properties.put(COMMENT, Objects.requireNonNull(comment(rule.comment())));
     } else if (rule.LOCATION() != null) {
@@ -81,13 +92,17 @@ final class TableOptions {
           throw terminals.text().unsupported(at, "A table over files (name them with --table)");
         }
         properties.put(key, value(property));
+        if (rule.OPTIONS() != null) {
+          options.put(key, value(property));
+        }
       }
     } else if (rule.CLUSTERED() != null) {
       List<Name> keys = terminals.names(rule.names());
       if (keys.size() > 1) {
         throw terminals.text().unsupported(at, "Buckets by several columns");
       }
-      partitioning.add(field(at, "bucket", rule.NUMBER().getText(), keys.getFirst()));
+      buckets.add(field(at, "bucket", rule.NUMBER().getText(), keys.getFirst()));
+      partitioning.add(buckets.getLast());
     } else {
       // CLUSTER BY can change no answer.
       rule.partitionField().forEach(this::read);
@@ -108,7 +123,8 @@ final class TableOptions {
               new TypeReader(terminals).type(rule.type()),
               false,
               comment(rule.comment()),
-              null));
+              null,
+              List.of()));
     }
   }
 
@@ -177,7 +193,34 @@ final class TableOptions {
         new TypeReader(terminals).type(rule.type()),
         required,
         comment,
-        otherwise);
+        otherwise,
+        partsOf(rule.type(), List.of()));
+  }
+
+  /** What a type says of the fields within it. */
+  List<TableEdit.Part> partsOf(TypeContext rule, List<String> outer) {
+    List<String> path =
+        Nodes.concat(outer, Collections.nCopies(rule.OPEN_BRACKET().size(), "element"));
+    List<TableEdit.Part> parts = new ArrayList<>();
+    switch (rule.baseType()) {
+      case ArrayTypeContext array ->
+          parts.addAll(partsOf(array.type(), Nodes.concat(path, List.of("element"))));
+      case MapTypeContext map -> {
+        parts.addAll(partsOf(map.type(0), Nodes.concat(path, List.of("key"))));
+        parts.addAll(partsOf(map.type(1), Nodes.concat(path, List.of("value"))));
+      }
+      case StructTypeContext struct -> {
+        for (FieldContext field : struct.fields().field()) {
+          List<String> own = Nodes.concat(path, List.of(terminals.word(field.anyName())));
+          if (field.NOT() != null || field.comment() != null) {
+            parts.add(new TableEdit.Part(own, field.NOT() != null, comment(field.comment())));
+          }
+          parts.addAll(partsOf(field.type(), own));
+        }
+      }
+      default -> {}
+    }
+    return parts;
   }
 
   @Nullable String comment(@Nullable CommentContext rule) {

@@ -3,6 +3,7 @@ package dev.daybreak.sql.syntax;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.table.DeclaredFormat;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -11,8 +12,9 @@ import java.util.function.Function;
  *
  * @param dynamic whether INSERT OVERWRITE replaces only the partitions that get rows
  * @param lenient whether any value that can be cast may be stored, as null if that fails
+ * @param format of the table
  */
-public record WriteSettings(boolean dynamic, boolean lenient) {
+public record WriteSettings(boolean dynamic, boolean lenient, DeclaredFormat format) {
   static final String OVERWRITE_MODE = "spark.sql.sources.partitionOverwriteMode";
   static final String ASSIGNMENT = "spark.sql.storeAssignmentPolicy";
 
@@ -20,7 +22,8 @@ public record WriteSettings(boolean dynamic, boolean lenient) {
   public static WriteSettings of(Function<String, Optional<String>> settings) {
     return new WriteSettings(
         isSecond(OVERWRITE_MODE, settings, "static", "dynamic"),
-        isSecond(ASSIGNMENT, settings, "ANSI", "LEGACY"));
+        isSecond(ASSIGNMENT, settings, "ANSI", "LEGACY"),
+        DeclaredFormat.ICEBERG);
   }
 
   private static boolean isSecond(

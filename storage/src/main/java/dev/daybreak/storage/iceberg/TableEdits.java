@@ -10,6 +10,7 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableEdit;
 import dev.daybreak.plan.table.Transform;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -186,7 +187,7 @@ final class TableEdits {
       throw invalid("A new column is null in the rows that the table has. Leave NOT NULL out.");
     }
     String parent = path.size() == 1 ? null : nameOf(parentOf(path), table.schema());
-    var type = typeOf(add.type(), new AtomicInteger());
+    var type = withParts(typeOf(add.type(), new AtomicInteger()), List.of(), add.parts());
     UpdateSchema update = table.updateSchema();
     var ofOldRows = isNew ? null : otherwise;
     (add.required()
@@ -198,6 +199,30 @@ final class TableEdits {
     if (isNew && otherwise != null) {
       table.updateSchema().updateColumnDefault(path.getLast(), otherwise).commit();
     }
+  }
+
+  private static org.apache.iceberg.types.Type withParts(
+      org.apache.iceberg.types.Type type, List<String> path, List<TableEdit.Part> parts) {
+    if (!type.isNestedType() || parts.isEmpty()) {
+      return type;
+    }
+    List<Types.NestedField> fields = new ArrayList<>();
+    for (Types.NestedField field : type.asNestedType().fields()) {
+      List<String> own = Nodes.concat(path, List.of(field.name()));
+      var next = Types.NestedField.from(field).ofType(withParts(field.type(), own, parts));
+      parts.stream()
+          .filter(part -> part.path().equals(own))
+          .forEach(part -> next.isOptional(!part.required()).withDoc(part.comment()));
+      fields.add(next.build());
+    }
+    Types.NestedField first = fields.getFirst();
+    Types.NestedField last = fields.getLast();
+    return switch (type.typeId()) {
+      case LIST -> Types.ListType.ofOptional(first.fieldId(), first.type());
+      case MAP ->
+          Types.MapType.ofOptional(first.fieldId(), last.fieldId(), first.type(), last.type());
+      default -> Types.StructType.of(fields);
+    };
   }
 
   private static org.apache.iceberg.expressions.@Nullable Literal<?> defaultOf(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.DeclaredFormat;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.Transform;
 import java.util.Comparator;
@@ -36,7 +37,8 @@ public record TableInfo(
     Map<String, String> properties,
     int formatVersion,
     @Nullable Long currentSnapshot,
-    List<SnapshotInfo> snapshots) {
+    List<SnapshotInfo> snapshots,
+    DeclaredFormat declared) {
   /**
    * One of its columns.
    *
@@ -111,7 +113,8 @@ public record TableInfo(
                         each.operation(),
                         each.manifestListLocation(),
                         requireNonNullElse(each.summary(), Map.of())))
-            .toList());
+            .toList(),
+        DeclaredFormat.of(table.properties()));
   }
 
   static List<Column> columnsOf(Schema schema) {
