@@ -713,7 +713,7 @@ class CatalogCommitTest {
     TableMetadata.Builder back = TableMetadata.buildFrom(base).setBranchSnapshot(first, "main");
     operations.commit(base, (expired ? back.removeSnapshots(List.of(own)) : back).build());
     var _ = held.get().pass();
-    assertThat(rows(name)).isEqualTo(expired ? List.of("1", "2") : List.of("1"));
+    assertThat(rows(name)).containsExactly("1");
   }
 
   @Test

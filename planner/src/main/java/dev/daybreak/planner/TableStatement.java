@@ -7,7 +7,9 @@ import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Function;
+import dev.daybreak.plan.Ids;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.OutputFormat;
@@ -16,6 +18,7 @@ import dev.daybreak.plan.Select;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.RowEdit;
+import dev.daybreak.plan.table.RowLineage;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
@@ -57,8 +60,17 @@ public record TableStatement(
     }
     PinnedTable edited = removes(select) ? tables.get(RowEdit.ROWS) : null;
     var write = new TableWrite(mode, List.of());
+    TargetTable target = table;
+    if (edited != null && RowLineage.isIn(edited)) {
+      edited = RowLineage.shownIn(edited);
+      tables.put(RowEdit.ROWS, edited);
+      target = RowLineage.shownIn(table);
+      select = withNewLineage(select);
+    }
     TableFit fit =
-        edited == null ? TableFit.of(select, write, table) : fitWithRemovals(select, write, edited);
+        edited == null
+            ? TableFit.of(select, write, table)
+            : fitWithRemovals(select, write, edited, target);
     Select optimized = Optimizer.optimize(fit.select(), tables);
     List<Node.Scan> reads =
         Nodes.find(optimized.root(), Node.Scan.class).stream()
@@ -116,8 +128,33 @@ public record TableStatement(
         select.nextId());
   }
 
+  /** A row that is inserted or updated is a new one, and inherits its lineage from the commit. */
+  private static Select withNewLineage(Select select) {
+    var ids = new Ids(select.nextId());
+    List<Symbol> lineage =
+        RowLineage.COLUMNS.stream()
+            .map(column -> ids.symbol(column.name(), column.type()))
+            .toList();
+    List<Symbol> columns = new ArrayList<>(select.columns());
+    columns.addAll(columns.size() - 1, lineage);
+    List<String> names = new ArrayList<>(select.names());
+    names.addAll(names.size() - 1, lineage.stream().map(Symbol::name).toList());
+    List<Symbol> given = select.root().outputs();
+    return new Select(
+        new Node.Project(
+            select.root(),
+            Nodes.concat(given, lineage),
+            Nodes.<Expr>concat(
+                given, lineage.stream().map(each -> new Literal.Null(each.type())).toList())),
+        columns,
+        names,
+        select.order(),
+        ids.next());
+  }
+
   /** New rows lie by the keys that most of the table does. */
-  private TableFit fitWithRemovals(Select select, TableWrite write, PinnedTable edited) {
+  private static TableFit fitWithRemovals(
+      Select select, TableWrite write, PinnedTable edited, TargetTable table) {
     requireRewritable(table);
     if (!edited.schema().columns().equals(select.fields())) {
       throw new JobException(
@@ -150,8 +187,9 @@ public record TableStatement(
     TableBuckets buckets =
         TableBuckets.of(TableBuckets.apart(table).stream().findFirst().orElse(table));
     List<String> names = output.columns().stream().map(TableOutput.Column::name).toList();
+    int width = output.ownColumns().size();
     return buckets == null
-        ? output
+        ? output.keyedBy(output.keys().stream().filter(key -> key < width).toList())
         : output.keyedBy(buckets.keys().stream().map(names::indexOf).toList());
   }
 

@@ -10,6 +10,8 @@ import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TableWrite.Mode;
 import dev.daybreak.planner.stage.Sizing;
 import dev.daybreak.testkit.DuckDb;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -17,6 +19,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -136,5 +142,24 @@ class IcebergLayoutTest {
   void tooManyPartitionsAreRefused() {
     assertThatThrownBy(() -> write("SELECT i, 1 AS n FROM r", 40_000, List.of("i"), WIDE))
         .hasMessageContaining("at most 32,768 partitions");
+  }
+
+  @Test
+  void theNameOfAFileThatNoJobOfTheTableWroteSaysNothing() throws IOException {
+    Table table =
+        tables.create(
+            new Schema(Types.NestedField.optional(1, "k", Types.LongType.get())),
+            PartitionSpec.unpartitioned(),
+            2);
+    for (int i = 0; i < 2; i++) {
+      Path file =
+          Files.move(
+              tables.parquet("SELECT range AS k FROM range(10)", "k: 1"),
+              folder.resolve("0000%d-00000.h1-1int.%dof2.parquet".formatted(i, i)));
+      table.newAppend().appendFile(tables.dataFile(table, file).build()).commit();
+    }
+    assertThat(tables.query("SELECT count(*) FROM t WHERE k = 3")).containsExactly("2");
+    assertThat(tables.query("SELECT count(*) FROM (SELECT k FROM t GROUP BY k)"))
+        .containsExactly("10");
   }
 }

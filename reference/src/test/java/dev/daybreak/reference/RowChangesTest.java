@@ -486,7 +486,7 @@ class RowChangesTest {
     Map<String, TableSpec> own = Map.of("t", TableSpec.of(urlOf("raced")));
     assertThatThrownBy(
             () -> Reference.run("FROM t", own, urlOf("raced"), how, store, TestTable.options()))
-        .hasMessageContaining("another writer changed its columns");
+        .hasMessageContaining("another writer changed column \"b\"");
     expectSameTwins();
   }
 

@@ -11,6 +11,7 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.RowLineage;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.planner.TableCompaction;
@@ -138,8 +139,13 @@ record Procedures(Binding binding) {
     if (chosen.isEmpty()) {
       return new Bound.SessionChange(binding.session());
     }
-    Map<String, PinnedTable> input = Map.of(table.name(), EditedFiles.only(pinned, chosen));
-    return Bound.Writes.of(url, binding.plan(rows, input, new TableCompaction(target)::queryOf));
+    PinnedTable files = EditedFiles.only(pinned, chosen);
+    if (RowLineage.isIn(files)) {
+      files = RowLineage.shownIn(files);
+      target = RowLineage.shownIn(target);
+    }
+    return Bound.Writes.of(
+        url, binding.plan(rows, Map.of(table.name(), files), new TableCompaction(target)::queryOf));
   }
 
   /** The files that may have a row that meets the condition. Each is then rewritten whole. */

@@ -81,7 +81,7 @@ class StoredTablesTest {
   void aWaitingJobKeepsTheVersionOfItsTable() throws IOException {
     Batch batch = readWhole(Path.of("src/test/resources/stored-v2/batch-waiting"), Batch.class);
     assertThat(((Change.Submitted) batch.changes().getFirst()).table())
-        .isEqualTo(new TargetTable.Version("uuid", 5L, 2, null));
+        .isEqualTo(new TargetTable.Version("uuid", 5L, 2, null, null));
   }
 
   @Test

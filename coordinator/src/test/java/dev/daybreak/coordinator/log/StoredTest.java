@@ -375,7 +375,7 @@ class StoredTest {
         new Submission(
             "", Map.of(), Map.of(), "/o.csv", false, "a", null, null, null, List.of(), null,
             "spark");
-    var table = new TargetTable.Version("uuid", 1L, 2, "receipt");
+    var table = new TargetTable.Version("uuid", 1L, 2, "receipt", null);
     var submitted =
         new Change.Submitted(
             "j", job, "", null, AT, false, table, List.of(new Rows.Column("n", "DATE")));

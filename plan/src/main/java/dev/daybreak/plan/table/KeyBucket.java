@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It is in the file's name, as in {@code 00012-00000.h1-3int-5varchar.12of256.parquet}. A
  * table's files never change, and one that another engine rewrites gets another name. So a name is
- * true for as long as it exists, whatever happens to the table.
+ * true for as long as it lies in its job's folder, whatever happens to the table.
  *
  * @param keys each as {@link #key} gives it; none if the name cannot tell them
  * @param count a power of two

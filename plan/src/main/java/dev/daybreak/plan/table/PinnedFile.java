@@ -38,6 +38,11 @@ public record PinnedFile(
     return requireNonNull(requireNonNull(entry).numbers());
   }
 
+  /** Null unless its name tells its keys. */
+  public @Nullable KeyBucket bucket() {
+    return entry != null && entry.foreign() ? null : KeyBucket.ofFile(url);
+  }
+
   public boolean hasDeletes() {
     return entry != null && !entry.deletes().isEmpty();
   }

@@ -1,6 +1,8 @@
 package dev.daybreak.plan.table;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.daybreak.plan.Literal;
 import java.util.List;
 import java.util.Map;
@@ -14,15 +16,31 @@ import org.jspecify.annotations.Nullable;
  * @param partition by column, the value of every row, whatever the file holds
  * @param imported null unless the table has a name mapping, and so may have files without field ids
  * @param numbers null unless a statement may remove its rows
+ * @param lineage null unless its rows have ids
+ * @param foreign whether its name looks like a {@link KeyBucket}'s, though no job of this table
+ *     wrote it
  */
 public record SnapshotEntry(
     String path,
     Map<String, Literal> partition,
     List<Deletes> deletes,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Import imported,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Numbers numbers) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Numbers numbers,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RowLineage lineage,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean foreign) {
+  public static final SnapshotEntry PLAIN = new SnapshotEntry("", Map.of(), List.of());
+
   public SnapshotEntry(String path, Map<String, Literal> partition, List<Deletes> deletes) {
-    this(path, partition, deletes, null, null);
+    this(path, partition, deletes, null, null, null, false);
+  }
+
+  public SnapshotEntry with(List<Deletes> others) {
+    return new SnapshotEntry(path, partition, others, imported, numbers, lineage, foreign);
+  }
+
+  public SnapshotEntry with(Numbers others) {
+    return new SnapshotEntry(path, partition, deletes, imported, others, lineage, foreign);
   }
 
   /** The values of {@link RowEdit#ROW} in the file, with those of deleted rows. */

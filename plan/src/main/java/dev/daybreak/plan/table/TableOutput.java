@@ -99,7 +99,7 @@ public record TableOutput(
           && read.uuid().equals(base.uuid())) {
         FieldIds ids = Objects.requireNonNull(input.schema().fieldIds());
         boolean otherColumns =
-            !columns.stream()
+            !ownColumns().stream()
                 .filter(each -> !adds(each))
                 .allMatch(each -> ids.has(each.id, each.name, each.children));
         if (otherColumns || !Objects.equals(read.snapshot(), base.snapshot())) {
@@ -109,6 +109,11 @@ public record TableOutput(
     }
     return new TableOutput(
         mode, base, columns, partition, keys, derived, edit, others, hashedNames);
+  }
+
+  /** Without those of {@link RowLineage}. */
+  public List<Column> ownColumns() {
+    return columns.stream().filter(column -> !RowLineage.COLUMNS.contains(column)).toList();
   }
 
   private boolean adds(Column column) {

@@ -57,12 +57,14 @@ public record TargetTable(
    *
    * @param snapshot null if it had none
    * @param receipt the last job that had left a receipt in it, if any had
+   * @param schema the id of its columns; null if an older release has looked
    */
   public record Version(
       String uuid,
       @Nullable Long snapshot,
       long sequence,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String receipt) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String receipt,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer schema) {}
 
   /**
    * One of its columns.

@@ -228,7 +228,7 @@ final class Removals {
                       1,
                       micros(file.numbers().count() / pieces),
                       null),
-                  requireNonNullElse(KeyBucket.ofFile(file.url()), KeyBucket.UNKNOWN)));
+                  requireNonNullElse(file.bucket(), KeyBucket.UNKNOWN)));
         }
       }
     }

@@ -2,6 +2,7 @@ package dev.daybreak.storage.iceberg;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.storage.store.HeapBudget;
 import dev.daybreak.storage.store.StoreException;
 import java.util.ArrayDeque;
@@ -38,6 +39,7 @@ final class CatalogEntry implements TableHome {
   private @Nullable NewEntry created;
   private @Nullable String preparedUuid;
   private boolean seenGone;
+  private boolean fenced;
   private Optional<LoadedTable> seen = Optional.empty();
 
   CatalogEntry(Supplier<CatalogClient> client, String name) {
@@ -118,6 +120,30 @@ final class CatalogEntry implements TableHome {
       NewEntry table = newEntry(job);
       preparedUuid = table.create(ownName -> create(ownName, next), key, attempt).orElse(null);
       created = preparedUuid == null ? null : table;
+    } else if (base.metadata().formatVersion() == 1 && attempt.mayHaveActed() && !fenced) {
+      fence(base.metadata());
+    }
+  }
+
+  /**
+   * Stops the earlier tries for good. Format 1 has no sequence numbers, so after a rollback and an
+   * expiry they could land again. They also require the last column's id, which never goes back.
+   */
+  private void fence(TableMetadata table) {
+    var unused =
+        Types.NestedField.optional(
+            table.lastColumnId() + 1, "daybreak_unused", Types.BooleanType.get());
+    List<MetadataUpdate> changes =
+        List.of(
+            new MetadataUpdate.AddSchema(
+                new Schema(Nodes.concat(table.schema().columns(), List.of(unused)))));
+    var request =
+        new UpdateTableRequest(UpdateRequirements.forUpdateTable(table, changes), changes);
+    StoreException refusal = Races.refusalOf(() -> client.get().commit(name, request));
+    fenced = refusal == null || refusal.kind() == StoreException.Kind.REFUSED;
+    if (refusal == null || !fenced) {
+      throw new StoreException(
+          StoreException.Kind.CONDITION_FAILED, "%s has changed.".formatted(name));
     }
   }
 
@@ -200,6 +226,9 @@ final class CatalogEntry implements TableHome {
         new ArrayList<>(UpdateRequirements.forUpdateTable(base, next.changes()));
     requirements.add(new UpdateRequirement.AssertCurrentSchemaID(base.currentSchemaId()));
     requirements.add(new UpdateRequirement.AssertDefaultSpecID(base.defaultSpecId()));
+    if (base.formatVersion() == 1) {
+      requirements.add(new UpdateRequirement.AssertLastAssignedFieldId(base.lastColumnId()));
+    }
     if (next.changes().stream().anyMatch(MetadataUpdate.RemoveSnapshots.class::isInstance)) {
       // A rollback may have made one of them current.
       base.refs()
@@ -227,8 +256,13 @@ final class CatalogEntry implements TableHome {
   }
 
   @Override
-  public boolean hasRenamed(Predicate<TableMetadata> test) {
-    return new Search().finds(test);
+  public Optional<DropNote> dropNote(JobTrace job, String uuid) {
+    return DropNote.at(job.io(), DropNote.urlInCatalog(job.root(), uuid));
+  }
+
+  @Override
+  public Optional<TableMetadata> findRenamed(Predicate<TableMetadata> test) {
+    return new Search().find(test);
   }
 
   /** Reads every table that the pool may see, those of the same namespace first. */
@@ -238,19 +272,17 @@ final class CatalogEntry implements TableHome {
     /** What the catalog failed to answer for, which may be what is sought. */
     private @Nullable String unknown;
 
-    boolean finds(Predicate<TableMetadata> test) {
+    Optional<TableMetadata> find(Predicate<TableMetadata> test) {
       Deque<Namespace> unread = new ArrayDeque<>(List.of(name.namespace(), Namespace.empty()));
       Set<Namespace> known = new HashSet<>(unread);
       while (unread.poll() instanceof Namespace namespace) {
-        if (!namespace.isEmpty()
-            && tablesIn(namespace).stream()
-                .anyMatch(
-                    table ->
-                        ifReadable(
-                                "the table " + table,
-                                () -> load(table).filter(test).map(_ -> table))
-                            .isPresent())) {
-          return true;
+        for (TableIdentifier table :
+            namespace.isEmpty() ? List.<TableIdentifier>of() : tablesIn(namespace)) {
+          Optional<TableMetadata> found =
+              ifReadable("the table " + table, () -> load(table).filter(test));
+          if (found.isPresent()) {
+            return found;
+          }
         }
         ifReadable("a list of its namespaces", () -> client.get().namespaces(namespace))
             .orElse(List.of())
@@ -264,7 +296,7 @@ final class CatalogEntry implements TableHome {
             "The catalog does not give %s, where %s may be under a new name. Mend that in the catalog."
                 .formatted(unknown, name));
       }
-      return false;
+      return Optional.empty();
     }
 
     private List<TableIdentifier> tablesIn(Namespace namespace) {

@@ -2,6 +2,8 @@ package dev.daybreak.storage.iceberg;
 
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.TargetTable;
+import java.util.Optional;
+import java.util.function.Predicate;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,8 @@ record CommitEvidence(
     UNCOMMITTED,
     /** There was no table, and none has had a commit since. */
     NO_TABLE,
+    /** The job's table has left its name without them, and no try can reach it. */
+    GONE,
     /** The job's table is gone, or has lost a part of its history that matters. */
     LOST,
     /**
@@ -46,12 +50,16 @@ record CommitEvidence(
    * @param sent whether one was sent, even if it was declined
    */
   Finding weigh(boolean inDoubt, boolean sent) {
-    if (isReplaced()) {
-      return (sent || inDoubt) && isReplacedByRenaming(inDoubt) ? Finding.COMMITTED : Finding.LOST;
+    if (base != null && isReplaced()) {
+      return sent || inDoubt ? follow(base, inDoubt) : Finding.GONE;
     }
     if (base == null
-        && (home.hasDropped(NextVersion.uuidOf(trace.job()).toString())
-            || (inDoubt && isRenamed()))) {
+        && (home.dropped().contains(NextVersion.uuidOf(trace.job()).toString())
+            || ((sent || inDoubt)
+                && home.dropped().stream()
+                    .flatMap(uuid -> lastReceipts(uuid).stream())
+                    .anyMatch(last -> last.has(trace.job())))
+            || (inDoubt && findRenamed(this::hasTakenFiles).isPresent()))) {
       return Finding.COMMITTED;
     }
     if (table == null) {
@@ -76,25 +84,49 @@ record CommitEvidence(
     return base != null && (table == null || !base.uuid().equals(String.valueOf(table.uuid())));
   }
 
-  /** That its table has gone excuses an unknown outcome, so a job in doubt waits for no search. */
-  private boolean isReplacedByRenaming(boolean inDoubt) {
+  /** Asks the table of that UUID, wherever it is now, or what its drop has left of it. */
+  private Finding follow(TargetTable.Version base, boolean inDoubt) {
+    Optional<Receipts> last = lastReceipts(base.uuid());
+    if (last.filter(receipts -> receipts.has(trace.job())).isPresent()) {
+      return Finding.COMMITTED;
+    }
+    Predicate<TableMetadata> sought =
+        other -> base.uuid().equals(other.uuid()) || hasTakenFiles(other);
+    Optional<TableMetadata> moved;
     try {
-      return isRenamed();
+      // A rename may carry it past one search.
+      moved =
+          findRenamed(sought).or(() -> last.isPresent() ? Optional.empty() : findRenamed(sought));
     } catch (JobException incomplete) {
+      // That its table has gone excuses an unknown outcome, so a job in doubt waits for no search.
       if (!inDoubt) {
         throw incomplete;
       }
-      return false;
+      return Finding.LOST;
     }
+    if (moved.orElse(null) instanceof TableMetadata other) {
+      if (hasTakenFiles(other)) {
+        return Finding.COMMITTED;
+      }
+      // A try that is under way would land if the table got its name back.
+      return !inDoubt && JobTrace.isWholeSince(base, other) ? Finding.GONE : Finding.LOST;
+    }
+    Receipts receipts = last.or(() -> lastReceipts(base.uuid())).orElse(null);
+    if (receipts != null && receipts.has(trace.job())) {
+      return Finding.COMMITTED;
+    }
+    return receipts != null && receipts.goBackTo(base.receipt()) ? Finding.GONE : Finding.LOST;
   }
 
-  /**
-   * Whether a table of another name has the commit. The job's own manifests may have expired, but
-   * that table has left some.
-   */
-  private boolean isRenamed() {
-    return !trace.io().metadataFiles(trace.root()).isEmpty()
-        && home.hasRenamed(this::hasTakenFiles);
+  private Optional<Receipts> lastReceipts(String uuid) {
+    return home.dropNote(trace, uuid).map(DropNote::receipts);
+  }
+
+  /** The job's own manifests may have expired, but a table that has its commit has left some. */
+  private Optional<TableMetadata> findRenamed(Predicate<TableMetadata> test) {
+    return trace.io().metadataFiles(trace.root()).isEmpty()
+        ? Optional.empty()
+        : home.findRenamed(test);
   }
 
   private boolean hasTakenFiles(TableMetadata other) {

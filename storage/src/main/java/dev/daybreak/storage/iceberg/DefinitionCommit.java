@@ -30,6 +30,9 @@ final class DefinitionCommit {
   private final JobTrace trace;
   private final Attempt attempt;
 
+  /** Even a refusal may answer a second copy of a request that has worked. */
+  private boolean sent;
+
   DefinitionCommit(Catalog catalog, StoreIo io, String url, Attempt attempt) {
     this.io = io;
     this.url = url;
@@ -46,6 +49,9 @@ final class DefinitionCommit {
     until(
         current -> {
           if (current == null || !uuid.equals(String.valueOf(current.metadata().uuid()))) {
+            if ((sent || attempt.mayHaveActed()) && hadChanged(uuid, receipt)) {
+              return true;
+            }
             throw attempt.overtaken(name);
           }
           if (Targets.obstacle(current, root) instanceof JobException obstacle) {
@@ -56,6 +62,22 @@ final class DefinitionCommit {
         });
   }
 
+  /** Asks a table that has left its name. */
+  private boolean hadChanged(String uuid, @Nullable String receipt) {
+    Receipts last = home.dropNote(trace, uuid).map(DropNote::receipts).orElse(null);
+    if (last != null && last.has(job)) {
+      return true;
+    }
+    if (home.findRenamed(other -> uuid.equals(other.uuid())).orElse(null)
+        instanceof TableMetadata moved) {
+      return trace.isNamedIn(moved);
+    }
+    if (last != null && last.goBackTo(receipt)) {
+      attempt.hadNoEffect();
+    }
+    return false;
+  }
+
   /**
    * Returns false if another table has the name. Then no try of this job can create it any more.
    */
@@ -64,7 +86,7 @@ final class DefinitionCommit {
     String uuid = NextVersion.uuidOf(job).toString();
     until(
         current -> {
-          if (home.hasDropped(uuid)) {
+          if (home.dropped().contains(uuid)) {
             return true;
           }
           if (current != null) {
@@ -111,6 +133,7 @@ final class DefinitionCommit {
   private boolean send(TableHome.@Nullable Version base, TableHome.Next next) {
     home.prepare(base, next, trace, NextVersion.uuidOf(job), attempt);
     attempt.confirm();
+    sent = true;
     boolean proven = home.commit(base, next);
     attempt.accepted();
     return proven;

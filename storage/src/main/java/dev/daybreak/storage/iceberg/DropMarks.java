@@ -3,43 +3,53 @@ package dev.daybreak.storage.iceberg;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.storage.store.ObjectInfo;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.TableMetadata;
 
 /**
- * What dropped tables have left in a metadata folder: for each a file with the id of its job,
- * {@code dropped-NUMBER-UUID}, with the number of its last version.
+ * What dropped tables have left in a metadata folder: for each a {@link DropNote} named {@code
+ * dropped-NUMBER-UUID}, with the number of its last version.
  *
  * <p>Invariant: no number is used twice. A new table starts above the marks, so a delete that comes
  * late takes none of its versions, and a version that comes late is not taken for one of them.
  *
- * @param floor the highest of their numbers
+ * @param numbers by UUID
  */
-record DropMarks(Set<String> uuids, int floor) {
+record DropMarks(Map<String, Integer> numbers) {
   /** The property of a table's last version, whose commit drops it. It has the job's id. */
   static final String TOMBSTONE_KEY = "daybreak.dropped-by";
 
   private static final Pattern NAME = Pattern.compile(".*/dropped-(\\d{1,9})-([^/.]+)");
 
   static DropMarks among(List<ObjectInfo> files) {
-    Set<String> uuids = new HashSet<>();
-    int floor = 0;
+    Map<String, Integer> numbers = new HashMap<>();
     for (ObjectInfo file : files) {
       Matcher name = NAME.matcher(file.url());
       if (name.matches()) {
-        floor = Math.max(floor, Integer.parseInt(requireNonNull(name.group(1))));
-        uuids.add(requireNonNull(name.group(2)));
+        numbers.merge(
+            requireNonNull(name.group(2)),
+            Integer.parseInt(requireNonNull(name.group(1))),
+            Math::max);
       }
     }
-    return new DropMarks(uuids, floor);
+    return new DropMarks(numbers);
   }
 
-  static String nameFor(TableHome.Version tombstone) {
-    return "dropped-%d-%s".formatted(tombstone.number(), tombstone.metadata().uuid());
+  Set<String> uuids() {
+    return numbers.keySet();
+  }
+
+  int floor() {
+    return numbers.values().stream().reduce(0, Math::max);
+  }
+
+  static String nameFor(int number, String uuid) {
+    return "dropped-%d-%s".formatted(number, uuid);
   }
 
   static boolean isTombstone(TableMetadata table) {
@@ -52,7 +62,7 @@ record DropMarks(Set<String> uuids, int floor) {
    */
   boolean rulesOut(TableHome.Version version) {
     TableMetadata table = version.metadata();
-    return uuids.contains(String.valueOf(table.uuid()))
-        || (version.number() <= floor && table.properties().containsKey(NextVersion.CREATOR_KEY));
+    return numbers.containsKey(String.valueOf(table.uuid()))
+        || (version.number() <= floor() && table.properties().containsKey(NextVersion.CREATOR_KEY));
   }
 }

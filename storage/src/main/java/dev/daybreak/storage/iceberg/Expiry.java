@@ -32,10 +32,10 @@ import org.jspecify.annotations.Nullable;
  * Expires a table's snapshots. Which ones is decided first, and logged, so that a second try
  * removes no others, and can finish deleting the files of those that the first has removed.
  *
- * <p>Invariant: a file is deleted only after a look has shown the table without its snapshot. A
- * snapshot stays if an unfinished job has pinned a file that would go with it, or if it is not
- * older than the base of an unfinished commit, which needs it to judge conflicts and its own
- * outcome.
+ * <p>Invariant: a file is deleted only after a look has shown the table without its snapshot, and
+ * with this job's receipt. A snapshot stays if an unfinished job has pinned a file that would go
+ * with it, or if it is not older than the base of an unfinished commit, which needs it to judge
+ * conflicts and its own outcome.
  */
 public final class Expiry {
   /** A snapshot, and the list that leads to its files. */
@@ -128,6 +128,10 @@ public final class Expiry {
       return false;
     }
     home.announce(current);
+    if (!Receipts.of(table).has(attempt.job())) {
+      // A replica's look may lack a chosen snapshot only because it is older than that.
+      return true;
+    }
     List<Snapshot> gone =
         chosen.stream()
             .filter(each -> table.snapshot(each.id) == null && each.manifestList != null)

@@ -60,9 +60,7 @@ public final class FilePins {
                       new SnapshotEntry.Deletes(
                           withVersion(each.file(), pinned), each.vector(), each.keys()))
               .toList();
-      entry =
-          new SnapshotEntry(
-              entry.path(), entry.partition(), deletes, entry.imported(), entry.numbers());
+      entry = entry.with(deletes);
     }
     return new PinnedFile(
         file.url(), file.size(), Objects.requireNonNull(pinned.get(file.url())).etag(), entry);

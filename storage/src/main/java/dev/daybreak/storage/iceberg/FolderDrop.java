@@ -17,8 +17,16 @@ import org.apache.iceberg.TableMetadata;
 record FolderDrop(StoreIo io, String root, String uuid) {
   void run(Attempt attempt) {
     Races.until(root, () -> io.briefly(root, () -> isGone(attempt)));
-    if (new TableFolder(io, root).isDroppedByAnother(uuid, attempt.job())) {
-      throw Attempt.conflict(root);
+    // The mark decides, since a refusal may have answered a second copy of the tombstone.
+    DropMarks marks = DropMarks.among(io.metadataFiles(root));
+    if (marks.numbers().get(uuid) instanceof Integer number
+        && DropNote.at(io, root + "/metadata/" + DropMarks.nameFor(number, uuid)).orElse(null)
+            instanceof DropNote note
+        && !note.job().isEmpty()) {
+      if (!note.job().equals(attempt.job())) {
+        throw Attempt.conflict(root);
+      }
+      attempt.accepted();
     }
   }
 
@@ -70,13 +78,13 @@ record FolderDrop(StoreIo io, String root, String uuid) {
       attempt.accepted();
       return false;
     }
-    if (home.tombstone() instanceof TableHome.Version tombstone
-        && uuid.equals(String.valueOf(tombstone.metadata().uuid()))) {
+    if (home.tombstoneOf(uuid).orElse(null) instanceof TableHome.Version tombstone) {
       home.mark(tombstone);
       home.deleteVersions(tombstone, false);
       TableMetadata table = tombstone.metadata();
       new DeadFiles(io, root, table).delete(table.snapshots(), List.of());
       home.deleteVersions(tombstone, true);
+      home.deleteStaleHint();
     }
     return true;
   }

@@ -88,6 +88,14 @@ record JobTrace(StoreIo io, String root, String job) {
     return StoreIo.folderOf(table).equals(root);
   }
 
+  /**
+   * A file here keeps all the job's files: it has failed, but a table that nobody found may have
+   * them.
+   */
+  String keepUrl() {
+    return NextVersion.manifestPrefix(root, job) + "keep";
+  }
+
   /** Whether the URL is of a manifest, or a list of them, that the job wrote. */
   boolean isManifest(String url) {
     return url.startsWith(NextVersion.manifestPrefix(root, job));

@@ -9,6 +9,7 @@ import dev.daybreak.storage.store.StoreException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.RESTUtil;
@@ -67,7 +68,7 @@ record NameChange(
       CatalogClient client,
       Attempt attempt,
       Predicate<Receipts> due,
-      @Nullable Runnable beforeDrop) {
+      @Nullable Consumer<Receipts> beforeDrop) {
     BooleanSupplier isDue =
         () ->
             new RestNames(client, kind)
@@ -91,7 +92,10 @@ record NameChange(
 
   /** Null unless the catalog has refused a step. */
   private @Nullable JobException move(
-      CatalogClient client, Attempt attempt, BooleanSupplier isDue, @Nullable Runnable beforeDrop) {
+      CatalogClient client,
+      Attempt attempt,
+      BooleanSupplier isDue,
+      @Nullable Consumer<Receipts> beforeDrop) {
     Transit own = Transit.forTry(client, this);
     StoreException unopened = Races.refusalOf(own::open);
     try {

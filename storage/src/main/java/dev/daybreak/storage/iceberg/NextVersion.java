@@ -1,6 +1,7 @@
 package dev.daybreak.storage.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.plan.ErrorCode;
@@ -10,6 +11,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.RowEdit;
+import dev.daybreak.plan.table.RowLineage;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TableRead;
 import dev.daybreak.plan.table.TableWrite;
@@ -35,11 +37,13 @@ import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.PartitionData;
+import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.ReplacePartitions;
 import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.StructLike;
@@ -131,16 +135,25 @@ final class NextVersion {
     var _ = Manifests.of(base, base.currentSnapshot(), io);
     // Other engines may know only the scheme that the table has.
     String location = IcebergUrl.location(IcebergUrl.of(base.location()));
+    TableMetadata defined =
+        properties == null || current == null ? widened(base) : replacement(base, properties);
+    TableMetadata typed = DroppedSources.restoredIn(defined);
     Draft draft =
         new Draft(
             io,
-            properties == null || current == null ? widened(base) : replacement(base, properties),
+            typed,
             manifestPrefix(location, job) + (IcebergUrl.isInCatalog(url) ? IN_CATALOG : ""),
             snapshotId());
     Set<String> urls = written.removed();
-    Map<String, DataFile> removed = Manifests.dataFilesAt(urls, base, io);
+    Map<String, DataFile> removed = Manifests.dataFilesAt(urls, typed, io);
     if (removed.size() < urls.size()) {
       throw changed("the files that it removes");
+    }
+    if (output.edit() instanceof RowEdit edit
+        && (edit.keepsRows() || output.removesRows())
+        && !output.columns().contains(RowLineage.ID)
+        && removed.values().stream().anyMatch(file -> file.firstRowId() != null)) {
+      throw changed("the ids of its rows");
     }
     List<DataFile> files = dataFiles(draft.current(), location, removed);
     snapshotsSeen().forEach(seen -> requireSameRows(base, files, seen));
@@ -159,7 +172,10 @@ final class NextVersion {
     var _ = Manifests.of(draft.current(), draft.current().currentSnapshot(), io);
     Map<String, String> receipts = Map.of(Receipts.KEY, Receipts.of(base).with(job));
     return standIn.successor(
-        TableMetadata.buildFrom(draft.current()).setProperties(receipts).build());
+        TableMetadata.buildFrom(defined)
+            .setBranchSnapshot(draft.current().currentSnapshot(), SnapshotRef.MAIN_BRANCH)
+            .setProperties(receipts)
+            .build());
   }
 
   /**
@@ -204,7 +220,7 @@ final class NextVersion {
     List<Field> added = output.edit() == null ? List.of() : output.edit().added();
     TableMetadata next = WidenedTable.widen(base, added, io);
     if (!added.isEmpty()
-        && !output.columns().stream()
+        && !output.ownColumns().stream()
             .allMatch(column -> column.name().equals(next.schema().findColumnName(column.id())))) {
       throw changed("its columns");
     }
@@ -215,7 +231,8 @@ final class NextVersion {
   private TableMetadata replacement(TableMetadata base, Map<String, String> added) {
     Schema schema = schemaOf(output);
     TableMetadata next =
-        base.buildReplacement(schema, specOf(schema), SortOrder.unsorted(), base.location(), added);
+        ReplacedTable.baseFor(base, schema)
+            .buildReplacement(schema, specOf(schema), SortOrder.unsorted(), base.location(), added);
     if (!next.schema().sameSchema(schema)) {
       throw changed("its columns");
     }
@@ -246,20 +263,27 @@ final class NextVersion {
   private void requireFit(TargetTable table) {
     TargetTable.Version base = output.base();
     Map<Integer, TableOutput.Column> unmatched = new HashMap<>();
-    output.columns().forEach(column -> unmatched.put(column.id(), column));
+    output.ownColumns().forEach(column -> unmatched.put(column.id(), column));
     for (TargetTable.Column column : table.columns()) {
       TableOutput.Column own = unmatched.remove(column.id());
-      // In a table that another job has created meanwhile, the same id may mean another column.
+      // Values were bound by name, and are stored by id.
       if (own == null
           ? base == null || !column.omissible()
           : !own.type().equals(column.type())
               || !own.children().equals(column.children())
               || (column.required() && !own.required())
-              || (base == null && !NameCase.same(own.name(), column.name()))) {
+              || !NameCase.same(own.name(), column.name())) {
         throw changed("column \"%s\"".formatted(column.name()));
       }
     }
-    if (!unmatched.isEmpty()
+    // A statement also depends on the order of the columns, and on their defaults.
+    boolean redefined =
+        output.edit() != null
+            && base != null
+            && base.schema() instanceof Integer bound
+            && !bound.equals(table.version().schema());
+    if (redefined
+        || !unmatched.isEmpty()
         || output.reads().stream().anyMatch(read -> read.otherColumns() && isOfTarget(read))) {
       throw changed("its columns");
     }
@@ -272,9 +296,14 @@ final class NextVersion {
     return changed(output, root, what);
   }
 
+  /** For a job that has lost a race, and has surely committed nothing. */
+  static ErrorCode conflictOf(TableOutput output) {
+    return output.edit() == null ? ErrorCode.OUTPUT_EXISTS : ErrorCode.WRITE_CONFLICT;
+  }
+
   static JobException changed(TableOutput output, String root, String what) {
     return new JobException(
-        output.edit() == null ? ErrorCode.OUTPUT_EXISTS : ErrorCode.WRITE_CONFLICT,
+        conflictOf(output),
         "Cannot commit to the table at %s: another writer changed %s while the job ran. Submit the job again."
             .formatted(root, what));
   }
@@ -392,10 +421,17 @@ final class NextVersion {
         .toList();
   }
 
-  private static StructLike partitionOf(FileReport file, PartitionSpec spec) {
+  /** Format 1 keeps the places of earlier fields, so the table's order need not be the job's. */
+  private StructLike partitionOf(FileReport file, PartitionSpec spec) {
     var partition = new PartitionData(spec.partitionType());
-    for (int i = 0; i < file.partition().size(); i++) {
-      partition.set(i, IcebergTypes.value(file.partition().get(i)));
+    List<TargetTable.PartitionField> own = output.partitionFields();
+    for (int i = 0; i < spec.fields().size(); i++) {
+      PartitionField field = spec.fields().get(i);
+      if (!field.transform().isVoid()) {
+        Transform transform = requireNonNull(Transform.parse(field.transform().toString()));
+        int place = own.indexOf(new TargetTable.PartitionField(field.sourceId(), transform));
+        partition.set(i, IcebergTypes.value(file.partition().get(place)));
+      }
     }
     return partition;
   }

@@ -4,6 +4,9 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.AsOf;
 import java.time.Instant;
+import java.util.HashSet;
+import java.util.Set;
+import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SortOrder;
@@ -42,9 +45,17 @@ final class PastVersion {
     if (!ofBranch
         && table.snapshot(id).schemaId() instanceof Integer schema
         && schema != table.currentSchemaId()) {
-      past.setDefaultPartitionSpec(PartitionSpec.unpartitioned())
-          .setDefaultSortOrder(SortOrder.unsorted())
-          .setCurrentSchema(schema);
+      TableMetadata plain =
+          past.setDefaultPartitionSpec(PartitionSpec.unpartitioned())
+              .setDefaultSortOrder(SortOrder.unsorted())
+              .build();
+      // A later partitioning may not fit those columns.
+      Set<Integer> unused = new HashSet<>(table.specsById().keySet());
+      unused.remove(plain.defaultSpecId());
+      table.snapshot(id).allManifests(io).forEach(each -> unused.remove(each.partitionSpecId()));
+      past = TableMetadata.buildFrom(plain);
+      new MetadataUpdate.RemovePartitionSpecs(unused).applyTo(past);
+      past.setCurrentSchema(schema);
     }
     return past.build();
   }

@@ -3,17 +3,27 @@ package dev.daybreak.storage.iceberg;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.storage.store.ObjectStore;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /** A table that CREATE OR REPLACE gives other columns, partitions and rows, in one commit. */
@@ -41,13 +51,60 @@ public final class ReplacedTable {
         });
   }
 
-  /** Takes the output of a job that would create a table. Names that stay keep their ids. */
+  /**
+   * The table to build a replacement on. The library keeps a column's id by its name, and earlier
+   * partitionings stay, so they must still parse. A transform's source gets a new id unless its
+   * type is the same or wider, since {@code days(ts)} takes no string. But a column that has the
+   * name of a field must be that field's source, even if it was dropped in between.
+   */
+  static TableMetadata baseFor(TableMetadata table, Schema wanted) {
+    Schema old = table.schema();
+    Set<Integer> retyped = new HashSet<>();
+    Map<Integer, Types.NestedField> named = new TreeMap<>();
+    for (PartitionField field :
+        table.specs().stream().flatMap(spec -> spec.fields().stream()).toList()) {
+      int id = field.sourceId();
+      if (field.transform().isIdentity()
+          && wanted.findType(field.name()) instanceof Type type
+          && type.isPrimitiveType()) {
+        named.put(id, Types.NestedField.optional(id, field.name(), type));
+      } else if (old.findColumnName(id) instanceof String name
+          && wanted.findType(name) instanceof Type type
+          && !(type.isPrimitiveType()
+              && TypeUtil.isPromotionAllowed(old.findType(id), type.asPrimitiveType()))) {
+        retyped.add(id);
+      }
+    }
+    retyped.removeAll(named.keySet());
+    named
+        .values()
+        .removeIf(
+            each -> old.findField(each.fieldId()) != null || old.findField(each.name()) != null);
+    if (retyped.isEmpty() && named.isEmpty()) {
+      return table;
+    }
+    Schema kept = TypeUtil.selectNot(new Schema(old.columns()), retyped);
+    return TableMetadata.buildFrom(
+            table.buildReplacement(
+                kept,
+                PartitionSpec.unpartitioned(),
+                SortOrder.unsorted(),
+                table.location(),
+                Map.of()))
+        .setCurrentSchema(
+            new Schema(Nodes.concat(kept.columns(), List.copyOf(named.values()))),
+            table.lastColumnId())
+        .build();
+  }
+
+  /** Takes the output of a job that would create a table. See {@link #baseFor} for ids. */
   public TableOutput replacedBy(TableOutput created) {
     FilePlaces.requireUsual(table.properties(), StoreIo.folderOf(table));
+    Schema wanted = NextVersion.schemaOf(created);
     Schema schema =
         TypeUtil.assignFreshIds(
-            NextVersion.schemaOf(created),
-            table.schema(),
+            wanted,
+            baseFor(table, wanted).schema(),
             new AtomicInteger(table.lastColumnId())::incrementAndGet);
     List<TableOutput.Column> columns =
         schema.columns().stream()

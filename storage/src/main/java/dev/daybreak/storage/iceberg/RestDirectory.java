@@ -1,10 +1,8 @@
 package dev.daybreak.storage.iceberg;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.plan.table.IcebergUrl;
-import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.StoreException;
 import java.util.List;
 import java.util.Locale;
@@ -177,15 +175,14 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
       String uuid,
       StoreIo io,
       Attempt attempt) {
-    String note = io.urlOf("%s/metadata/%s.dropped".formatted(folder, RestNames.digitsOf(uuid)));
-    Supplier<Optional<String>> dropper =
-        () -> io.files().get(note).map(file -> new String(file.bytes(), UTF_8));
+    String note = io.urlOf(DropNote.urlInCatalog(folder, uuid));
+    Supplier<Optional<String>> dropper = () -> DropNote.at(io, note).map(DropNote::job);
     new NameChange(kind, name, null, uuid, attempt.job())
         .run(
             client.get(),
             attempt,
             _ -> true,
-            () -> io.files().put(note, attempt.job().getBytes(UTF_8), Condition.ALWAYS));
+            last -> new DropNote(attempt.job(), last).write(io, note));
     if (dropper.get().equals(Optional.of(attempt.job()))) {
       return;
     }

@@ -8,7 +8,9 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.table.AsOf;
 import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.KeyBucket;
 import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.plan.table.RowLineage;
 import dev.daybreak.plan.table.SnapshotEntry;
 import dev.daybreak.plan.table.TableRead;
 import dev.daybreak.plan.table.TableSchema;
@@ -73,6 +75,7 @@ public final class SnapshotReader {
   private final TableSchema schema;
   private final FieldHistory history;
   private final FileBounds fileBounds;
+  private final String dataFolder;
 
   /** It stops growing once the files are too many to get their versions at once. */
   private final Map<String, Long> sizes = new HashMap<>();
@@ -84,6 +87,7 @@ public final class SnapshotReader {
     this.table = table;
     schema = SnapshotSchema.of(table, url);
     history = new FieldHistory(table);
+    dataFolder = StoreIo.folderOf(table) + "/data/";
     fileBounds = new FileBounds(table, history.hasImports());
   }
 
@@ -323,19 +327,29 @@ public final class SnapshotReader {
             .toList();
     PinnedFile file = pinOf(listed.url, data, pinned);
     var entry =
-        partition.isEmpty() && deletes.isEmpty() && listed.imported == null
-            ? null
-            : new SnapshotEntry(
-                deletes.isEmpty() ? "" : data.location(),
-                partition,
-                deletes,
-                listed.imported,
-                null);
+        new SnapshotEntry(
+            deletes.isEmpty() ? "" : data.location(),
+            partition,
+            deletes,
+            listed.imported,
+            null,
+            data.firstRowId() instanceof Long first
+                ? new RowLineage(first, data.dataSequenceNumber())
+                : null,
+            isForeign(listed.url));
     return new LiveFiles.Entry(
-        new PinnedFile(file.url(), file.size(), file.etag(), entry),
+        new PinnedFile(
+            file.url(), file.size(), file.etag(), entry.equals(SnapshotEntry.PLAIN) ? null : entry),
         data.recordCount(),
         bounds,
         bytes);
+  }
+
+  /** Another program may have changed a file's rows and kept its name, before it was imported. */
+  private boolean isForeign(String url) {
+    return !(url.startsWith(dataFolder)
+            && url.indexOf('/', dataFolder.length()) == url.lastIndexOf('/'))
+        && KeyBucket.ofFile(url) != null;
   }
 
   private static PinnedFile pinOf(String url, ContentFile<?> file, Map<String, PinnedFile> pinned) {

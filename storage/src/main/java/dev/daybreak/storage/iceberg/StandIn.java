@@ -117,7 +117,7 @@ final class StandIn {
     return log;
   }
 
-  private static ObjectNode treeOf(TableMetadata table) {
+  static ObjectNode treeOf(TableMetadata table) {
     return JsonUtil.parse(TableMetadataParser.toJson(table), ObjectNode.class::cast);
   }
 }

@@ -7,6 +7,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TargetTable;
+import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
@@ -213,7 +214,7 @@ public final class TableCommit {
               case UNCOMMITTED -> new Uncommitted(false);
               case NO_TABLE ->
                   home.showsCreationBy(trace) ? new Untraceable(null) : new Uncommitted(true);
-              case LOST -> new Untraceable(null);
+              case GONE, LOST -> new Untraceable(null);
               case MAY_BE_REBUILT ->
                   isRivals(table) ? new Uncommitted(false) : new Untraceable(firstWriterOf(table));
             };
@@ -251,13 +252,15 @@ public final class TableCommit {
     if (current != null && trace.isNamedIn(current.metadata())) {
       return committed(current);
     }
-    if (home.hasStray(trace::hasSnapshotIn)) {
-      if (current != null) {
-        home.hideStrays(current);
-      }
-      return new Rejected(deleted());
+    Optional<String> stray = home.strayOf(job);
+    if (stray.isPresent() && current != null) {
+      home.hideStrays(current);
     }
     WrittenFiles written = files.get();
+    // What is left of a table that a job is dropping may be real, so there the receipts decide.
+    if (stray.isPresent() && !home.dropped().contains(stray.get())) {
+      return gone(written);
+    }
     TableMetadata table = current == null ? null : current.metadata();
     if (table != null && written.table().base() == null && (isInDoubt() || sent != Sent.NOTHING)) {
       home.withdraw(trace);
@@ -267,7 +270,8 @@ public final class TableCommit {
     Outcome known =
         switch (evidence.weigh(isInDoubt(), sent != Sent.NOTHING)) {
           case COMMITTED -> new Committed();
-          case LOST -> stoppedBy(deleted());
+          case GONE -> gone(written);
+          case LOST -> lost();
           case MAY_BE_REBUILT ->
               isRivals(table) || reachedNoOther(table, written)
                   ? null
@@ -309,6 +313,23 @@ public final class TableCommit {
       }
       return null;
     }
+  }
+
+  /** A statement is then bound again. */
+  private Outcome gone(WrittenFiles written) {
+    return new Rejected(
+        new JobException(
+            NextVersion.conflictOf(written.table()), String.valueOf(deleted().getMessage())));
+  }
+
+  /**
+   * A refusal may have answered a second copy, and a search may miss a table. So the files stay.
+   */
+  private Outcome lost() {
+    if (IcebergUrl.isInCatalog(url) && !isInDoubt()) {
+      io.files().put(io.urlOf(trace.keepUrl()), new byte[0], Condition.ALWAYS);
+    }
+    return stoppedBy(deleted());
   }
 
   /** The job can fail no more, so it waits while its readers cannot be told. */

@@ -67,8 +67,13 @@ final class TableEdits {
         () ->
             replaced == null
                 ? TableMetadata.newTableMetadata(made.schema(), made.spec(), location, properties)
-                : replaced.buildReplacement(
-                    made.schema(), made.spec(), made.sortOrder(), replaced.location(), properties));
+                : ReplacedTable.baseFor(replaced, made.schema())
+                    .buildReplacement(
+                        made.schema(),
+                        made.spec(),
+                        made.sortOrder(),
+                        replaced.location(),
+                        properties));
   }
 
   private TableMetadata apply(List<TableEdit> edits) {

@@ -1,6 +1,5 @@
 package dev.daybreak.storage.iceberg;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.plan.ErrorCode;
@@ -16,10 +15,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Predicate;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -55,7 +56,17 @@ final class TableFolder implements TableHome {
 
   private record Name(int number, ObjectInfo file) {}
 
-  private record Stray(Name name, TableMetadata metadata) {}
+  /** Its job is the one that made its snapshot, if any did and it is no tombstone. */
+  private record Stray(Name name, String uuid, @Nullable String job) {
+    Stray(Name name, TableMetadata table) {
+      this(
+          name,
+          String.valueOf(table.uuid()),
+          table.currentSnapshot() == null || DropMarks.isTombstone(table)
+              ? null
+              : NextVersion.jobOf(table.currentSnapshot()));
+    }
+  }
 
   private final StoreIo io;
   private final String root;
@@ -67,6 +78,7 @@ final class TableFolder implements TableHome {
   private final List<Stray> strays = new ArrayList<>();
   private DropMarks marks = DropMarks.among(List.of());
   private @Nullable Version tombstone;
+  private Optional<Version> numbered = Optional.empty();
 
   // The last version that was sent.
   private String sentUrl = "";
@@ -89,10 +101,7 @@ final class TableFolder implements TableHome {
     if (METADATA_FILE.matcher(root).matches()) {
       return io.store().head(io.urlOf(root)).map(_ -> new Version(read(root), 0, false));
     }
-    files = io.metadataFiles(root);
-    hint.read(files);
-    marks = DropMarks.among(files);
-    Optional<Version> numbered = highestNumbered();
+    look();
     String ofCatalog =
         named(OF_CATALOG).stream().findFirst().map(name -> name.file.url()).orElse(null);
     if (ofCatalog == null) {
@@ -115,6 +124,32 @@ final class TableFolder implements TableHome {
             .formatted(root, IcebergUrl.of(ofCatalog)));
   }
 
+  /**
+   * A listing is not of one moment, and the reads come after it. Beside a drop it may show only old
+   * versions, and beside an expiry a real one looks like a stray. So a look counts only if it has
+   * got as far as the hint and has found no stray, or if the next one is the same.
+   */
+  private void look() {
+    var hinted = new AtomicInteger(Integer.MAX_VALUE);
+    var last = new AtomicReference<List<Object>>(List.of());
+    Races.until(
+        root,
+        () -> {
+          files = io.metadataFiles(root);
+          hint.read(files);
+          marks = DropMarks.among(files);
+          numbered = highestNumbered();
+          int reached = Math.max(floor(), numbered.map(Version::number).orElse(0));
+          boolean whole =
+              hint.number() == 0
+                  ? numbered.isEmpty()
+                  : reached >= hinted.accumulateAndGet(hint.number(), Math::min);
+          List<Object> seen = List.of(named(NUMBERED), marks, List.copyOf(strays));
+          return (whole && strays.stream().map(Stray::uuid).allMatch(marks.uuids()::contains))
+              || seen.equals(last.getAndSet(seen));
+        });
+  }
+
   private Optional<Version> highestNumbered() {
     strays.clear();
     tombstone = null;
@@ -131,18 +166,42 @@ final class TableFolder implements TableHome {
                 .formatted(root, name.file.url(), lower.getFirst().file.url()));
       }
       var version = new Version(read(name.file.url()), name.number, true);
-      if (tombstone == null && DropMarks.isTombstone(version.metadata())) {
+      boolean ruledOut = marks.rulesOut(version);
+      if (!DropMarks.isTombstone(version.metadata())) {
+        if (!ruledOut && !(isUnconfirmed(version) && isStray(version, lower))) {
+          return Optional.of(version);
+        }
+      } else if (tombstone == null && (ruledOut || lower.isEmpty() || !isStray(version, lower))) {
         tombstone = version;
-        if (!marks.rulesOut(version)) {
+        if (!ruledOut || !mayHaveTable(lower)) {
           return Optional.empty();
         }
-      }
-      if (!marks.rulesOut(version) && !(isUnconfirmed(version) && isStray(version, lower))) {
-        return Optional.of(version);
       }
       strays.add(new Stray(name, version.metadata()));
     }
     return Optional.empty();
+  }
+
+  /**
+   * Whether another engine may have begun a table among these versions, below a tombstone that came
+   * late. It would have the lowest, or the hinted one. The others may be too many to read.
+   */
+  private boolean mayHaveTable(List<Name> lower) {
+    return lower.stream()
+        .filter(name -> name.number == hint.number() || name.equals(lower.getLast()))
+        .flatMap(name -> unlessDeleted(name).stream())
+        .anyMatch(version -> !marks.rulesOut(version));
+  }
+
+  private Optional<Version> unlessDeleted(Name name) {
+    try {
+      return Optional.of(new Version(read(name.file.url()), name.number, true));
+    } catch (JobException e) {
+      if (e.code() != ErrorCode.INPUT_CHANGED) {
+        throw e;
+      }
+      return Optional.empty();
+    }
   }
 
   /** Whether there is a table. It reads no version unless one has been dropped here. */
@@ -151,13 +210,42 @@ final class TableFolder implements TableHome {
     if (DropMarks.among(files).uuids().isEmpty()) {
       return !named(NUMBERED).isEmpty();
     }
-    return Races.steady(root, this::current).isPresent();
+    return current().isPresent();
   }
 
   @Override
-  public boolean hasDropped(String uuid) {
-    return marks.uuids().contains(uuid)
-        || (tombstone != null && uuid.equals(tombstone.metadata().uuid()));
+  public Set<String> dropped() {
+    Set<String> uuids = new HashSet<>(marks.uuids());
+    if (tombstone != null) {
+      uuids.add(String.valueOf(tombstone.metadata().uuid()));
+    }
+    return uuids;
+  }
+
+  @Override
+  public Optional<DropNote> dropNote(JobTrace job, String uuid) {
+    return marks.numbers().get(uuid) instanceof Integer number
+        ? DropNote.at(io, folder + DropMarks.nameFor(number, uuid))
+        : tombstoneOf(uuid).map(TableFolder::noteOf);
+  }
+
+  private static DropNote noteOf(Version last) {
+    return new DropNote(
+        last.metadata().property(DropMarks.TOMBSTONE_KEY, ""), Receipts.of(last.metadata()));
+  }
+
+  /** The last version of this table, if the last look has listed it, even below a newer table's. */
+  Optional<Version> tombstoneOf(String uuid) {
+    return Stream.concat(
+            Stream.ofNullable(tombstone),
+            named(NUMBERED).stream()
+                .filter(name -> name.number == marks.numbers().getOrDefault(uuid, -1))
+                .flatMap(name -> unlessDeleted(name).stream()))
+        .filter(
+            last ->
+                DropMarks.isTombstone(last.metadata())
+                    && uuid.equals(String.valueOf(last.metadata().uuid())))
+        .findFirst();
   }
 
   /** The last version of a table whose drop the last look has found unfinished. */
@@ -165,25 +253,17 @@ final class TableFolder implements TableHome {
     return tombstone;
   }
 
+  /** A second tombstone of a table has come late, and must not take the first one's credit. */
   void mark(Version last) {
-    io.files()
-        .put(
-            io.urlOf(folder + DropMarks.nameFor(last)),
-            last.metadata().property(DropMarks.TOMBSTONE_KEY, "").getBytes(UTF_8),
-            Condition.ALWAYS);
-  }
-
-  /** Whether this table's mark names another job. */
-  boolean isDroppedByAnother(String uuid, String job) {
-    return io.metadataFiles(root).stream()
-        .filter(file -> file.size() > 0 && DropMarks.among(List.of(file)).uuids().contains(uuid))
-        .flatMap(file -> io.store().get(io.urlOf(file.url())).stream())
-        .anyMatch(mark -> !job.equals(new String(mark.bytes(), UTF_8)));
+    String uuid = String.valueOf(last.metadata().uuid());
+    if (!marks.uuids().contains(uuid)) {
+      noteOf(last).write(io, folder + DropMarks.nameFor(last.number(), uuid));
+    }
   }
 
   /** Deletes the versions that the last look has found dropped, and the hint of one. */
   void deleteVersions(Version last, boolean itself) {
-    boolean othersLive = strays.size() < named(NUMBERED).size() && marks.rulesOut(last);
+    boolean othersLive = numbered.filter(live -> live.number() <= last.number()).isPresent();
     Stream<Name> dead = othersLive ? strays.stream().map(Stray::name) : named(NUMBERED).stream();
     var _ =
         SideBySide.map(
@@ -193,7 +273,15 @@ final class TableFolder implements TableHome {
               io.deleteIfStill(name.file.url(), name.file.etag());
               return name;
             });
-    if (!othersLive && !itself) {
+    if (numbered.isEmpty() && !itself) {
+      hint.delete();
+    }
+  }
+
+  /** A writer's hint may have come after a drop, and would keep other engines from the name. */
+  void deleteStaleHint() {
+    look();
+    if (numbered.isEmpty() && hint.number() <= floor()) {
       hint.delete();
     }
   }
@@ -236,6 +324,8 @@ final class TableFolder implements TableHome {
    *
    * <p>In a bucket the rename is a copy and then a delete, and no delete stops a copy that has
    * begun. So the writer first gets time to finish, and so does its copy after the file is deleted.
+   * Then the version is repeated under the next number, which hides a copy that is slower still. A
+   * file that is written before the delete leaves that duty to the next leader too.
    */
   @Override
   public Optional<Version> settled() {
@@ -243,13 +333,26 @@ final class TableFolder implements TableHome {
     Set<String> seen = new HashSet<>();
     while (true) {
       Optional<Version> current = current();
-      List<String> rivals =
-          current.filter(this::isUnconfirmed).map(this::rivalsOf).orElse(List.of());
-      if (rivals.isEmpty()) {
+
+      if (current.isEmpty() || !isUnconfirmed(current.get())) {
         return current;
       }
+      Version version = current.get();
+      String contest = folder + "contested-" + version.number();
+      List<String> rivals = rivalsOf(version);
+      if (rivals.isEmpty()) {
+        if (files.stream().map(ObjectInfo::url).noneMatch(contest::equals)) {
+          return current;
+        }
+        put(version.number() + 1, version, version.metadata());
+        io.deleteFile(contest);
+        continue;
+      }
       for (String rival : rivals) {
-        if (renamesAtOnce || !seen.add(rival)) {
+        if (renamesAtOnce) {
+          io.deleteFile(rival);
+        } else if (!seen.add(rival)) {
+          io.files().put(io.urlOf(contest), new byte[0], Condition.ALWAYS);
           io.deleteFile(rival);
         }
       }
@@ -321,11 +424,13 @@ final class TableFolder implements TableHome {
   /** That the name was free proves nothing: a clean-up may have freed it, or a drop. */
   @Override
   public boolean commit(@Nullable Version base, Next next) {
-    put((base == null ? floor() : base.number()) + 1, next.metadata());
+    put((base == null ? floor() : base.number()) + 1, base, next.metadata());
     return false;
   }
 
-  private void put(int number, TableMetadata metadata) {
+  /** Rivals must race for one key, so its ending follows from the base, and not from the change. */
+  private void put(int number, @Nullable Version base, TableMetadata metadata) {
+    Map<String, String> properties = base == null ? Map.of() : base.metadata().properties();
     ObjectInfo stray = strayAt(number);
     String url =
         stray != null
@@ -334,7 +439,7 @@ final class TableFolder implements TableHome {
                 + "v"
                 + number
                 + TableMetadataParser.getFileExtension(
-                    metadata.property(
+                    properties.getOrDefault(
                         TableProperties.METADATA_COMPRESSION,
                         TableProperties.METADATA_COMPRESSION_DEFAULT));
     // The parser closes its stream after a failure too, which must not commit half a file.
@@ -373,6 +478,10 @@ final class TableFolder implements TableHome {
     }
     try {
       hint.raiseTo(coverStrays(committed));
+      if (!hint.exists()) {
+        // No drop can have spoilt this write's condition.
+        deleteStaleHint();
+      }
     } catch (StoreException e) {
       // With no hint, readers list the folder or fail. None is led to an old version.
       if (!e.refusesTheCall() || hint.exists()) {
@@ -402,7 +511,7 @@ final class TableFolder implements TableHome {
   private int coverStrays(Version version) {
     int number = version.number();
     for (; strayAt(number + 1) != null; number++) {
-      put(number + 1, version.metadata());
+      put(number + 1, version, version.metadata());
     }
     return number;
   }
@@ -412,9 +521,7 @@ final class TableFolder implements TableHome {
     var _ = current();
     String job = trace.job();
     for (Stray stray : strays) {
-      if (stray.metadata.currentSnapshot() instanceof Snapshot snapshot
-          && job.equals(NextVersion.jobOf(snapshot))
-          && !DropMarks.isTombstone(stray.metadata)
+      if (job.equals(stray.job)
           && io.files().deletesOnCondition(NextVersion.manifestPrefix(root, job) + "trial")) {
         io.files().delete(stray.name.file.url(), stray.name.file.etag());
       }
@@ -422,8 +529,8 @@ final class TableFolder implements TableHome {
   }
 
   @Override
-  public boolean hasStray(Predicate<TableMetadata> test) {
-    return strays.stream().map(Stray::metadata).anyMatch(test);
+  public Optional<String> strayOf(String job) {
+    return strays.stream().filter(stray -> job.equals(stray.job)).map(Stray::uuid).findFirst();
   }
 
   /** The highest first. */

@@ -1,11 +1,15 @@
 package dev.daybreak.storage.iceberg;
 
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.jspecify.annotations.Nullable;
 
 /** What says which version of a table is current: its own folder, or a catalog. */
@@ -18,8 +22,24 @@ sealed interface TableHome permits TableFolder, CatalogEntry {
    */
   record Version(TableMetadata metadata, int number, boolean writable) {}
 
-  /** A version that is to be committed, and how it differs from its base. */
-  record Next(TableMetadata metadata, List<MetadataUpdate> changes) {}
+  /**
+   * A version that is to be committed, and how it differs from its base.
+   *
+   * <p>Invariant: it has been parsed back. The library builds and writes some that it cannot read.
+   */
+  record Next(TableMetadata metadata, List<MetadataUpdate> changes) {
+    public Next {
+      try {
+        var _ = TableMetadataParser.fromJson(TableMetadataParser.toJson(metadata));
+      } catch (RuntimeException e) {
+        throw new JobException(
+            ErrorCode.NOT_SUPPORTED,
+            "Cannot make this change to the table at %s, which could not be read afterwards: %s"
+                .formatted(metadata.location(), e.getMessage()),
+            e);
+      }
+    }
+  }
 
   /** The time by the clock that a commit must agree with. */
   long nowMillis();
@@ -69,10 +89,13 @@ sealed interface TableHome permits TableFolder, CatalogEntry {
    */
   default void withdraw(JobTrace job) {}
 
-  /** Whether the last look has shown that a table of this UUID was here. */
-  default boolean hasDropped(String uuid) {
-    return false;
+  /** The UUIDs of the tables that the last look has shown to have been here. */
+  default Set<String> dropped() {
+    return Set.of();
   }
+
+  /** What a job has noted as it dropped this table. A catalog may then have refused that drop. */
+  Optional<DropNote> dropNote(JobTrace job, String uuid);
 
   /** The UUID of the new table that {@link #prepare} has made under another name, if it has. */
   default Optional<String> prepared() {
@@ -93,16 +116,17 @@ sealed interface TableHome permits TableFolder, CatalogEntry {
   default void announce(Version committed) {}
 
   /**
-   * Whether a table that passes the test may be this one, under another name. It fails with {@code
-   * STORE_UNAVAILABLE} if none does, but some could not be tested.
+   * A table that passes the test, and so may be this one under another name. It fails with {@code
+   * STORE_UNAVAILABLE} if none does, but some could not be tested. One that is being moved may be
+   * missed.
    */
-  default boolean hasRenamed(Predicate<TableMetadata> test) {
-    return false;
+  default Optional<TableMetadata> findRenamed(Predicate<TableMetadata> test) {
+    return Optional.empty();
   }
 
-  /** Whether the last look passed over such a version, which came after its table was dropped. */
-  default boolean hasStray(Predicate<TableMetadata> test) {
-    return false;
+  /** The table's UUID, if the last look has passed over a version with the job's snapshot. */
+  default Optional<String> strayOf(String job) {
+    return Optional.empty();
   }
 
   /** Keeps other engines from taking such a version for the successor of this one, if it may. */

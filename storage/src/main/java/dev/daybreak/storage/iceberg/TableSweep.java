@@ -120,6 +120,9 @@ public final class TableSweep {
     List<String> data = dataFiles();
     List<String> written = metadataFiles();
     List<String> manifests = withoutList(written);
+    if (written.contains(trace.keepUrl())) {
+      return;
+    }
     if ((!data.isEmpty() || !manifests.isEmpty())
         && mayBeInUse(mayBeRestored || !manifests.isEmpty(), mayBeRestored)) {
       return;
@@ -157,20 +160,25 @@ public final class TableSweep {
           root,
           () ->
               table() instanceof TableMetadata table
-                  ? mayHaveFiles(table) || (mayBeRestored && home.hasRenamed(this::mayBeRenamed))
-                  : mayHaveSent && home.hasRenamed(this::mayBeRenamed));
+                  ? mayBeTarget(table) || (mayBeRestored && isRenamed())
+                  : mayHaveSent && isRenamed());
     } catch (JobException unreadable) {
       return mayHaveSent;
     }
   }
 
-  private boolean mayBeRenamed(TableMetadata other) {
-    return trace.isNamedIn(other) || (trace.sharesFolderWith(other) && mayHaveFiles(other));
+  private boolean isRenamed() {
+    return home.findRenamed(this::mayBeTarget).isPresent();
+  }
+
+  private boolean mayBeTarget(TableMetadata other) {
+    return trace.isNamedIn(other)
+        || ((!inCatalog || trace.sharesFolderWith(other)) && mayHaveFiles(other));
   }
 
   private boolean mayHaveFiles(TableMetadata table) {
     try {
-      return trace.isNamedIn(table) || StoreIo.about(root, () -> trace.hasLiveFileIn(table));
+      return StoreIo.about(root, () -> trace.hasLiveFileIn(table));
     } catch (JobException unreadable) {
       return true;
     }

@@ -197,7 +197,14 @@ public final class Targets {
     return new TargetTable(
         versionOf(table),
         table.schema().columns().stream().map(Targets::columnOf).toList(),
-        table.spec().fields().stream().map(field -> fieldOf(field, table, root)).toList(),
+        table.spec().fields().stream()
+            // Format 1 keeps a dropped field as void, even once its column has gone.
+            .filter(
+                field ->
+                    !field.transform().isVoid()
+                        || table.schema().findField(field.sourceId()) != null)
+            .map(field -> fieldOf(field, table, root))
+            .toList(),
         FilePlaces.hashesNames(table));
   }
 
@@ -207,7 +214,8 @@ public final class Targets {
         String.valueOf(table.uuid()),
         snapshot == null ? null : snapshot.snapshotId(),
         table.lastSequenceNumber(),
-        Receipts.of(table).newest());
+        Receipts.of(table).newest(),
+        table.currentSchemaId());
   }
 
   /** Whether a rename has given the name to a table of another folder, since it was located. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
@@ -123,7 +124,7 @@ record Transit(CatalogClient client, Namespace namespace, NameChange change) {
    * @param beforeDrop notes that the job has got its table. Without it, a table that is to be
    *     dropped stays for its own job, and keeps any other out meanwhile
    */
-  Closed close(@Nullable Runnable beforeDrop) {
+  Closed close(@Nullable Consumer<Receipts> beforeDrop) {
     var closed = new AtomicReference<>(new Closed(null, false, false));
     Races.until(
         change.from().toString(),
@@ -164,9 +165,9 @@ record Transit(CatalogClient client, Namespace namespace, NameChange change) {
         && names().load(here).isPresent();
   }
 
-  private void forward(RestNames.Entry held, @Nullable Runnable beforeDrop) {
+  private void forward(RestNames.Entry held, @Nullable Consumer<Receipts> beforeDrop) {
     if (!(change.to() instanceof TableIdentifier to)) {
-      requireNonNull(beforeDrop).run();
+      requireNonNull(beforeDrop).accept(held.receipts());
       names().drop(place());
       return;
     }

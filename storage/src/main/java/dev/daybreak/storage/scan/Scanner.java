@@ -9,6 +9,7 @@ import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.plan.table.RowEdit;
+import dev.daybreak.plan.table.RowLineage;
 import dev.daybreak.plan.table.TableFormat;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.storage.parquet.ChunkShelf;
@@ -81,6 +82,7 @@ public final class Scanner {
       TaskContext task) {
     TableSchema schema = request.schema();
     return request.columns().stream().anyMatch(Scanner::isNumber)
+            || UndeletedRows.placeOf(RowLineage.ID, request) >= 0
             || pieces.stream().anyMatch(piece -> piece.file().hasDeletes())
         ? new UndeletedRows(
             rows,

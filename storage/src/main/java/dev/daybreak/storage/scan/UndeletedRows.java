@@ -4,7 +4,12 @@ import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.table.FieldIds;
 import dev.daybreak.plan.table.FilePiece;
+import dev.daybreak.plan.table.RowLineage;
+import dev.daybreak.plan.table.SnapshotEntry;
+import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.storage.parquet.ParquetSource;
 import dev.daybreak.storage.source.RowSource;
 import dev.daybreak.storage.source.ScanRequest;
@@ -21,11 +26,15 @@ final class UndeletedRows implements RowSource {
   private final int numberColumn;
   private final boolean testsNumbers;
   private final long[] numbers;
+  private final int idColumn;
+  private final int sequenceColumn;
+  private @Nullable RowLineage lineage;
   private BitSet deleted = new BitSet();
 
-  /** The numbers of the file's first row, and of the first of the source's current rows. */
+  /** The number of the file's first row. */
   private long firstInFile;
 
+  /** The position in the file of the first of the source's current rows. */
   private long firstInBatch;
 
   /** Whether any of the source's current rows is deleted. */
@@ -38,13 +47,24 @@ final class UndeletedRows implements RowSource {
         request.columns().stream().anyMatch(Scanner::isNumber) ? request.columns().size() - 1 : -1;
     testsNumbers = Exprs.symbols(request.filters()).stream().anyMatch(Scanner::isNumber);
     numbers = new long[numberColumn < 0 ? 0 : Batch.MAX_ROWS];
+    idColumn = placeOf(RowLineage.ID, request);
+    sequenceColumn = placeOf(RowLineage.SEQUENCE, request);
     this.byKeys = byKeys;
     this.source = source;
     this.deletes = deletes;
   }
 
+  /** Negative unless the request has this column of {@link RowLineage}. */
+  static int placeOf(TableOutput.Column column, ScanRequest request) {
+    return request.schema().fieldIds() instanceof FieldIds ids
+            && ids.columns().containsKey(column.id())
+        ? request.columns().stream().map(Symbol::name).toList().indexOf(column.name())
+        : -1;
+  }
+
   @Override
   public void open(FilePiece piece) {
+    lineage = piece.file().entry() instanceof SnapshotEntry entry ? entry.lineage() : null;
     deleted = deletes.of(piece.file());
     byKeys.forEachIn(piece, position -> deletes.delete(position, piece.file()));
     source.open(piece);
@@ -57,7 +77,7 @@ final class UndeletedRows implements RowSource {
       int count = deleted.isEmpty() ? rows : keep(source.endPosition() - rows, rows);
       if (count > 0) {
         thinned = count < rows;
-        firstInBatch = numberColumn < 0 ? 0 : firstInFile + source.endPosition() - rows;
+        firstInBatch = source.endPosition() - rows;
         return count;
       }
     }
@@ -92,10 +112,26 @@ final class UndeletedRows implements RowSource {
 
   private Column readAt(int column, int @Nullable [] rows, int count) {
     if (column != numberColumn) {
-      return source.read(column, rows, count);
+      Column stored = source.read(column, rows, count);
+      if (lineage == null || (column != idColumn && column != sequenceColumn)) {
+        return stored;
+      }
+      long[] values = new long[count];
+      boolean[] nulls = stored.nulls();
+      for (int i = 0; i < count; i++) {
+        if (nulls == null || !nulls[i]) {
+          values[i] = ((LongColumn) stored).values()[i];
+        } else {
+          values[i] =
+              column == idColumn
+                  ? lineage.firstId() + firstInBatch + (rows == null ? i : rows[i])
+                  : lineage.sequence();
+        }
+      }
+      return new LongColumn(values, null);
     }
     for (int i = 0; i < count; i++) {
-      numbers[i] = firstInBatch + (rows == null ? i : rows[i]);
+      numbers[i] = firstInFile + firstInBatch + (rows == null ? i : rows[i]);
     }
     return new LongColumn(numbers, null);
   }

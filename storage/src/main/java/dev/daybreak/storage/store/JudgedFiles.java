@@ -1,6 +1,5 @@
 package dev.daybreak.storage.store;
 
-import dev.daybreak.plan.table.PinnedFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,10 +13,15 @@ import java.util.function.Consumer;
  * @param check throws for a real path that may not be used
  */
 public record JudgedFiles(ObjectStore store, Consumer<String> check) {
-  /** For a file that is never replaced. */
+  private static final int MAX_READS = 100;
+
+  /** A file that is replaced meanwhile is read again. */
   public Optional<ObjectContent> get(String url) {
-    Optional<ObjectContent> content = store.get(url);
-    if (content.isPresent() && ObjectStores.isLocal(url)) {
+    for (int reads = 1; ; reads++) {
+      Optional<ObjectContent> content = store.get(url);
+      if (content.isEmpty() || !ObjectStores.isLocal(url)) {
+        return content;
+      }
       String place;
       try {
         place = Path.of(url).toRealPath().toString();
@@ -25,10 +29,13 @@ public record JudgedFiles(ObjectStore store, Consumer<String> check) {
         return Optional.empty();
       }
       check.accept(place);
-      Versions.requireAt(
-          place, new PinnedFile(url, content.get().bytes().length, content.get().etag()));
+      if (LocalStore.hasWithoutLinks(place, content.get().etag())) {
+        return content;
+      }
+      if (reads == MAX_READS) {
+        throw StoreException.changed(url).asJobException();
+      }
     }
-    return content;
   }
 
   public void put(String url, byte[] content, Condition condition) {

@@ -55,15 +55,8 @@ public record EditedFiles(List<String> dropped, PinnedTable mixed) {
       var numbers =
           new SnapshotEntry.Numbers(
               first, requireNonNull(layout.get(files.size())).getFirst().rows());
-      SnapshotEntry entry =
-          requireNonNullElse(file.entry(), new SnapshotEntry("", Map.of(), List.of()));
-      files.add(
-          new PinnedFile(
-              file.url(),
-              file.size(),
-              file.etag(),
-              new SnapshotEntry(
-                  entry.path(), entry.partition(), entry.deletes(), entry.imported(), numbers)));
+      SnapshotEntry entry = requireNonNullElse(file.entry(), SnapshotEntry.PLAIN);
+      files.add(new PinnedFile(file.url(), file.size(), file.etag(), entry.with(numbers)));
       first = numbers.end();
     }
     TableSchema schema = table.schema();

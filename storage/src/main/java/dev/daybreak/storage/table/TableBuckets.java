@@ -73,7 +73,7 @@ public record TableBuckets(List<String> keys, int count) {
 
   /** Of a file that lies so. */
   public int bucketOf(PinnedFile file) {
-    KeyBucket own = requireNonNull(KeyBucket.ofFile(file.url()));
+    KeyBucket own = requireNonNull(file.bucket());
     return own.index() / (own.count() / count);
   }
 
@@ -107,7 +107,7 @@ public record TableBuckets(List<String> keys, int count) {
     }
 
     @Nullable TableBuckets of(PinnedFile file) {
-      KeyBucket bucket = columns.isEmpty() ? null : KeyBucket.ofFile(file.url());
+      KeyBucket bucket = columns.isEmpty() ? null : file.bucket();
       return bucket == null || !columns.keySet().containsAll(bucket.keys())
           ? null
           : new TableBuckets(
