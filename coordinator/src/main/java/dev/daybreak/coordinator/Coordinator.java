@@ -3,8 +3,12 @@ package dev.daybreak.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.OperatorToken;
+import dev.daybreak.coordinator.crashes.CrashGuard;
+import dev.daybreak.coordinator.crashes.Crashes;
+import dev.daybreak.coordinator.crashes.WorkMarks;
 import dev.daybreak.coordinator.disks.SharedDisks;
 import dev.daybreak.coordinator.disks.StateFolder;
+import dev.daybreak.coordinator.disks.StoreOnDisks;
 import dev.daybreak.coordinator.host.Leadership;
 import dev.daybreak.coordinator.host.NotLeading;
 import dev.daybreak.coordinator.host.Peers;
@@ -18,7 +22,6 @@ import dev.daybreak.coordinator.leader.BlockingCalls;
 import dev.daybreak.coordinator.leader.Planning;
 import dev.daybreak.coordinator.raft.RaftDisk;
 import dev.daybreak.coordinator.results.Results;
-import dev.daybreak.coordinator.submit.LoggedAttempts;
 import dev.daybreak.coordinator.submit.PathGuard;
 import dev.daybreak.coordinator.submit.Places;
 import dev.daybreak.coordinator.submit.PlanningBudget;
@@ -44,11 +47,13 @@ import dev.daybreak.wire.Transport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.time.ZoneId;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -74,21 +79,21 @@ public final class Coordinator implements AutoCloseable {
   /** Returns once the coordinator listens. It may have no leader yet. */
   public static Coordinator start(CoordinatorConfig config, ObjectStore store) {
     var coordinator = new Coordinator();
-    var budget = new PlanningBudget(new LoggedAttempts(coordinator::leadership));
-    var planning =
-        new SqlPlanning(
-            store,
-            Catalog.at(config.catalog(), store),
-            config.guard(),
-            budget,
-            coordinator.footers);
+    BiFunction<CrashGuard, ObjectStore, Planning> planning =
+        (crashes, onDisks) ->
+            new SqlPlanning(
+                store,
+                Catalog.at(config.catalog(), onDisks),
+                config.guard(),
+                new PlanningBudget(crashes),
+                coordinator.footers);
     return coordinator.launch(
         config, store, planning, () -> WarmUp.inBackground(config.dir().resolve("warm-up")));
   }
 
   /** Starts a coordinator that plans its jobs in some other way, as a benchmark may. */
   public static Coordinator start(CoordinatorConfig config, ObjectStore store, Planning planning) {
-    return new Coordinator().launch(config, store, planning, () -> {});
+    return new Coordinator().launch(config, store, (_, _) -> planning, () -> {});
   }
 
   /**
@@ -119,9 +124,12 @@ public final class Coordinator implements AutoCloseable {
   }
 
   private Coordinator launch(
-      CoordinatorConfig config, ObjectStore store, Planning planning, Runnable warmUp) {
+      CoordinatorConfig config,
+      ObjectStore store,
+      BiFunction<CrashGuard, ObjectStore, Planning> planner,
+      Runnable warmUp) {
     try {
-      assemble(config, store, planning, warmUp);
+      assemble(config, store, planner, warmUp);
       return this;
     } catch (IOException e) {
       close();
@@ -137,7 +145,10 @@ public final class Coordinator implements AutoCloseable {
   }
 
   private void assemble(
-      CoordinatorConfig config, ObjectStore store, Planning planning, Runnable warmUp)
+      CoordinatorConfig config,
+      ObjectStore store,
+      BiFunction<CrashGuard, ObjectStore, Planning> planner,
+      Runnable warmUp)
       throws IOException {
     if (config.operatorToken().length() < OperatorToken.MIN_LENGTH) {
       throw new JobException(
@@ -175,6 +186,8 @@ public final class Coordinator implements AutoCloseable {
     }
     var witness = new Witness(store, config.state());
     var state = new StateFolder(config.state(), witness::requireMounted);
+    var crashes = new Crashes(new WorkMarks(config.dir()), store, state, InstantSource.system());
+    crashes.share();
     var results = new Results(store, state);
     Consumer<String> outputCheck =
         url -> {
@@ -185,9 +198,11 @@ public final class Coordinator implements AutoCloseable {
         };
     var disks = new SharedDisks(store, state, config.allowedFolders(guard));
     disks.warnOfUnmarked();
+    ObjectStore onDisks = StoreOnDisks.of(store, disks);
+    Planning planning = planner.apply(crashes, onDisks);
     var calls =
         new BlockingCalls(store, state, planning, outputCheck.andThen(trial::requireFor), disks);
-    var scripts = new SqlScripts(store, planning, new Places(guard, disks), results);
+    var scripts = new SqlScripts(onDisks, planning, new Places(guard, disks), results);
     var transport = new Transport(credentials, self.name(), NETWORK_THREADS);
     closers.push(transport::close);
     var links = new WorkerLinks(transport, footers);
@@ -202,6 +217,7 @@ public final class Coordinator implements AutoCloseable {
             credentials,
             witness,
             calls.with(scripts),
+            crashes,
             links,
             config.rates(),
             outage);

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.daybreak.api.Grants;
+import dev.daybreak.api.JobState;
+import dev.daybreak.api.Rows;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.api.client.Client;
 import dev.daybreak.api.client.RefusedException;
 import dev.daybreak.coordinator.witness.Witness;
+import dev.daybreak.storage.iceberg.CatalogPlace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -130,6 +133,37 @@ class LateMountTest {
     Files.move(root.resolve("mnt"), root.resolve("bare"));
     Files.move(root.resolve("away"), root.resolve("mnt"));
     cluster.assertSucceeds(operator.submit(job).id());
+  }
+
+  @Test
+  void aBareMountPointIsNoEmptyWarehouse() throws IOException {
+    Path shared = root.resolve("mnt/shared");
+    Path bare = Files.createDirectories(root.resolve("bare/shared"));
+    cluster.stopAll();
+    cluster.disks.putAll(TestCluster.marked(shared));
+    cluster.warehouse = new CatalogPlace.Folder(shared.resolve("warehouse").toString());
+    cluster.startAll();
+    assertRuns("CREATE TABLE t (k INT)");
+
+    Files.move(root.resolve("mnt"), root.resolve("away"));
+    Files.move(root.resolve("bare"), root.resolve("mnt"));
+    var hasty = cluster.client(TestCluster.TOKEN, Duration.ofSeconds(1));
+    awaitMiss(() -> hasty.submit(script("SHOW TABLES", Rows.OUTPUT)));
+
+    Files.move(root.resolve("mnt"), root.resolve("bare"));
+    Files.move(root.resolve("away"), root.resolve("mnt"));
+    assertThat(bare).isEmptyDirectory();
+    assertRuns("DROP TABLE t");
+  }
+
+  private void assertRuns(String sql) {
+    String id = cluster.client().submit(script(sql, "")).id();
+    TestCluster.await(() -> cluster.client().status(id).state().ended());
+    assertThat(cluster.client().status(id).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  private static Submission script(String sql, String output) {
+    return Submission.of(sql, Map.of(), output);
   }
 
   /** The leader hands over meanwhile, so an answer may be that there is none. */

@@ -16,6 +16,7 @@ import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.coordinator.witness.Witness;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
+import dev.daybreak.storage.iceberg.CatalogPlace;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
@@ -68,6 +69,9 @@ final class TestCluster implements AutoCloseable {
   private final Map<Integer, Coordinator> running = new ConcurrentHashMap<>();
   private final NodeCredentials credentials;
   private Transport worker;
+
+  /** If there is one, nodes that start from now on plan real SQL. */
+  CatalogPlace warehouse;
 
   /** Takes the name of the method, on any coordinator. */
   volatile Consumer<String> beforeStoreCall = _ -> {};
@@ -172,7 +176,7 @@ final class TestCluster implements AutoCloseable {
             Map.copyOf(disks),
             List.of(),
             Rates.UNKNOWN,
-            null);
+            warehouse);
     ObjectStore reachable =
         FaultyStore.of(
             store,
@@ -188,7 +192,11 @@ final class TestCluster implements AutoCloseable {
               }
               return real.get();
             });
-    running.put(node, Coordinator.start(config, reachable, new FakePlanning()));
+    running.put(
+        node,
+        warehouse == null
+            ? Coordinator.start(config, reachable, new FakePlanning())
+            : Coordinator.start(config, reachable));
   }
 
   Supervisor supervisor(int node) {

@@ -2,6 +2,7 @@ package dev.daybreak.cli.node;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.daybreak.coordinator.crashes.WorkMarks;
 import dev.daybreak.worker.CrashReport;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,6 +26,16 @@ public final class CrashMain {
     return List.of(
         "-XX:OnOutOfMemoryError=" + command(config, worker, "it ran out of heap"),
         "-XX:OnError=" + command(config, worker, "its JVM had a fatal error"));
+  }
+
+  /** The options that make a dying coordinator's JVM keep the marks of its work. */
+  static List<String> coordinatorHooks(Path dir) {
+    String keep =
+        "mv %s %s"
+            .formatted(
+                quoted(WorkMarks.underWay(dir).toString()),
+                quoted(WorkMarks.atCrash(dir).toString()));
+    return List.of("-XX:OnOutOfMemoryError=" + keep, "-XX:OnError=" + keep);
   }
 
   private static String command(Path config, String worker, String cause) {

@@ -70,7 +70,9 @@ public final class NodeJvm {
         List.of(
             "-XX:+UseG1GC", "-Xms256m", "-Xmx4g", "-XX:MaxNewSize=512m", "-XX:ParallelGCThreads=4");
     return command(
-        Stream.concat(COMPILER_OPTIONS.stream(), options.stream()).toList(),
+        Stream.of(COMPILER_OPTIONS, options, CrashMain.coordinatorHooks(dir))
+            .flatMap(List::stream)
+            .toList(),
         Role.COORDINATOR,
         List.of(config, name, dir));
   }

@@ -37,6 +37,11 @@ import org.slf4j.LoggerFactory;
 public final class SharedDisks {
   private static final Logger LOG = LoggerFactory.getLogger(SharedDisks.class);
 
+  /** Finds the disks of one place. */
+  private interface Survey {
+    void add(DiskSurvey to, String place) throws IOException;
+  }
+
   private final AllowedFolders allowed;
   private final MountNotes notes;
   private final Path mountinfo;
@@ -72,7 +77,7 @@ public final class SharedDisks {
    * whatever its end, this fails unless their disks were there throughout.
    */
   public <T> T using(List<String> places, Function<HeldDisks, T> call) {
-    return holding(places, _ -> false, this::noteMiss, call);
+    return holding(places, ofTable(_ -> false), this::noteMiss, call);
   }
 
   /** The same for tables, which may have further disks inside. An operator has no grants. */
@@ -81,12 +86,18 @@ public final class SharedDisks {
         real ->
             allowed.holding(real) != null
                 && (grants == null || Grants.anyHolds(grants.read(), real.toString()));
-    return holding(tables, listed, this::noteMiss, _ -> call.get());
+    return holding(tables, ofTable(listed), this::noteMiss, _ -> call.get());
+  }
+
+  /** The same for one object or folder, whose name is no glob. Nothing within it is walked. */
+  <T> T at(String url, Supplier<T> call) {
+    Survey one = (survey, place) -> survey.require(new Reach(RealPaths.of(Path.of(place)), ""));
+    return holding(List.of(url), one, this::noteMiss, _ -> call.get());
   }
 
   /** The same for a sweep. Nobody waits for it, so a miss is no reason to hand over. */
   public <T> T sweeping(String place, Function<HeldDisks, T> call) {
-    return holding(List.of(place), _ -> false, () -> {}, call);
+    return holding(List.of(place), ofTable(_ -> false), () -> {}, call);
   }
 
   /** Fails if this node lacks a disk that holds the place. */
@@ -139,7 +150,7 @@ public final class SharedDisks {
   }
 
   private <T> T holding(
-      List<String> places, Predicate<Path> listed, Runnable onMiss, Function<HeldDisks, T> call) {
+      List<String> places, Survey of, Runnable onMiss, Function<HeldDisks, T> call) {
     List<String> local = places.stream().filter(SharedDisks::isLocal).toList();
     if (local.isEmpty() || allowed.folders().isEmpty()) {
       return call.apply(new HeldDisks(mountinfo, new MountPoints(Map.of()), onMiss));
@@ -147,7 +158,10 @@ public final class SharedDisks {
     try {
       for (boolean first = true; ; first = false) {
         try (var held = new HeldDisks(mountinfo, MountPoints.read(mountinfo), onMiss)) {
-          DiskSurvey survey = survey(local, listed, held);
+          var survey = new DiskSurvey(allowed, held);
+          for (String place : local) {
+            of.add(survey, place);
+          }
           MountPoints mounts = MountPoints.read(mountinfo);
           if (first && !held.areUnmovedIn(mounts)) {
             continue; // The survey itself makes an automounter mount its disks.
@@ -165,10 +179,8 @@ public final class SharedDisks {
     }
   }
 
-  private DiskSurvey survey(List<String> urls, Predicate<Path> listed, HeldDisks held)
-      throws IOException {
-    var survey = new DiskSurvey(allowed, held);
-    for (String url : urls) {
+  private static Survey ofTable(Predicate<Path> listed) {
+    return (survey, url) -> {
       if (IcebergUrl.is(url)) {
         for (String part : List.of("", "metadata", "data")) {
           survey.require(new Reach(RealPaths.of(Path.of(IcebergUrl.place(url), part)), ""));
@@ -182,8 +194,7 @@ public final class SharedDisks {
         }
         new TableWalk(survey, reach, listed).run();
       }
-    }
-    return survey;
+    };
   }
 
   private static <T> T whileUnmoved(HeldDisks held, Function<HeldDisks, T> call) {

@@ -2,10 +2,13 @@ package dev.daybreak.coordinator.host;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import dev.daybreak.api.Rates;
+import dev.daybreak.coordinator.crashes.CrashGuard;
 import dev.daybreak.coordinator.leader.BlockingCall;
 import dev.daybreak.coordinator.leader.BlockingCalls;
 import dev.daybreak.coordinator.leader.Effect;
+import dev.daybreak.coordinator.leader.GivenUp;
 import dev.daybreak.coordinator.leader.Input;
 import dev.daybreak.coordinator.leader.LeaderCore;
 import dev.daybreak.coordinator.leader.Moment;
@@ -44,6 +47,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,6 +71,7 @@ public final class Leadership {
       LongSupplier versionAtStart,
       Witness witness,
       BlockingCalls calls,
+      CrashGuard crashes,
       WorkerLinks links,
       Tuning tuning,
       Rates rates,
@@ -83,6 +88,7 @@ public final class Leadership {
   private final long epoch;
   private final WitnessWriter writer;
   private final StrayPlans strayPlans;
+  private final Supplier<CrashGuard> crashes;
   private final Watchdog appending = new Watchdog();
   private final Watchdog renewing = new Watchdog();
   private final Watchdog stepping = new Watchdog();
@@ -113,6 +119,12 @@ public final class Leadership {
     this.epoch = epoch;
     lease = new Lease(Leadership::now, this::appendNothing);
     strayPlans = new StrayPlans(tools.calls());
+    crashes =
+        Suppliers.memoize(
+            () -> {
+              tools.crashes().read();
+              return tools.crashes();
+            });
     var witnessSession =
         new WitnessSession(
             tools.witness(),
@@ -298,7 +310,13 @@ public final class Leadership {
   }
 
   private void run(BlockingCall call) {
-    BlockingCall.Result result = tools.calls().run(call, this::stillLeads);
+    BlockingCall.Result result =
+        crashes
+            .get()
+            .run(
+                GivenUp.subjectOf(call),
+                () -> tools.calls().run(call, this::stillLeads),
+                () -> GivenUp.resultOf(call));
     if (call instanceof BlockingCall.Open open
         && result instanceof BlockingCall.Opened(String uploadId)
         && unlogged.opened(uploadId, open)) {

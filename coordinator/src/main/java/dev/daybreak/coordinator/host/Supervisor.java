@@ -3,6 +3,7 @@ package dev.daybreak.coordinator.host;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.Rates;
+import dev.daybreak.coordinator.crashes.CrashGuard;
 import dev.daybreak.coordinator.leader.BlockingCalls;
 import dev.daybreak.coordinator.raft.RaftDisk;
 import dev.daybreak.coordinator.raft.RaftNode;
@@ -68,6 +69,7 @@ public final class Supervisor implements AutoCloseable {
       NodeCredentials credentials,
       Witness witness,
       BlockingCalls calls,
+      CrashGuard crashes,
       WorkerLinks links,
       Rates rates,
       Outage outage) {
@@ -84,6 +86,7 @@ public final class Supervisor implements AutoCloseable {
             joining::versionAtStart,
             witness,
             calls,
+            crashes,
             links,
             Tuning.DEFAULT,
             rates,

@@ -337,7 +337,9 @@ final class QueryRun extends JobRun implements Commit.Context {
     if (call instanceof BlockingCall.SeeDisks) {
       execution().diskMissed();
     }
-    if (call instanceof BlockingCall.Recall && !passing) {
+    if (failed.equals(GivenUp.IN_DOUBT)) {
+      failInDoubt(failed.message());
+    } else if (call instanceof BlockingCall.Recall && !passing) {
       lookRefused(call, failed);
     } else if (call instanceof BlockingCall.Publish) {
       // The output may be in place, or may yet appear.

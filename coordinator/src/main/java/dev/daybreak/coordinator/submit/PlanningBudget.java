@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator.submit;
 
+import dev.daybreak.coordinator.crashes.CrashGuard;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.lang.management.ManagementFactory;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,15 +25,6 @@ import org.jspecify.annotations.Nullable;
  * is the heap's growth its own, and so is the blame if the leader dies.
  */
 public final class PlanningBudget {
-  /** The log's count of the times that some work was begun alone, and never ended. */
-  public interface Attempts {
-    /** Logs that it begins, and returns how many earlier leaders were lost in it. */
-    int begin(String subject);
-
-    void end(String subject);
-  }
-
-  private static final int MAX_LEADERS_LOST = 3;
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final int CORES = Runtime.getRuntime().availableProcessors();
   private static final int QUICK_AT_ONCE = Math.clamp(CORES, 4, 8);
@@ -75,7 +68,7 @@ public final class PlanningBudget {
   /** Planning recurses as deep as a query's limits allow. Untouched stack costs nothing. */
   private static final long STACK_BYTES = 8 << 20;
 
-  private final Attempts attempts;
+  private final CrashGuard crashes;
   private final ThreadFactory threads;
   private final Turns shared = new Turns(QUICK_AT_ONCE);
   private final Map<String, Turns> byTeam = new ConcurrentHashMap<>();
@@ -84,27 +77,18 @@ public final class PlanningBudget {
   /** All that work has allocated beside others, which may be what makes the heap grow. */
   private final AtomicLong othersBytes = new AtomicLong();
 
-  public PlanningBudget(Attempts attempts) {
-    this(attempts, Thread.ofPlatform().name("planner").stackSize(STACK_BYTES).daemon().factory());
+  public PlanningBudget(CrashGuard crashes) {
+    this(crashes, Thread.ofPlatform().name("planner").stackSize(STACK_BYTES).daemon().factory());
   }
 
-  PlanningBudget(Attempts attempts, ThreadFactory threads) {
+  PlanningBudget(CrashGuard crashes, ThreadFactory threads) {
     this.threads = threads;
-    this.attempts = attempts;
+    this.crashes = crashes;
   }
 
   /** For work that no team has sent. */
   public static PlanningBudget unlogged() {
-    return new PlanningBudget(
-        new Attempts() {
-          @Override
-          public int begin(String subject) {
-            return 0;
-          }
-
-          @Override
-          public void end(String subject) {}
-        });
+    return new PlanningBudget(CrashGuard.NONE);
   }
 
   <T> T run(String team, String subject, long files, Supplier<T> work) {
@@ -140,25 +124,25 @@ public final class PlanningBudget {
   private <T> T alone(Semaphore own, String subject, long files, Supplier<T> work) {
     own.acquireUninterruptibly();
     shared.alone().acquireUninterruptibly();
-    PlanningRun<T> run = null;
+    var begun = new AtomicBoolean();
     try {
-      if (attempts.begin(subject) >= MAX_LEADERS_LOST) {
-        throw tooCostly(
-            "was under way, alone, each time that %d leaders were lost"
-                .formatted(MAX_LEADERS_LOST));
-      }
-      run = new PlanningRun<>(work, _ -> {}, threads);
-      return watch(run, whole.plus(files, new Allowance(OF_FILE.cpuNanos(), 0)));
+      return crashes.runAlone(
+          subject,
+          () -> {
+            var run = new PlanningRun<>(work, _ -> {}, threads);
+            begun.set(true);
+            run.whenEnded(own::release);
+            return watch(run, whole.plus(files, new Allowance(OF_FILE.cpuNanos(), 0)));
+          },
+          () -> {
+            throw tooCostly(
+                "was under way, alone, each time that %d leaders were lost to crashes"
+                    .formatted(CrashGuard.MAX_CRASHES));
+          });
     } finally {
-      try {
-        attempts.end(subject);
-      } finally {
-        shared.alone().release();
-        if (run == null) {
-          own.release();
-        } else {
-          run.whenEnded(own::release);
-        }
+      shared.alone().release();
+      if (!begun.get()) {
+        own.release();
       }
     }
   }

@@ -3,6 +3,7 @@ package dev.daybreak.coordinator.submit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.daybreak.coordinator.crashes.CrashGuard;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.util.concurrent.ThreadFactory;
@@ -26,7 +27,7 @@ class NoThreadsTest {
                 super.start();
               }
             };
-    var budget = new PlanningBudget(new LoggedAttempts(() -> null), threads);
+    var budget = new PlanningBudget(CrashGuard.NONE, threads);
     for (int i = 0; i < 20; i++) {
       assertThatThrownBy(() -> budget.run("a", "subject", 0, () -> 1))
           .isInstanceOfSatisfying(

@@ -1,0 +1,84 @@
+package dev.daybreak.coordinator.crashes;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.coordinator.disks.StateFolder;
+import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.ObjectStores;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CrashesTest {
+  private final ObjectStore store = ObjectStores.fromEnvironment();
+  @TempDir private Path root;
+  private Instant now = Instant.parse("2030-01-01T00:00:00Z");
+
+  @Test
+  void workThatCrashesThreeNodesIsGivenUpForAnHour() {
+    for (String node : new String[] {"a", "b", "c"}) {
+      assertThat(run(lead(node), "fatal", () -> crash(node))).isEqualTo("crashed");
+      lead(node);
+    }
+    assertThat(run(lead("a"), "fatal", () -> "ran")).isEqualTo("given up");
+    now = now.plus(Duration.ofMinutes(61));
+    assertThat(run(lead("a"), "fatal", () -> "ran")).isEqualTo("ran");
+    assertThat(root.resolve("state/crashes").toFile().list()).isNullOrEmpty();
+  }
+
+  @Test
+  void aNeighbourAtEveryCrashIsNotBlamedUnlessItHadTheTurn() {
+    // None of the three has started again, so no leader knew of the crash before.
+    for (String node : new String[] {"a", "b", "c"}) {
+      Crashes leader = lead(node);
+      run(leader, "neighbour", () -> run(leader, "fatal", () -> crash(node)));
+    }
+    lead("b");
+    lead("c");
+    assertThat(run(lead("a"), "fatal", () -> crash("a"))).isEqualTo("crashed");
+
+    Crashes leader = lead("a");
+    assertThat(run(leader, "fatal", () -> "ran")).isEqualTo("given up");
+    assertThat(run(leader, "neighbour", () -> "ran")).isEqualTo("ran");
+  }
+
+  @Test
+  void killsCountAgainstNothing() {
+    assertThat(killedWhileItRuns(10)).isEqualTo("ran");
+  }
+
+  /** Each next process starts while the last one's mark is still there. */
+  private String killedWhileItRuns(int times) {
+    return run(lead("a"), "slow", () -> times == 0 ? "ran" : killedWhileItRuns(times - 1));
+  }
+
+  private static String run(Crashes leader, String subject, Supplier<String> work) {
+    return leader.run(subject, work, () -> "given up");
+  }
+
+  private Crashes lead(String node) {
+    try {
+      var state = new StateFolder(root.resolve("state").toString(), () -> {});
+      var crashes = new Crashes(new WorkMarks(root.resolve(node)), store, state, () -> now);
+      crashes.read();
+      return crashes;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private String crash(String node) {
+    try {
+      Files.move(WorkMarks.underWay(root.resolve(node)), WorkMarks.atCrash(root.resolve(node)));
+      return "crashed";
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
