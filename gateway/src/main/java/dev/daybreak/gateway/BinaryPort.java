@@ -3,6 +3,7 @@ package dev.daybreak.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.daybreak.api.client.UnreachableException;
+import dev.daybreak.plan.JobException;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
 import org.apache.thrift.TException;
@@ -28,9 +30,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class BinaryPort implements Closeable {
   private static final int BACKLOG = 1024;
-  private static final int MAX_SOCKETS = 2 * Connections.MAX_OF_ALL;
   private static final int MAX_LOGIN_BYTES = 4096;
   private static final Duration LOGIN_WITHIN = Duration.ofSeconds(10);
+  private static final Duration FRAME_WITHIN = Duration.ofSeconds(60);
+
+  /** A client waits for each reply, unless it was interrupted and then closes what it has open. */
+  private static final int MAX_UNANSWERED = 8;
+
   private static final byte START = 1;
   private static final byte BAD = 3;
   private static final byte COMPLETE = 5;
@@ -38,13 +44,19 @@ final class BinaryPort implements Closeable {
   private final ServerSocket listener;
   private final Logins logins;
   private final Connections connections;
+  private final PortLimits limits;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
 
   BinaryPort(
-      InetSocketAddress address, @Nullable SSLContext tls, Logins logins, Connections connections)
+      InetSocketAddress address,
+      @Nullable SSLContext tls,
+      Logins logins,
+      Connections connections,
+      PortLimits limits)
       throws IOException {
     this.logins = logins;
     this.connections = connections;
+    this.limits = limits;
     listener = tls == null ? new ServerSocket() : tls.getServerSocketFactory().createServerSocket();
     listener.bind(address, BACKLOG);
     Thread.startVirtualThread(this::accept);
@@ -54,7 +66,7 @@ final class BinaryPort implements Closeable {
     while (!listener.isClosed()) {
       try {
         Socket socket = listener.accept();
-        if (sockets.size() < MAX_SOCKETS) {
+        if (sockets.size() < PortLimits.MAX_SOCKETS) {
           sockets.add(socket);
           Thread.startVirtualThread(() -> serve(socket));
         } else {
@@ -75,27 +87,60 @@ final class BinaryPort implements Closeable {
       var in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
       var out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
       if (logIn(socket, in, out) instanceof Login login) {
-        var service = new HiveService(login, connections, Heard.EVERYTHING);
-        // Calls have another thread, so that this one sees the socket close while one waits.
-        CompletableFuture<?> call = CompletableFuture.completedFuture(true);
+        PortLimits.Held counted;
         try {
-          while (awaitFrame(in, service)) {
-            byte[] message = read(in, HiveService.MAX_MESSAGE_BYTES);
-            var _ = call.join();
-            call =
-                CompletableFuture.runAsync(
-                    () -> answer(socket, out, service, message), Thread::startVirtualThread);
-          }
-        } finally {
-          service.closeSessions();
-          // The last call may be opening one.
-          var _ = call.thenRun(service::closeSessions);
+          counted = limits.socket(login);
+        } catch (JobException full) {
+          refuse(out, String.valueOf(full.getMessage()));
+          return;
+        }
+        try (counted) {
+          out.writeByte(COMPLETE);
+          write(out, new byte[0]);
+          serveCalls(socket, in, out, login);
         }
       }
     } catch (IOException | RuntimeException | StackOverflowError _) {
       // The client has left, or has sent what is no message.
     } finally {
       sockets.remove(socket);
+    }
+  }
+
+  /** Calls have other threads, so that this one sees the socket close while any of them waits. */
+  private void serveCalls(Socket socket, DataInputStream in, DataOutputStream out, Login login)
+      throws IOException {
+    var service = new HiveService(login, connections, Heard.EVERYTHING);
+    var unanswered = new Semaphore(MAX_UNANSWERED);
+    CompletableFuture<?> calls = CompletableFuture.completedFuture(true);
+    try {
+      while (awaitFrame(in, service) && unanswered.tryAcquire()) {
+        int length = lengthOf(in, HiveService.MAX_MESSAGE_BYTES);
+        PortLimits.Held room = limits.message(login, length);
+        byte[] message;
+        try (var _ = closingAfter(FRAME_WITHIN, socket)) {
+          message = bytesOf(in, length);
+        } catch (IOException e) {
+          room.close();
+          throw e;
+        }
+        Runnable call =
+            () -> {
+              try (room) {
+                if (!socket.isClosed()) {
+                  answer(socket, out, service, message);
+                }
+              } finally {
+                unanswered.release();
+              }
+            };
+        calls = calls.whenCompleteAsync((_, _) -> call.run(), Thread::startVirtualThread);
+      }
+    } finally {
+      hangUp(socket);
+      service.closeSessions();
+      // The last call may be opening one.
+      var _ = calls.whenComplete((_, _) -> service.closeSessions());
     }
   }
 
@@ -137,47 +182,61 @@ final class BinaryPort implements Closeable {
     String refusal = "Log in with SASL PLAIN, and a token as the password.";
     try {
       if (parts.length == 3 && logins.check(parts[2]).orElse(null) instanceof Login login) {
-        out.writeByte(COMPLETE);
-        write(out, new byte[0]);
         return login;
       }
     } catch (UnreachableException _) {
       refusal = "The pool has no leader. Try again later.";
     }
-    out.writeByte(BAD);
-    write(out, refusal.getBytes(UTF_8));
+    refuse(out, refusal);
     return null;
+  }
+
+  private static void refuse(DataOutputStream out, String why) throws IOException {
+    out.writeByte(BAD);
+    write(out, why.getBytes(UTF_8));
   }
 
   /** The identity to act as, the user and the password; none for any other mechanism. */
   private static String[] credentials(Socket socket, DataInputStream in) throws IOException {
-    Thread late = Thread.startVirtualThread(() -> closeWhenLate(socket));
-    try {
+    try (var _ = closingAfter(LOGIN_WITHIN, socket)) {
       if (in.readByte() != START || !new String(read(in, MAX_LOGIN_BYTES), UTF_8).equals("PLAIN")) {
         return new String[0];
       }
       in.skipNBytes(1);
       return new String(read(in, MAX_LOGIN_BYTES), UTF_8).split("\0", -1);
-    } finally {
-      late.interrupt();
     }
   }
 
-  private static void closeWhenLate(Socket socket) {
-    try {
-      Thread.sleep(LOGIN_WITHIN);
-      socket.close();
-    } catch (InterruptedException | IOException _) {
-      // It has come in time, or is gone.
+  private static PortLimits.Held closingAfter(Duration time, Socket socket) {
+    return Thread.startVirtualThread(
+            () -> {
+              try {
+                Thread.sleep(time);
+                hangUp(socket);
+              } catch (InterruptedException _) {
+                // It has come in time.
+              }
+            })
+        ::interrupt;
+  }
+
+  private static byte[] read(DataInputStream in, int most) throws IOException {
+    return bytesOf(in, lengthOf(in, most));
+  }
+
+  private static int lengthOf(DataInputStream in, int most) throws IOException {
+    int length = in.readInt();
+    if (length < 0 || length > most) {
+      throw new IOException("A frame is too long");
     }
+    return length;
   }
 
   /** Memory is taken only as the bytes come. */
-  private static byte[] read(DataInputStream in, int most) throws IOException {
-    int length = in.readInt();
-    byte[] frame = in.readNBytes(length < 0 || length > most ? 0 : length);
+  private static byte[] bytesOf(DataInputStream in, int length) throws IOException {
+    byte[] frame = in.readNBytes(length);
     if (frame.length != length) {
-      throw new IOException("A frame is too long, or was cut short");
+      throw new IOException("A frame was cut short");
     }
     return frame;
   }

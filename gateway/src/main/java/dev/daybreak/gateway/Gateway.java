@@ -39,9 +39,10 @@ public final class Gateway implements AutoCloseable {
           ErrorCode.INVALID_ARGUMENT, "Off loopback, SQL clients are served only with TLS.");
     }
     var logins = new Logins(clients, connections);
-    binary = new BinaryPort(address, tls, logins, connections);
+    var limits = new PortLimits(Runtime.getRuntime().maxMemory());
+    binary = new BinaryPort(address, tls, logins, connections, limits);
     try {
-      http = new HttpPort(new InetSocketAddress(host, httpPort), tls, logins, connections);
+      http = new HttpPort(new InetSocketAddress(host, httpPort), tls, logins, connections, limits);
     } catch (IOException e) {
       binary.close();
       throw e;

@@ -3,6 +3,7 @@ package dev.daybreak.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
@@ -29,12 +30,18 @@ final class HttpPort implements Closeable {
   private final HttpServer server;
   private final Logins logins;
   private final Connections connections;
+  private final PortLimits limits;
 
   HttpPort(
-      InetSocketAddress address, @Nullable SSLContext tls, Logins logins, Connections connections)
+      InetSocketAddress address,
+      @Nullable SSLContext tls,
+      Logins logins,
+      Connections connections,
+      PortLimits limits)
       throws IOException {
     this.logins = logins;
     this.connections = connections;
+    this.limits = limits;
     if (tls == null) {
       server = HttpServer.create(address, BACKLOG);
     } else {
@@ -69,6 +76,23 @@ final class HttpPort implements Closeable {
       refuse(exchange, 401, "Give a token as the password.");
       return;
     }
+    try (var _ = limits.message(login, lengthOf(exchange))) {
+      answer(exchange, login);
+    }
+  }
+
+  /** The most that will be read of the body. */
+  private static int lengthOf(HttpExchange exchange) {
+    Headers headers = exchange.getRequestHeaders();
+    String stated = headers.getFirst("Content-Length");
+    long length =
+        stated == null || headers.containsKey("Transfer-Encoding")
+            ? Long.MAX_VALUE
+            : Long.parseLong(stated);
+    return Math.clamp(length, 0, HiveService.MAX_MESSAGE_BYTES + 1);
+  }
+
+  private void answer(HttpExchange exchange, Login login) throws IOException, TException {
     byte[] message = exchange.getRequestBody().readNBytes(HiveService.MAX_MESSAGE_BYTES + 1);
     if (message.length > HiveService.MAX_MESSAGE_BYTES) {
       refuse(

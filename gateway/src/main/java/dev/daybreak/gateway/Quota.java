@@ -21,14 +21,27 @@ final class Quota {
   }
 
   synchronized void take(String team, long amount) {
-    if (total + amount > ofAll || used.getOrDefault(team, 0L) + amount > ofTeam) {
+    if (!hasRoom(team, amount)) {
       throw new JobException(ErrorCode.LIMIT_EXCEEDED, advice);
     }
     give(team, -amount);
   }
 
+  /** The same, but it waits for room. */
+  synchronized void await(String team, long amount) throws InterruptedException {
+    while (!hasRoom(team, amount)) {
+      wait();
+    }
+    give(team, -amount);
+  }
+
+  private boolean hasRoom(String team, long amount) {
+    return total + amount <= ofAll && used.getOrDefault(team, 0L) + amount <= ofTeam;
+  }
+
   synchronized void give(String team, long amount) {
     total -= amount;
     used.merge(team, -amount, Long::sum);
+    notifyAll();
   }
 }
