@@ -35,11 +35,11 @@ import org.jspecify.annotations.Nullable;
 final class TableEdits {
   private static final int FORMAT_WITH_DEFAULTS = 3;
 
-  private final Draft draft;
+  private final SchemaDraft draft;
   private final boolean isNew;
 
   private TableEdits(Draft draft, boolean isNew) {
-    this.draft = draft;
+    this.draft = new SchemaDraft(draft);
     this.isNew = isNew;
   }
 
@@ -77,19 +77,17 @@ final class TableEdits {
   }
 
   private TableMetadata apply(List<TableEdit> edits) {
-    for (TableEdit edit : edits) {
-      var _ =
-          judged(
-              () -> {
-                apply(edit, draft.table());
-                return true;
-              });
-    }
-    var _ = SnapshotSchema.of(draft.current(), "The table");
-    if (draft.current().schema().columns().isEmpty()) {
+    TableMetadata made =
+        judged(
+            () -> {
+              edits.forEach(this::apply);
+              return draft.current();
+            });
+    var _ = SnapshotSchema.of(made, "The table");
+    if (made.schema().columns().isEmpty()) {
       throw invalid("A table needs at least one column.");
     }
-    return draft.current();
+    return made;
   }
 
   private static <T> T judged(Supplier<T> work) {
@@ -100,71 +98,73 @@ final class TableEdits {
     }
   }
 
-  private void apply(TableEdit edit, BaseTable table) {
-    Schema schema = table.schema();
+  private void apply(TableEdit edit) {
     switch (edit) {
-      case TableEdit.AddColumn add -> addColumn(add, table);
+      case TableEdit.AddColumn add -> addColumn(add);
       case TableEdit.DropColumn(var path, var ifExists) -> {
+        Schema schema = draft.schemaFor(path);
         if (!ifExists || find(path, schema) != null) {
-          table.updateSchema().deleteColumn(nameOf(path, schema)).commit();
+          draft.update().deleteColumn(nameOf(path, schema));
         }
       }
-      case TableEdit.RenameColumn(var path, var name) ->
-          table.updateSchema().renameColumn(nameOf(path, schema), name).commit();
+      case TableEdit.RenameColumn(var path, var name) -> {
+        BaseTable table = draft.table();
+        table.updateSchema().renameColumn(nameOf(path, table.schema()), name).commit();
+      }
       case TableEdit.ChangeType(var path, var type) -> {
+        Schema schema = draft.schemaFor(path);
         String column = nameOf(path, schema);
         var wanted = typeOf(type, new AtomicInteger());
         if (wanted.isPrimitiveType()) {
-          table.updateSchema().updateColumn(column, wanted.asPrimitiveType()).commit();
+          draft.update().updateColumn(column, wanted.asPrimitiveType());
         } else if (!type.equals(IcebergTypes.sqlType(schema.findField(column)))) {
           throw invalid("Change the fields of %s one at a time.".formatted(column));
         }
       }
       case TableEdit.SetDefault(var name, var value) -> {
+        Schema schema = draft.schemaFor(List.of(name));
         String column = nameOf(List.of(name), schema);
         if (!value.type().equals(IcebergTypes.sqlType(schema.findField(column)))) {
           throw invalid("Change the type of %s and its default one at a time.".formatted(column));
         }
-        table.updateSchema().updateColumnDefault(column, defaultOf(value)).commit();
+        draft.update().updateColumnDefault(column, defaultOf(value));
       }
-      case TableEdit.AllowNulls(var path) ->
-          table.updateSchema().makeColumnOptional(nameOf(path, schema)).commit();
-      case TableEdit.CommentColumn(var path, var comment) ->
-          table.updateSchema().updateColumnDoc(nameOf(path, schema), comment).commit();
-      case TableEdit.MoveColumn(var path, var after) -> {
-        String column = nameOf(path, schema);
-        (after == null
-                ? table.updateSchema().moveFirst(column)
-                : table
-                    .updateSchema()
-                    .moveAfter(
-                        column, nameOf(Nodes.concat(parentOf(path), List.of(after)), schema)))
+      case TableEdit.AllowNulls(var path) -> {
+        String column = nameOf(path, draft.schemaFor(path));
+        draft.update().makeColumnOptional(column);
+      }
+      case TableEdit.CommentColumn(var path, var comment) -> {
+        String column = newOrOld(path);
+        draft.update().updateColumnDoc(column, comment);
+      }
+      case TableEdit.MoveColumn move -> moveColumn(move);
+      case TableEdit.AddPartitionField(var column, var transform, var name) -> {
+        BaseTable table = draft.table();
+        table
+            .updateSpec()
+            .addField(name, termOf(nameOf(List.of(column), table.schema()), transform))
             .commit();
       }
-      case TableEdit.AddPartitionField(var column, var transform, var name) ->
-          table
-              .updateSpec()
-              .addField(name, termOf(nameOf(List.of(column), schema), transform))
-              .commit();
       case TableEdit.DropPartitionField(var column, var transform) -> {
+        BaseTable table = draft.table();
         UpdatePartitionSpec spec = table.updateSpec();
-        (find(List.of(column), schema) == null
+        (find(List.of(column), table.schema()) == null
                 ? spec.removeField(column)
-                : spec.removeField(termOf(nameOf(List.of(column), schema), transform)))
+                : spec.removeField(termOf(nameOf(List.of(column), table.schema()), transform)))
             .commit();
       }
       case TableEdit.SetProperties(var values) -> {
-        var update = table.updateProperties();
+        var update = draft.table().updateProperties();
         values.forEach(update::set);
         update.commit();
       }
       case TableEdit.UnsetProperties(var keys) -> {
-        var update = table.updateProperties();
+        var update = draft.table().updateProperties();
         keys.forEach(update::remove);
         update.commit();
       }
       case TableEdit.OrderWrites(var keys) -> {
-        ReplaceSortOrder order = table.replaceSortOrder().caseSensitive(false);
+        ReplaceSortOrder order = draft.table().replaceSortOrder().caseSensitive(false);
         for (TableEdit.Key key : keys) {
           NullOrder nulls = key.nullsFirst() ? NullOrder.NULLS_FIRST : NullOrder.NULLS_LAST;
           var _ =
@@ -175,34 +175,57 @@ final class TableEdits {
     }
   }
 
-  private void addColumn(TableEdit.AddColumn add, BaseTable table) {
+  private String newOrOld(List<String> path) {
+    return draft.addedName(path) instanceof String added
+        ? added
+        : nameOf(path, draft.schemaFor(path));
+  }
+
+  private void moveColumn(TableEdit.MoveColumn move) {
+    String column = newOrOld(move.path());
+    if (move.after() instanceof String after) {
+      String other = newOrOld(Nodes.concat(parentOf(move.path()), List.of(after)));
+      draft.update().moveAfter(column, other);
+      // The look at the other may have begun a new update.
+      draft.noteEdited(move.path());
+    } else {
+      draft.update().moveFirst(column);
+    }
+  }
+
+  private void addColumn(TableEdit.AddColumn add) {
     List<String> path = add.path();
-    if (find(path, table.schema()) != null) {
+    Schema schema = draft.schemaFor(path);
+    if (find(path, schema) != null) {
       if (add.ifAbsent()) {
         return;
       }
       throw invalid("There already is a column \"%s\".".formatted(String.join(".", path)));
     }
     var otherwise = defaultOf(add.otherwise());
-    if (otherwise != null && !isNew && draft.current().formatVersion() < FORMAT_WITH_DEFAULTS) {
+    if (otherwise != null && !isNew && draft.formatVersion() < FORMAT_WITH_DEFAULTS) {
       throw invalid(
           "Only a table with 'format-version' = '3' can give a default to the rows that it has. Set that property, or add the column and then SET DEFAULT for new rows.");
     }
     if (add.required() && !isNew && otherwise == null) {
       throw invalid("A new column is null in the rows that the table has. Leave NOT NULL out.");
     }
-    String parent = path.size() == 1 ? null : nameOf(parentOf(path), table.schema());
+    String parent = path.size() == 1 ? null : nameOf(parentOf(path), schema);
     var type = withParts(typeOf(add.type(), new AtomicInteger()), List.of(), add.parts());
-    UpdateSchema update = table.updateSchema();
+    UpdateSchema update = draft.update();
     var ofOldRows = isNew ? null : otherwise;
-    (add.required()
-            ? update
-                .allowIncompatibleChanges()
-                .addRequiredColumn(parent, path.getLast(), type, null, ofOldRows)
-            : update.addColumn(parent, path.getLast(), type, null, ofOldRows))
-        .commit();
+    if (add.required()) {
+      update
+          .allowIncompatibleChanges()
+          .addRequiredColumn(parent, path.getLast(), type, null, ofOldRows);
+    } else {
+      update.addColumn(parent, path.getLast(), type, null, ofOldRows);
+    }
+    if (parent == null) {
+      draft.noteAdded(path.getLast());
+    }
     if (isNew && otherwise != null) {
-      table.updateSchema().updateColumnDefault(path.getLast(), otherwise).commit();
+      update.updateColumnDefault(path.getLast(), otherwise);
     }
   }
 
