@@ -51,7 +51,7 @@ public final class WorkMarks {
   List<String> ofCrash() throws IOException {
     return Files.isDirectory(atCrash(dir))
         ? filesIn(atCrash(dir)).stream()
-            .map(file -> file.getFileName().toString().replaceFirst("\\.\\d+$", ""))
+            .map(file -> String.valueOf(file.getFileName()).replaceFirst("\\.\\d+$", ""))
             .toList()
         : List.of();
   }
