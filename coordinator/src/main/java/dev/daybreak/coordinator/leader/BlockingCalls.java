@@ -39,6 +39,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -233,7 +234,10 @@ public final class BlockingCalls {
               () -> planning.aside(() -> environment.parse(job.sql())))) {
         throw e;
       }
-      return scripts.planning().planWithViews(new ScriptPlanning.Job(job, at, Map.of(), grants), e);
+      ScriptPlanning views = scripts.planning();
+      Supplier<Query> plan =
+          () -> views.planWithViews(new ScriptPlanning.Job(job, at, Map.of(), grants), e);
+      return earlier == null ? plan.get() : Replanned.onTodaysDefinitions(earlier, plan);
     }
   }
 

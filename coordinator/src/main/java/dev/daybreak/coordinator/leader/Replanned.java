@@ -7,10 +7,12 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableOutput;
 import java.util.Collections;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,14 @@ final class Replanned {
     if (!other.isEmpty()) {
       throw changed(Collections.min(other.stream().map(Input::url).toList()));
     }
+    earlier
+        .tables()
+        .forEach(
+            (name, then) -> {
+              if (again.tables().get(name) instanceof PinnedTable now && !then.hasColumnsOf(now)) {
+                throw changed("the columns of " + name);
+              }
+            });
     if (!(again.output() instanceof TableOutput now)
         || !(earlier.output() instanceof TableOutput then)
         || (Objects.equals(now.base(), then.base()) && now.reads().equals(then.reads()))) {
@@ -39,6 +49,24 @@ final class Replanned {
       throw changed("the columns or partitioning of the table that it writes");
     }
     return new Query(again.select(), again.tables(), again.format(), now.basedAs(then));
+  }
+
+  /**
+   * A plan does not say which versions of stored views and functions are in it. So only the same
+   * plan shows that they have not been replaced.
+   */
+  static Query onTodaysDefinitions(Query earlier, Supplier<Query> plan) {
+    try {
+      Query again = plan.get();
+      if (again.select().equals(earlier.select())) {
+        return again;
+      }
+    } catch (JobException e) {
+      if (e.code() != ErrorCode.TABLE_NOT_FOUND && e.code() != ErrorCode.UNKNOWN_NAME) {
+        throw e;
+      }
+    }
+    throw changed("what it takes from the catalog");
   }
 
   private static Set<Input> inputsOf(Query query) {

@@ -90,8 +90,8 @@ public final class SqlPlanning implements Planning {
     HeapBudget.Share room = HeapBudget.current();
     TableWrite write = TableWrite.of(job.output(), job.overwrite(), job.write());
     // A table that has appeared since the earlier plan is for the commit to judge.
-    boolean wasAbsent =
-        earlier != null && earlier.output() instanceof TableOutput output && output.base() == null;
+    TableOutput written = earlier == null ? null : earlier.output();
+    boolean wasAbsent = written != null && written.base() == null;
     var table =
         Async.start(
             () ->
@@ -104,7 +104,12 @@ public final class SqlPlanning implements Planning {
     Map<String, PinnedTable> pinned =
         pinning.pin(team, job.tables(), grants, earlier == null ? Map.of() : earlier.tables());
     var target =
-        new QueryTarget(OutputFormat.of(job.output()), write, Async.join(table).orElse(null));
+        new QueryTarget(
+            OutputFormat.of(job.output()),
+            write,
+            Async.join(table)
+                .map(now -> written == null ? now : now.writtenBy(written))
+                .orElse(null));
     var environment =
         new Environment(at, ZoneOffset.UTC, job.parameters(), Language.named(job.dialect()));
     Query query =

@@ -62,6 +62,15 @@ public record FieldIds(
         requireNonNullElse(defaults, Map.of()));
   }
 
+  boolean namesAlike(FieldIds other) {
+    return columns.equals(other.columns)
+        && children.entrySet().stream()
+            .allMatch(
+                child ->
+                    other.children.get(child.getKey()) instanceof FieldIds same
+                        && child.getValue().namesAlike(same));
+  }
+
   /** Those of the nested column that now has this name, or null if there is none. */
   public @Nullable FieldIds within(String name) {
     return children.entrySet().stream()

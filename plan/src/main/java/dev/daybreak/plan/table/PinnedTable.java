@@ -39,6 +39,14 @@ public record PinnedTable(
     return files.stream().mapToLong(PinnedFile::size).sum();
   }
 
+  /** Whether each name means the same in both. Only an Iceberg table's can be given anew. */
+  public boolean hasColumnsOf(PinnedTable other) {
+    return !(schema.fieldIds() instanceof FieldIds ids)
+        || (other.schema.fieldIds() instanceof FieldIds others
+            && ids.namesAlike(others)
+            && schema.columns().equals(other.schema.columns()));
+  }
+
   public PinnedTable with(TableSchema other) {
     return new PinnedTable(other, files, rows, stats, layout, read);
   }

@@ -12,7 +12,9 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,18 @@ public record TargetTable(
       throw new JobException(
           ErrorCode.WRITE_CONFLICT, "Another writer has just changed the table's columns.");
     }
+  }
+
+  /** Without the columns that an earlier plan left null, such as those that were added since. */
+  public TargetTable writtenBy(TableOutput earlier) {
+    Set<Integer> kept = new HashSet<>();
+    earlier.columns().forEach(column -> kept.add(column.id()));
+    partition.forEach(field -> kept.add(field.source()));
+    return new TargetTable(
+        version,
+        columns.stream().filter(column -> kept.contains(column.id) || !column.omissible).toList(),
+        partition,
+        hashedNames);
   }
 
   /** One of the values that it is partitioned by, which follows from the column of this id. */

@@ -142,7 +142,9 @@ public final class Tables {
           snapshots.pin(
               store, catalog, spec, url -> Listing.check(allowed, url), beforeLongListing);
       // A pin that names its snapshot has all its files, and its columns are not inferred.
-      return earlier != null && earlier.read() != null && !earlier.read().equals(now.read())
+      return earlier != null
+              && earlier.read() != null
+              && !(earlier.read().equals(now.read()) && earlier.hasColumnsOf(now))
           ? earlier
           : now;
     }
