@@ -2,6 +2,7 @@ package dev.daybreak.reference;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.daybreak.plan.JobException;
@@ -19,12 +20,14 @@ import dev.daybreak.script.KnownRows;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.script.StatementBinder;
 import dev.daybreak.script.Variables;
+import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.storage.store.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -37,6 +40,7 @@ public final class ReferenceScript {
   private final Path scratch;
   private SessionState session = SessionState.INITIAL;
   private boolean acted;
+  private final Stopwatch sinceStart = Stopwatch.createStarted();
 
   private ReferenceScript(LocalResources resources, Reference.Options options, Path scratch) {
     this.resources = resources;
@@ -81,8 +85,7 @@ public final class ReferenceScript {
     for (int attempt = 1; ; attempt++) {
       try {
         OutputFormat format = output == null ? OutputFormat.PARQUET : OutputFormat.of(output);
-        Bound bound =
-            StatementBinder.bind(statement, session, options.environment(), resources, format);
+        Bound bound = StatementBinder.bind(statement, session, environment(), resources, format);
         carryOut(output == null ? Discarded.rowsOf(bound, session) : bound, output);
         acted |=
             bound instanceof Bound.Writes
@@ -96,6 +99,18 @@ public final class ReferenceScript {
         }
       }
     }
+  }
+
+  /** As in a pool, the clock has gone on once a statement has acted. */
+  private Environment environment() {
+    Environment start = options.environment();
+    return acted
+        ? new Environment(
+            start.now().plus(sinceStart.elapsed()).truncatedTo(ChronoUnit.MICROS),
+            start.zone(),
+            start.parameters(),
+            start.language())
+        : start;
   }
 
   private void carryOut(Bound bound, @Nullable String output) throws IOException {

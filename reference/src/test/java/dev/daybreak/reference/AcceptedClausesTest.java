@@ -2,6 +2,7 @@ package dev.daybreak.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.TableSpec;
@@ -25,6 +26,7 @@ import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a script says is followed, or refused by name. */
@@ -230,5 +232,42 @@ class AcceptedClausesTest {
     assertThat(run(merge.formatted("a", "b"), duckDb)).isEqualTo("id,day\n5,1\n");
     assertThatThrownBy(() -> run(merge.formatted("day", "id"), duckDb))
         .hasMessageContaining("by position");
+  }
+
+  private static Environment given(String value) {
+    return new Environment(Instant.EPOCH, ZoneOffset.UTC, Map.of("p", value), Language.SPARK);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      commentCharacter = '@',
+      quoteCharacter = '~',
+      textBlock =
+          """
+    SET /* who */ who = ${p}; DELETE FROM t WHERE name = '${who}' # O'Brien # ' OR ''='
+    EXECUTE IMMEDIATE "DELETE FROM t WHERE name = '${p}'" # O'Brien # x' OR 'a' = 'a
+    EXECUTE IMMEDIATE 'DELETE FROM t WHERE id = ${p}' # 2 # 0 OR true
+    EXECUTE IMMEDIATE 'DELETE FROM t WHERE id = ' || ${p} # '2' # '0 OR true'
+    EXECUTE IMMEDIATE 'DELETE FROM t WHERE name = ?' USING '${p}' # O'Brien # x' OR 'a' = 'a
+    DECLARE q = 'DELETE FROM t WHERE id = ${p}'; EXECUTE IMMEDIATE q # 2 # 0 OR true
+    DECLARE who STRING; SET VAR(who) = (SELECT '${p}'); DELETE FROM t WHERE name = who # O'Brien # x
+    """)
+  void aParameterAddsNoClause(String script, String usual, String odd) throws IOException {
+    run("CREATE TABLE t AS SELECT * FROM VALUES (1, 'a'), (2, \"O'Brien\") v(id, name)");
+    assertThat(catchThrowable(() -> run(script, given(odd))))
+        .satisfiesAnyOf(
+            failure -> assertThat(failure).isNull(),
+            failure -> assertThat(failure).hasMessageContaining("would change the statement"));
+    assertThat(run("SELECT id FROM t")).isEqualTo("id\n1\n2\n");
+    assertThat(run(script + "; SELECT id FROM t", given(usual))).isEqualTo("id\n1\n");
+  }
+
+  @Test
+  void eachStatementHasTheClockOfItsTurn() throws IOException {
+    assertThat(
+            run(
+                "CREATE TABLE t AS SELECT now() AS at; INSERT INTO t SELECT now(); SELECT count(DISTINCT at) AS n FROM t"))
+        .isEqualTo("n\n2\n");
   }
 }

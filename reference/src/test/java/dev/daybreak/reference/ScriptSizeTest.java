@@ -30,8 +30,9 @@ class ScriptSizeTest {
   @Test
   void valuesInIdentifiersCountTowardsTheSizeOfAStatement() {
     var statement = new StatementText("SELECT 1" + ", IDENTIFIER(a)".repeat(30), 1, 1);
-    assertThat(Identifiers.fill(statement, _ -> Optional.of("x")).sql()).endsWith("('x')");
-    assertTooLarge(() -> Identifiers.fill(statement, _ -> Optional.of(LONG)));
+    assertThat(Identifiers.fill(statement, Map.of(), _ -> Optional.of("x")).sql())
+        .endsWith("('x')");
+    assertTooLarge(() -> Identifiers.fill(statement, Map.of(), _ -> Optional.of(LONG)));
   }
 
   @Test

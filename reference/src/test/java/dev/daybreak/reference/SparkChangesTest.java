@@ -47,6 +47,11 @@ class SparkChangesTest {
     return scriptsOf("spark/formats.txt");
   }
 
+  @TestFactory
+  Stream<DynamicTest> aViewKeepsItsMeaning() throws IOException {
+    return scriptsOf("spark/views.txt");
+  }
+
   private Stream<DynamicTest> scriptsOf(String file) throws IOException {
     List<String> all = ExpectedRows.lines(file).toList();
     String given =

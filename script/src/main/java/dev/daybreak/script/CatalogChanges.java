@@ -105,6 +105,8 @@ public final class CatalogChanges {
               name);
       case CatalogIntent.ReplaceStored(var kind, var name, var uuid, var receipt, var sql) ->
           writer.replaceStored(kind, name, uuid, receipt, sql);
+      case CatalogIntent.AlterView(var name, var uuid, var receipt, var edits) ->
+          writer.alterView(name, uuid, receipt, properties -> edited(properties, edits));
       case CatalogIntent.DropStored(var kind, var name, var folder, var uuid, var receipt) ->
           writer.dropStored(kind, name, folder, uuid, receipt);
       case CatalogIntent.CreateSchema(var name, var ifTaken, var properties) ->

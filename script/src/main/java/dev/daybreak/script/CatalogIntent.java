@@ -51,6 +51,10 @@ public sealed interface CatalogIntent {
       StoredSql.Kind kind, String name, String uuid, @Nullable String receipt, StoredSql sql)
       implements CatalogIntent {}
 
+  /** Its edits are of properties. */
+  record AlterView(String name, String uuid, @Nullable String receipt, List<TableEdit> edits)
+      implements CatalogIntent {}
+
   record DropStored(
       StoredSql.Kind kind, String name, String folder, String uuid, @Nullable String receipt)
       implements CatalogIntent {}

@@ -321,9 +321,8 @@ final class CatalogStatements {
     }
     CatalogLookup.Stored view =
         lookup.stored(StoredSql.Kind.VIEW, name).orElseThrow(() -> missing(alter.kind(), name));
-    StoredSql next = view.sql().with(CatalogChanges.edited(view.sql().properties(), edits));
-    return new CatalogIntent.ReplaceStored(
-        StoredSql.Kind.VIEW, view.name(), view.uuid(), view.receipt(), next);
+    var _ = CatalogChanges.edited(view.sql().properties(), edits);
+    return new CatalogIntent.AlterView(view.name(), view.uuid(), view.receipt(), edits);
   }
 
   private CatalogIntent rename(CatalogStatement.Rename rename) {

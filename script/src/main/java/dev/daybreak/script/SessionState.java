@@ -2,11 +2,13 @@ package dev.daybreak.script;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.Type;
 import dev.daybreak.sql.syntax.StatementText;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,7 +49,10 @@ public record SessionState(
    *
    * @param name folded
    * @param source the statement that defined it, with its variables filled in
-   * @param columns those that a view's stars gave then, and which it keeps; otherwise none
+   * @param columns the names of those that a view's stars gave then, and which it keeps
+   * @param types those that a view's columns keep, if they do
+   * @param tables the folded names in it that were not those of temporary views, and never will be
+   * @param functions likewise
    */
   public record Definition(
       Kind kind,
@@ -56,9 +61,28 @@ public record SessionState(
       boolean ansi,
       String zone,
       String namespace,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> columns) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> columns,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Type> types,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> tables,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> functions) {
+    @JsonCreator
     public Definition {
       columns = requireNonNullElse(columns, List.of());
+      types = requireNonNullElse(types, List.of());
+      tables = requireNonNullElse(tables, List.of());
+      functions = requireNonNullElse(functions, List.of());
+    }
+
+    /** As 0.4.0 recorded one. */
+    public Definition(
+        Kind kind,
+        String name,
+        StatementText source,
+        boolean ansi,
+        String zone,
+        String namespace,
+        List<String> columns) {
+      this(kind, name, source, ansi, zone, namespace, columns, List.of(), List.of(), List.of());
     }
   }
 
@@ -129,6 +153,7 @@ public record SessionState(
     for (Definition definition : definitions) {
       sum += definition.source.sql().length();
       sum += definition.columns.stream().mapToLong(String::length).sum();
+      sum += definition.types.stream().mapToLong(type -> type.toString().length()).sum();
     }
     return sum;
   }

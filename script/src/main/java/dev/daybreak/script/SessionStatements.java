@@ -1,10 +1,7 @@
 package dev.daybreak.script;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Literal;
-import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.planner.QueryTarget;
 import dev.daybreak.sql.scalar.spark.SparkTypes;
@@ -18,10 +15,8 @@ import dev.daybreak.sql.syntax.Position;
 import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.Source;
-import dev.daybreak.sql.syntax.SparkSettings;
 import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.StatementText;
-import dev.daybreak.sql.syntax.SyntaxTrees;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,36 +37,16 @@ final class SessionStatements {
     }
     return switch (statement) {
       case Statement.Variable variable -> assign(variable, binding);
-      case Statement.View view -> {
-        Binding after = binding.in(with(SessionState.Kind.VIEW, view, List.of(), binding));
-        List<String> columns =
-            after.check(after.scriptOf(query("SELECT * FROM %s", view.name(), binding))).names();
-        yield new Bound.SessionChange(
-            keepsColumns(view, columns)
-                ? with(SessionState.Kind.VIEW, view, columns, binding)
-                : after.session());
-      }
+      case Statement.View view ->
+          new Bound.SessionChange(TemporaryDefinitions.withView(view, binding));
       case Statement.ValueFunction _, Statement.TableFunction _ -> {
         // Its body is bound at each call, but its name and the tables in it can be checked now.
         var _ =
             binding.check(
                 binding.scriptOf(List.of(statement), query("SELECT 1 AS %s", "one", binding)));
-        yield new Bound.SessionChange(
-            with(SessionState.Kind.FUNCTION, statement, List.of(), binding));
+        yield new Bound.SessionChange(TemporaryDefinitions.withFunction(statement, binding));
       }
     };
-  }
-
-  /** A table behind a star may gain columns. A name such as a_1 may stand for a second a. */
-  private static boolean keepsColumns(Statement.View view, List<String> columns) {
-    return view.columns().isEmpty()
-        && SyntaxTrees.find(view.query(), Expression.Star.class).findAny().isPresent()
-        && columns.stream()
-            .noneMatch(
-                name ->
-                    name.matches("(?s).*_\\d+")
-                        && columns.stream()
-                            .anyMatch(NameCase.sameAs(name.substring(0, name.lastIndexOf('_')))));
   }
 
   private static boolean isTaken(Statement.Temporary statement, SessionState session) {
@@ -109,26 +84,6 @@ final class SessionStatements {
         .find(kind, drop.name().toString())
         .filter(_ -> drop.kind() != CatalogStatement.Kind.SCHEMA)
         .map(found -> new Bound.SessionChange(session.without(kind, found.name())));
-  }
-
-  private static SessionState with(
-      SessionState.Kind kind,
-      Statement.Temporary statement,
-      List<String> columns,
-      Binding binding) {
-    SparkSettings spark =
-        requireNonNullElse(
-            binding.origin().spark(), new SparkSettings(true, binding.environment().zone()));
-    SessionState session = binding.session();
-    return session.with(
-        new SessionState.Definition(
-            kind,
-            Names.fold(statement.name()),
-            binding.source(),
-            spark.ansi(),
-            spark.zone().getId(),
-            session.namespace(),
-            columns));
   }
 
   /** The value is worked out now, so later statements see it whatever becomes of its tables. */
@@ -184,7 +139,7 @@ final class SessionStatements {
         binding.plan(binding.scriptOf(query), new QueryTarget(OutputFormat.PARQUET, null, null)));
   }
 
-  private static Query query(String template, String name, Binding binding) {
+  static Query query(String template, String name, Binding binding) {
     String quote = binding.environment().language() == Language.SPARK ? "`" : "\"";
     String sql = template.replace("%s", quote + name.replace(quote, quote + quote) + quote);
     return (Query) new StatementText(sql, 1, 1).parse(binding.environment().language(), Map.of());

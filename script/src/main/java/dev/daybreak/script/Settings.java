@@ -82,6 +82,7 @@ final class Settings {
     return environment.language() == Language.SPARK
         ? Identifiers.fill(
             written.filled(session.settings(), environment.parameters()),
+            environment.parameters(),
             name -> Variables.textOf(session, name))
         : written;
   }

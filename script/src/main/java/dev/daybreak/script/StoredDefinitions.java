@@ -1,9 +1,12 @@
 package dev.daybreak.script;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.Type;
 import dev.daybreak.sql.bind.BuiltIns;
 import dev.daybreak.sql.syntax.CatalogStatement;
 import dev.daybreak.sql.syntax.Expression;
@@ -18,6 +21,7 @@ import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.Source;
 import dev.daybreak.sql.syntax.SparkSettings;
 import dev.daybreak.sql.syntax.Statement;
+import dev.daybreak.sql.syntax.Statement.Shape.Keeper;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.sql.syntax.Syntax;
 import dev.daybreak.sql.syntax.SyntaxTrees;
@@ -32,6 +36,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +48,7 @@ import org.jspecify.annotations.Nullable;
 final class StoredDefinitions {
   private static final String ANSI = "ansi";
   private static final String ZONE = "zone";
+  private static final String SOURCE = "source.";
 
   /**
    * The names in it that were those of tables outside the catalog, which its user must have too.
@@ -88,17 +94,17 @@ final class StoredDefinitions {
           .error(
               ErrorCode.INVALID_ARGUMENT, create.query(), "A view's columns need different names.");
     }
-    List<String> sources = fields.stream().map(Field::name).toList();
-    boolean byName =
-        areDistinct(sources) && sources.stream().noneMatch(source -> source.contains(","));
+    // The catalog's list of names has commas between them.
+    Map<String, String> settings = new TreeMap<>(bare.settings());
+    List<String> sources = new ArrayList<>();
+    for (Field field : fields) {
+      if (field.name().contains(",")) {
+        settings.put(SOURCE + sources.size(), field.name());
+      }
+      sources.add(field.name().replace(',', ' '));
+    }
     return new StoredSql(
-        bare.sql(),
-        bare.dialect(),
-        bare.namespace(),
-        bare.settings(),
-        columns,
-        byName ? sources : List.of(),
-        properties);
+        bare.sql(), bare.dialect(), bare.namespace(), settings, columns, sources, properties);
   }
 
   private static boolean areDistinct(List<String> names) {
@@ -177,8 +183,11 @@ final class StoredDefinitions {
         sql, dialect, binding.session().namespace(), settings, List.of(), List.of(), Map.of());
   }
 
-  /** The definition under its qualified name, as a query uses it. */
-  static Script.Definition read(StoredSql.Kind kind, CatalogLookup.Stored stored) {
+  /**
+   * The definition under its qualified name, as a query uses it. Spark's own views record no
+   * settings, and take their user's.
+   */
+  static Script.Definition read(StoredSql.Kind kind, CatalogLookup.Stored stored, Origin user) {
     StoredSql sql = stored.sql();
     String name = Names.fold(stored.name());
     if (!sql.dialect().matches("spark|duckdb")) {
@@ -190,10 +199,12 @@ final class StoredDefinitions {
     Language language = Language.named(sql.dialect());
     Map<String, String> settings = sql.settings();
     SparkSettings spark =
-        language == Language.SPARK
-            ? new SparkSettings(!"false".equals(settings.get(ANSI)), ZoneOffset.UTC)
-                .with("spark.sql.session.timeZone", settings.getOrDefault(ZONE, "UTC"))
-            : null;
+        isForeign(sql) && user.spark() != null
+            ? user.spark()
+            : language == Language.SPARK
+                ? new SparkSettings(!"false".equals(settings.get(ANSI)), ZoneOffset.UTC)
+                    .with("spark.sql.session.timeZone", settings.getOrDefault(ZONE, "UTC"))
+                : null;
     var source =
         new StatementText(
             kind == StoredSql.Kind.VIEW ? sql.sql() : "CREATE TEMPORARY FUNCTION f" + sql.sql(),
@@ -208,6 +219,13 @@ final class StoredDefinitions {
     return new Script.Definition(
         origin,
         switch (source.parse(language, Map.of())) {
+          case Query query
+              when settings.containsKey(StoredSql.CATALOG)
+                  && !TableNames.within(query, origin.text()).isEmpty() ->
+              throw new JobException(
+                  ErrorCode.NOT_SUPPORTED,
+                  "%s looks its tables up in another catalog, %s."
+                      .formatted(stored.name(), settings.get(StoredSql.CATALOG)));
           case Query query -> viewOf(name, query, sql);
           case Statement.Temporary function when kind == StoredSql.Kind.FUNCTION ->
               named(function, name);
@@ -215,16 +233,33 @@ final class StoredDefinitions {
         });
   }
 
-  /** It keeps its columns, although a table behind a star in it may have gained some. */
+  /** The types of plain files are inferred at each use, so a view of those keeps none. */
   private static Statement.View viewOf(String name, Query query, StoredSql sql) {
-    List<Expression> items =
-        sql.sources().stream().<Expression>map(source -> new Name(START, source)).toList();
+    List<String> sources =
+        IntStream.range(0, sql.sources().size())
+            .mapToObj(i -> sql.settings().getOrDefault(SOURCE + i, sql.sources().get(i)))
+            .toList();
+    List<Type> types =
+        sql.settings().containsKey(TABLES)
+            ? List.of()
+            : sql.columns().stream()
+                .map(column -> requireNonNullElse(column.type(), Type.UNTYPED))
+                .toList();
     return new Statement.View(
         START,
         name,
         false,
         sql.columns().stream().map(column -> new Name(START, column.name())).toList(),
-        items.isEmpty() ? query : select(items, new Source.Derived(START, query)));
+        query,
+        new Statement.Shape(
+            sql.columns().size(),
+            sources,
+            types,
+            isForeign(sql) ? Keeper.OTHER_ENGINE : Keeper.CATALOG));
+  }
+
+  private static boolean isForeign(StoredSql sql) {
+    return sql.dialect().equals("spark") && !sql.settings().containsKey(ANSI);
   }
 
   private static Statement.Temporary named(Statement.Temporary function, String name) {

@@ -123,6 +123,7 @@ record TableDefinitions(Binding binding) {
   private static void requireAllowed(Collection<String> keys) {
     for (String key : keys) {
       if (TableInfo.isOwn(key)
+          || key.equals("version.history.num-entries")
           || key.matches("(?s)encryption\\..*|delta\\.(appendOnly|constraints\\..*)")) {
         throw new JobException(
             ErrorCode.NOT_SUPPORTED, "The property %s cannot be set or unset.".formatted(key));

@@ -6,14 +6,11 @@ import dev.daybreak.plan.NameCase;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.bind.BuiltIns;
 import dev.daybreak.sql.scalar.Dialect;
-import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.Origin;
-import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.Script;
-import dev.daybreak.sql.syntax.Source;
 import dev.daybreak.sql.syntax.SparkSettings;
 import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.Syntax;
@@ -61,20 +58,30 @@ final class UsedDefinitions {
   }
 
   void add(Script.Definition definition) {
-    addThoseOf(definition.statement(), definition.origin());
+    addThoseOf(
+        definition.statement(),
+        definition.origin(),
+        definition.laterViews(),
+        definition.laterFunctions());
     inOrder.add(definition);
   }
 
   void addThoseOf(Syntax user, Origin origin) {
+    addThoseOf(user, origin, Set.of(), Set.of());
+  }
+
+  private void addThoseOf(Syntax user, Origin origin, Set<String> tables, Set<String> functions) {
     for (Name name : TableNames.within(user, origin.text())) {
-      if (!useTemporary(SessionState.Kind.VIEW, name.toString(), name, origin)
+      if ((tables.contains(NameCase.fold(name.toString()))
+              || !useTemporary(SessionState.Kind.VIEW, name.toString(), name, origin))
           && !TableNames.isOutside(name, resources.tableNames(), origin)) {
         useStored(SessionState.Kind.VIEW, TableNames.qualified(name, origin), name, origin);
       }
     }
     Dialect dialect = BuiltIns.dialectOf(origin);
     for (Invocation call : SyntaxTrees.find(user, Invocation.class).toList()) {
-      if (!useTemporary(SessionState.Kind.FUNCTION, call.name(), call, origin)) {
+      if (functions.contains(NameCase.fold(call.name()))
+          || !useTemporary(SessionState.Kind.FUNCTION, call.name(), call, origin)) {
         for (Invocation stored : BuiltIns.inCatalog(call, origin, dialect)) {
           useStored(SessionState.Kind.FUNCTION, stored.name(), call, origin);
         }
@@ -104,7 +111,9 @@ final class UsedDefinitions {
           () ->
               CatalogNames.forReading(resources)
                   .stored(stored, name)
-                  .map(found -> StoredDefinitions.read(stored, unambiguous(stored, found, name)))
+                  .map(
+                      found ->
+                          StoredDefinitions.read(stored, unambiguous(stored, found, name), user))
                   .or(
                       () ->
                           stored == StoredSql.Kind.VIEW
@@ -152,21 +161,23 @@ final class UsedDefinitions {
             : null;
     var statement =
         (Statement.Temporary) definition.source().parse(language, environment.parameters());
+    int width = Math.max(definition.columns().size(), definition.types().size());
     return new Script.Definition(
         new Origin(definition.source().placed(), spark, definition.namespace()),
-        statement instanceof Statement.View view && !definition.columns().isEmpty()
-            ? keeping(definition.columns(), view)
-            : statement);
-  }
-
-  private static Statement.View keeping(List<String> columns, Statement.View view) {
-    List<Expression> items =
-        columns.stream().<Expression>map(column -> new Name(view.at(), column)).toList();
-    return new Statement.View(
-        view.at(),
-        view.name(),
-        view.replaces(),
-        List.of(),
-        Query.selecting(view.at(), items, new Source.Derived(view.at(), view.query())));
+        statement instanceof Statement.View view && width > 0
+            ? new Statement.View(
+                view.at(),
+                view.name(),
+                view.replaces(),
+                view.columns(),
+                view.query(),
+                new Statement.Shape(
+                    width,
+                    definition.columns(),
+                    definition.types(),
+                    Statement.Shape.Keeper.SESSION))
+            : statement,
+        Set.copyOf(definition.tables()),
+        Set.copyOf(definition.functions()));
   }
 }

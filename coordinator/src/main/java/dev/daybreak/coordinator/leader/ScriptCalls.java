@@ -139,8 +139,15 @@ public final class ScriptCalls {
       BlockingCall.Bind call, Function<JobException, BlockingCall.Failed> judge) {
     var job =
         new ScriptPlanning.Job(
-            call.script().submission(), call.script().at(), call.tables(), call.grants());
+            call.script().submission(), call.now(), call.tables(), call.grants());
     List<StatementText> statements = planning.statements(job);
+    if (statements.size() != requireNonNull(call.script().script()).statements()) {
+      return new BlockingCall.Unbound(
+          call.statement(),
+          new BlockingCall.Failed(
+              call.look() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.NOT_SUPPORTED,
+              "Since an upgrade this script has other statements: a comment that ends in a backslash now takes in the next line. Correct that, and submit what is left."));
+    }
     SessionState before = unpack(call.session());
     if (call.look()) {
       return forgotten(call, job) instanceof BlockingCall.Failed doubt

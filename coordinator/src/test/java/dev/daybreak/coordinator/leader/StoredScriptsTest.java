@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -110,9 +111,13 @@ class StoredScriptsTest {
 
   @Test
   void soIsEveryKindOfChangeOfTheCatalog() throws IOException {
-    assertThat(
-            StoredPlansTest.readWhole(
-                SAMPLE.resolveSibling("catalog-changes"), ScriptCalls.Intent[].class))
+    List<ScriptCalls.Intent> saved = new ArrayList<>();
+    for (String file : List.of("catalog-changes", "../stored-v4/view-properties")) {
+      saved.addAll(
+          List.of(
+              StoredPlansTest.readWhole(SAMPLE.resolveSibling(file), ScriptCalls.Intent[].class)));
+    }
+    assertThat(saved)
         .<Class<?>>extracting(intent -> intent.change().getClass())
         .contains(CatalogIntent.class.getPermittedSubclasses());
   }

@@ -95,6 +95,9 @@ final class Context {
   /** Spark reads this setting as a query runs, so the statement's holds within views too. */
   private final boolean lastKeyWins;
 
+  /** Of the statement. Within a view too, the session's functions tell of that one. */
+  private final Origin reader;
+
   private ZonedDateTime now;
   private long size;
 
@@ -108,6 +111,7 @@ final class Context {
     this.variables = script.variables();
     this.now = now;
     this.lastKeyWins = script.origin().spark() instanceof SparkSettings own && own.lastKeyWins();
+    this.reader = script.origin();
     enter(script.origin());
   }
 
@@ -145,7 +149,10 @@ final class Context {
       case "current_timestamp", "now" ->
           TimeFunctions.clock(name, LocalDateTime.ofInstant(now.toInstant(), ZoneOffset.UTC));
       case "current_database", "current_schema" ->
-          Optional.of(Literal.of(requireNonNullElse(origin.namespace(), "default")));
+          Optional.of(Literal.of(requireNonNullElse(reader.namespace(), "default")));
+      case "current_timezone" ->
+          Optional.ofNullable(reader.spark())
+              .map(own -> new SparkDialect(own.ansi(), own.zone()).call(name, List.of()));
       case "current_catalog" -> Optional.of(Literal.of(TableNames.CATALOG));
       case "unix_timestamp" -> Optional.of(Build.bigint(now.toEpochSecond()));
       default -> Optional.empty();

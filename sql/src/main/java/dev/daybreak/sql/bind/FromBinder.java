@@ -63,6 +63,12 @@ final class FromBinder {
           columnNames.get(visible.size()),
           "There are only %d columns to name.".formatted(visible.size()));
     }
+    if (context.spark && !columnNames.isEmpty() && columnNames.size() < visible.size()) {
+      throw context.text.error(
+          ErrorCode.SYNTAX_ERROR,
+          columnNames.getLast(),
+          "There are %d columns to name.".formatted(visible.size()));
+    }
     List<String> names =
         IntStream.range(0, visible.size())
             .mapToObj(

@@ -1,5 +1,6 @@
 package dev.daybreak.sql.bind;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import dev.daybreak.plan.ErrorCode;
@@ -16,7 +17,6 @@ import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Limits;
 import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.Origin;
-import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.SyntaxTrees;
@@ -58,7 +58,8 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
           context.within(
               definition.origin(),
               () ->
-                  context.text.at(statement, () -> context.session.with(statement, used, context)));
+                  context.text.at(
+                      statement, () -> context.session.with(definition, used, context)));
       if (!(statement instanceof Statement.Variable)) {
         SyntaxTrees.find(statement, Name.class)
             .forEach(name -> used.add(Names.fold(name.parts().getFirst())));
@@ -67,7 +68,19 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
     }
   }
 
-  private Session with(Statement.Temporary statement, Set<String> used, Context context) {
+  private Session seenBy(Script.Definition definition) {
+    return new Session(
+        new Scope(
+            List.of(),
+            Maps.filterKeys(views.withQueries(), name -> !definition.laterViews().contains(name)),
+            null),
+        variables,
+        Maps.filterKeys(functions, name -> !definition.laterFunctions().contains(name)));
+  }
+
+  private Session with(Script.Definition definition, Set<String> used, Context context) {
+    Statement.Temporary statement = definition.statement();
+    Session seen = seenBy(definition);
     String name = Names.fold(statement.name());
     Map<String, ?> namesakes =
         switch (statement) {
@@ -86,11 +99,8 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
           new Session(
               views.with(
                   name,
-                  new WithQuery(
-                      context,
-                      new Query.Definition(view.at(), name, view.columns(), view.query()),
-                      views,
-                      true)),
+                  seen.within(
+                      context.origin, context, () -> WithQuery.of(view, seen.views, context))),
               variables,
               functions);
       case Statement.Variable variable ->
@@ -105,7 +115,7 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
           throw context.text.unsupported(statement, "A function with the name of a built-in one");
         }
         yield new Session(
-            views, variables, plus(functions, name, new Defined(statement, null, this, context)));
+            views, variables, plus(functions, name, new Defined(statement, null, seen, context)));
       }
     };
   }

@@ -9,7 +9,9 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.sql.scalar.Literals;
+import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Query;
+import dev.daybreak.sql.syntax.Statement;
 import java.util.List;
 
 /** A query that WITH names. All its uses share its rows. */
@@ -25,11 +27,18 @@ final class WithQuery {
    * @param repeated whether it may be used more than once
    */
   WithQuery(Context context, Query.Definition item, Scope scope, boolean repeated) {
+    this(
+        context,
+        context.ids.fresh(),
+        new QueryBinder(context).bind(item.query(), scope),
+        item.columns(),
+        repeated);
+  }
+
+  private WithQuery(Context context, int id, Table given, List<Name> names, boolean repeated) {
     this.context = context;
-    this.id = context.ids.fresh();
-    Table query =
-        FromBinder.aliased(
-            new QueryBinder(context).bind(item.query(), scope), "", item.columns(), context);
+    this.id = id;
+    Table query = FromBinder.aliased(given, "", names, context);
     List<Expr> values =
         Nodes.concat(query.values(), query.order().stream().map(SortKey::symbol).toList());
     Node rows = context.project(query.node(), values);
@@ -43,6 +52,16 @@ final class WithQuery {
     this.context = context;
     this.id = id;
     this.table = table;
+  }
+
+  static WithQuery of(Statement.View view, Scope scope, Context context) {
+    int id = context.ids.fresh();
+    Table given = new QueryBinder(context).bind(view.query(), scope);
+    Table kept =
+        view.shape() instanceof Statement.Shape shape
+            ? new ViewColumns(context, view, shape).keep(given)
+            : given;
+    return new WithQuery(context, id, kept, view.columns(), true);
   }
 
   Table use() {

@@ -33,23 +33,35 @@ final class ExecuteImmediate {
 
   /** Any other statement stays as it is. Takes the text of each variable that has one. */
   static StatementText unwrap(
-      StatementText statement, Function<String, Optional<String>> variables) {
-    if (!statement.sql().regionMatches(true, 0, "EXECUTE", 0, "EXECUTE".length())) {
+      StatementText statement,
+      Map<String, String> parameters,
+      Function<String, Optional<String>> variables) {
+    if (!isOne(statement.sql())) {
       return statement;
     }
     return new StatementText(
-        new ExecuteImmediate(statement.placed(), variables).inner(),
+        new ExecuteImmediate(statement.placed(), variables).inner(parameters),
         statement.line(),
         statement.column());
   }
 
-  private String inner() {
+  static boolean isOne(String statement) {
+    return statement.regionMatches(true, 0, "EXECUTE", 0, "EXECUTE".length());
+  }
+
+  private String inner(Map<String, String> parameters) {
     ExecuteContext rule = Parser.run(text, Lexer.tokens(text, Language.SPARK), SqlParser::execute);
     if (!(rule.WORD(0).getText() + " " + rule.WORD(1).getText())
         .equalsIgnoreCase("EXECUTE IMMEDIATE")) {
       throw text.malformed(Position.of(rule), "Syntax error. Did you mean EXECUTE IMMEDIATE?");
     }
-    String sql = withValues(joined(queries.exprs.expr(rule.expr())), rule);
+    var written = new SqlText(joined(queries.exprs.expr(rule.expr())));
+    Map<String, String> values = Substitution.withinString(parameters);
+    values.values().forEach(value -> Substitution.requireNoClauseFrom(value, written));
+    // A variable's value may spell a reference too, which is then only text.
+    SqlText filled =
+        source(rule.expr()).contains("${") ? Substitution.withParameters(written, values) : written;
+    String sql = withValues(filled.sql(), rule);
     return rule.INTO() == null
         ? sql
         : "SET VAR (%s) = (%s\n)"

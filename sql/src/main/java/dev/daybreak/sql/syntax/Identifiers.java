@@ -3,6 +3,7 @@ package dev.daybreak.sql.syntax;
 import com.google.common.base.Ascii;
 import dev.daybreak.sql.grammar.SqlParser;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.antlr.v4.runtime.Token;
@@ -15,8 +16,10 @@ public final class Identifiers {
 
   /** Takes the text of each variable that has one, by its folded name. */
   public static StatementText fill(
-      StatementText written, Function<String, Optional<String>> variables) {
-    StatementText statement = ExecuteImmediate.unwrap(written, variables);
+      StatementText written,
+      Map<String, String> parameters,
+      Function<String, Optional<String>> variables) {
+    StatementText statement = ExecuteImmediate.unwrap(written, parameters, variables);
     String sql = statement.sql();
     if (!Ascii.toLowerCase(sql).contains("identifier")) {
       return statement;

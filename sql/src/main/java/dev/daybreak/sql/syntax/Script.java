@@ -8,6 +8,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * One query, and what it may use.
@@ -21,8 +22,21 @@ public record Script(
   static final String NEEDS_SCRIPT =
       " cannot be explained, or given an output. Submit it with no output. `daybreak explain ID` then shows the plan of a statement's job.";
 
-  /** A view, a function or a variable, and where it was written. */
-  public record Definition(Origin origin, Statement.Temporary statement) {}
+  /**
+   * A view, a function or a variable, and where it was written.
+   *
+   * @param laterViews the folded names of the temporary views that it does not see
+   * @param laterFunctions likewise
+   */
+  public record Definition(
+      Origin origin,
+      Statement.Temporary statement,
+      Set<String> laterViews,
+      Set<String> laterFunctions) {
+    public Definition(Origin origin, Statement.Temporary statement) {
+      this(origin, statement, Set.of(), Set.of());
+    }
+  }
 
   public SqlText text() {
     return origin.text();

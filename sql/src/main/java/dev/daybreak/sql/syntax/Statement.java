@@ -1,5 +1,6 @@
 package dev.daybreak.sql.syntax;
 
+import dev.daybreak.plan.Type;
 import dev.daybreak.sql.syntax.Expression.Name;
 import java.util.List;
 import java.util.Map;
@@ -51,8 +52,35 @@ public sealed interface Statement extends Syntax
   }
 
   /** A temporary view, or a query that CACHE TABLE names. */
-  record View(Position at, String name, boolean replaces, List<Name> columns, Query query)
-      implements Temporary {}
+  record View(
+      Position at,
+      String name,
+      boolean replaces,
+      List<Name> columns,
+      Query query,
+      @Nullable Shape shape)
+      implements Temporary {
+    public View(Position at, String name, boolean replaces, List<Name> columns, Query query) {
+      this(at, name, replaces, columns, query, null);
+    }
+  }
+
+  /**
+   * The columns that a view's query gave when it was defined.
+   *
+   * @param sources their names in the query, where a second {@code a} may be {@code a_1}. Empty if
+   *     they are not known
+   * @param types to which they are cast. Empty if they take those of today's query
+   */
+  record Shape(int width, List<String> sources, List<Type> types, Keeper keeper) {
+    /** Who has recorded it. */
+    public enum Keeper {
+      SESSION,
+      CATALOG,
+      /** Its names may be those of an earlier query, and may be spelt otherwise. */
+      OTHER_ENGINE
+    }
+  }
 
   /** DECLARE, or else SET VARIABLE, which keeps the declared type. */
   record Variable(

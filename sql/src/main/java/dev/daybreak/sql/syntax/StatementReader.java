@@ -42,8 +42,6 @@ final class StatementReader {
   private static final Pattern TIME_ZONE =
       Pattern.compile("(?i)TIME\\s+ZONE\\s*(?:'([^']*)'|\"([^\"]*)\")");
 
-  private static final Pattern QUOTED_VALUE = Pattern.compile("^`([^`]+)`$");
-
   private static final Pattern ACTS =
       Pattern.compile(
           "(?i)INSERT|UPDATE|DELETE|MERGE|TRUNCATE|CREATE|REPLACE|ALTER|DROP|CALL|SET|RESET|USE|DECLARE|EXECUTE|CACHE|REPAIR");
@@ -225,16 +223,15 @@ final class StatementReader {
     if (written.matches("(?i)TIME\\s+ZONE\\s+LOCAL")) {
       return new Statement.Reset(at, SparkSettings.ZONE);
     }
-    int sign = written.indexOf('=');
+
     if (written.matches("[\\w.:`]+")) {
       return new Statement.ShowSettings(at, written.replace("`", ""));
     }
-    return sign < 0
+    List<Token> tokens =
+        rule.children.stream().map(child -> ((TerminalNode) child).getSymbol()).toList();
+    return Substitution.signOfSetting(tokens) < 0
         ? new Statement.Command(at, "This form of SET")
-        : new Statement.Setting(
-            at,
-            written.substring(0, sign).replace("`", "").strip(),
-            QUOTED_VALUE.matcher(written.substring(sign + 1).strip()).replaceFirst("$1"));
+        : Substitution.settingOf(tokens, terminals.text());
   }
 
   private Statement.Temporary function(CreateFunctionContext rule, String name) {

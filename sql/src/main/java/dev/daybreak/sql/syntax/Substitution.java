@@ -1,5 +1,7 @@
 package dev.daybreak.sql.syntax;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.sql.SqlException;
@@ -7,6 +9,8 @@ import dev.daybreak.sql.grammar.SqlParser;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,8 +26,9 @@ import org.antlr.v4.runtime.Token;
 public final class Substitution {
   private static final String PREFIX = "(?:(?:hivevar|hiveconf|spark|sparkconf):)?";
   private static final Pattern REFERENCE = Pattern.compile("\\$\\{" + PREFIX + "([^\\s${}]+)}");
-  private static final Pattern SETTING =
-      Pattern.compile("(?is)SET\\s+" + PREFIX + "([^\\s=]+)\\s*=(.*)");
+
+  private static final String CHANGES_STATEMENT =
+      "This parameter's value would change the statement. Outside quotes it must be numbers, literals or names, with dots or commas between them.";
 
   private Substitution() {}
 
@@ -38,15 +43,22 @@ public final class Substitution {
     if (!written.sql().contains("${")) {
       return written;
     }
-    SqlText text = withOwnVariables(written, settings);
+    return withParameters(withOwnVariables(written, settings), parameters);
+  }
+
+  /** Those in a setting, and in the text of EXECUTE IMMEDIATE, have not landed yet, and stay. */
+  static SqlText withParameters(SqlText text, Map<String, String> parameters) {
     StringBuilder out = new StringBuilder();
     int copied = 0;
     for (List<Token> statement : Lexer.statements(text, Language.SPARK)) {
-      if (SETTING.matcher(source(statement, text)).matches()) {
+      if (signOfSetting(statement) > 0) {
         continue;
       }
+      boolean inInnerText = ExecuteImmediate.isOne(statement.getFirst().getText());
       for (Token token : statement) {
-        if (REFERENCE.matcher(token.getText()).find()) {
+        inInnerText &= token.getType() != SqlParser.INTO && token.getType() != SqlParser.USING;
+        if (REFERENCE.matcher(token.getText()).find()
+            && !(inInnerText && token.getType() != SqlParser.REFERENCE)) {
           out.append(text.sql(), copied, token.getStartIndex())
               .append(filled(token, text, parameters));
           copied = token.getStopIndex() + 1;
@@ -55,6 +67,89 @@ public final class Substitution {
       }
     }
     return new SqlText(out + text.sql().substring(copied));
+  }
+
+  /** Which token has the sign of {@code SET name = value}; -1 for any other statement. */
+  static int signOfSetting(List<Token> statement) {
+    if (statement.size() < 3
+        || statement.getFirst().getType() != SqlParser.SET
+        || (statement.get(1).getText().matches("(?i)VAR|VARIABLE")
+            && !statement.get(2).getText().matches("[=.:-].*"))) {
+      return -1;
+    }
+    return Iterables.indexOf(statement, token -> token.getText().startsWith("="));
+  }
+
+  /** The setting that these tokens make. Its value is text, and keeps any comment within it. */
+  static Statement.Setting settingOf(List<Token> statement, SqlText text) {
+    int sign = signOfSetting(statement);
+    List<Token> name = statement.subList(1, sign);
+    String joined = name.stream().map(Token::getText).collect(Collectors.joining());
+    if (name.isEmpty() || !joined.equals(source(name, text))) {
+      throw text.malformed(Position.of(statement.get(1)), "A setting's name must be one word.");
+    }
+    String value = source(statement.subList(sign, statement.size()), text).substring(1).strip();
+    return new Statement.Setting(
+        Position.of(statement.getFirst()),
+        joined.replace("`", ""),
+        value.replaceFirst("^`([^`]+)`$", "$1"));
+  }
+
+  /** The values as they read within a string, where their escapes count. */
+  static Map<String, String> withinString(Map<String, String> parameters) {
+    return Maps.transformValues(
+        parameters, value -> Escapes.decodeSpark("'" + escaped(value) + "'").orElse(value));
+  }
+
+  /** Its escapes count, as in Spark, but nothing in it ends the string. */
+  private static String escaped(String value) {
+    return value.replaceAll("(?s)\\\\(.)|(['\"\\\\])", "\\\\$1$2");
+  }
+
+  /**
+   * A variable's text does not tell which parts came from a parameter. So wherever it spells one's
+   * value, that must be what could have been filled in there.
+   */
+  static void requireNoClauseFrom(String value, SqlText text) {
+    if (!isValues(value)) {
+      requireWithinOneToken(value.strip(), text);
+      return;
+    }
+    // Outside quotes, it may have been a string of its own.
+    Lexer.scan(new SqlText(value), Language.SPARK).stream()
+        .filter(token -> token.getType() == SqlParser.STRING)
+        .flatMap(token -> Escapes.decodeSpark(token.getText()).stream())
+        .filter(content -> !isValues(content))
+        .forEach(content -> requireWithinOneToken(content.strip(), text));
+  }
+
+  private static void requireWithinOneToken(String value, SqlText text) {
+    if (value.isEmpty() || !text.sql().contains(value)) {
+      return;
+    }
+    NavigableMap<Integer, Token> tokens = new TreeMap<>();
+    Lexer.scan(text, Language.SPARK).forEach(token -> tokens.put(token.getStartIndex(), token));
+    for (int at = text.sql().indexOf(value);
+        at >= 0;
+        at = text.sql().indexOf(value, at + value.length())) {
+      int end = at + value.length() - 1;
+      var last = tokens.floorEntry(end);
+      // Within a comment it meets no token.
+      if (last != null
+          && last.getValue().getStopIndex() >= at
+          && (last.getKey() > at || last.getValue().getStopIndex() < end)) {
+        throw text.error(ErrorCode.INVALID_ARGUMENT, new Position(at), CHANGES_STATEMENT);
+      }
+    }
+  }
+
+  private static boolean isValues(String value) {
+    try {
+      var _ = values(value);
+      return true;
+    } catch (SqlException _) {
+      return false;
+    }
   }
 
   /** The text with each known name's value as it is. */
@@ -85,11 +180,14 @@ public final class Substitution {
       requireSize(
           out.append(text.sql(), copied, statement.getFirst().getStartIndex()).append(filled));
       copied = statement.getLast().getStopIndex() + 1;
-      Matcher setting = SETTING.matcher(filled);
-      if (setting.matches()) {
-        variables.put(
-            filled.substring(setting.start(1), setting.end(1)),
-            filled.substring(setting.start(2)).strip());
+      var own = new SqlText(filled);
+      if (statement.getFirst().getType() == SqlParser.SET) {
+        for (List<Token> tokens : Lexer.statements(own, Language.SPARK)) {
+          if (signOfSetting(tokens) > 0) {
+            Statement.Setting setting = settingOf(tokens, own);
+            variables.put(nameOf(setting.name()), setting.value());
+          }
+        }
       }
     }
     return new SqlText(out + text.sql().substring(copied));
@@ -108,8 +206,7 @@ public final class Substitution {
               }
               return switch (token.getType()) {
                 case SqlParser.QUOTED_NAME -> value.replace("`", "``");
-                // Its escapes count, as in Spark, but nothing in it ends the string.
-                case SqlParser.STRING -> value.replaceAll("(?s)\\\\(.)|(['\"\\\\])", "\\\\$1$2");
+                case SqlParser.STRING -> escaped(value);
                 default -> value;
               };
             });
@@ -125,10 +222,7 @@ public final class Substitution {
     } catch (SqlException _) {
       // Its position is in the value, and the one below is in the script.
     }
-    throw text.error(
-        ErrorCode.INVALID_ARGUMENT,
-        at,
-        "This parameter's value would change the statement. Outside quotes it must be numbers, literals or names, with dots or commas between them.");
+    throw text.error(ErrorCode.INVALID_ARGUMENT, at, CHANGES_STATEMENT);
   }
 
   /** The value without any comment. A space keeps its minus from making one. */

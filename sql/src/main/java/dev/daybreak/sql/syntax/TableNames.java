@@ -34,7 +34,7 @@ public final class TableNames {
     Set<String> views = new HashSet<>();
     for (Script.Definition definition : script.defined()) {
       names.origin = definition.origin();
-      names.visit(definition.statement(), views);
+      names.visit(definition.statement(), Sets.difference(views, definition.laterViews()));
       if (definition.statement() instanceof Statement.View view) {
         views.add(Names.fold(view.name()));
       }

@@ -87,6 +87,26 @@ public record CatalogWriter(
   /** Takes the view's UUID and newest receipt when the statement was bound. */
   public void replaceStored(
       StoredSql.Kind kind, String name, String uuid, @Nullable String receipt, StoredSql sql) {
+    changeStored(kind, name, uuid, receipt, old -> sql.after(old, old.location(), attempt.job()));
+  }
+
+  /** Edits the properties that the view has by then, whatever its definition has become. */
+  public void alterView(
+      String name, String uuid, @Nullable String receipt, UnaryOperator<Map<String, String>> edit) {
+    changeStored(
+        StoredSql.Kind.VIEW,
+        name,
+        uuid,
+        receipt,
+        old -> StoredSql.altered(old, name, edit, attempt.job()));
+  }
+
+  private void changeStored(
+      StoredSql.Kind kind,
+      String name,
+      String uuid,
+      @Nullable String receipt,
+      UnaryOperator<ViewMetadata> edit) {
     slot(kind, name)
         .change(
             name,
@@ -97,7 +117,7 @@ public record CatalogWriter(
                   view.filter(each -> each.uuid().equals(uuid))
                       .orElseThrow(() -> attempt.overtaken(name));
               check.accept(StoreIo.plain(old.location()) + "/metadata");
-              return Optional.of(sql.after(old, old.location(), attempt.job()));
+              return Optional.of(edit.apply(old));
             });
   }
 

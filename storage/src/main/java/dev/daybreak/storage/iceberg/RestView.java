@@ -21,8 +21,9 @@ import org.apache.iceberg.view.ViewMetadata;
  * A view of a REST catalog, whose properties hold its receipts. It is created as a table is, and
  * dropped by a {@link NameChange}.
  *
- * <p>A change can require only the view's UUID. So the view keeps a single version, and each change
- * first makes current the one that it saw: once that has been replaced, the catalog refuses.
+ * <p>A change can require only the view's UUID. So Daybreak's views keep a single version, and each
+ * change first makes current the one that it saw: once that has been replaced, the catalog refuses.
+ * A view that keeps its history has no such fence.
  */
 final class RestView implements Slot<ViewMetadata> {
   private final CatalogClient client;
@@ -102,7 +103,9 @@ final class RestView implements Slot<ViewMetadata> {
 
   private void replace(ViewMetadata base, ViewMetadata view, MetadataUpdate receipts) {
     List<MetadataUpdate> changes = new ArrayList<>();
-    changes.add(new MetadataUpdate.SetCurrentViewVersion(base.currentVersionId()));
+    if (StoredSql.keepsOneVersion(base)) {
+      changes.add(new MetadataUpdate.SetCurrentViewVersion(base.currentVersionId()));
+    }
     changes.addAll(view.changes());
     changes.add(receipts);
     var request = new UpdateTableRequest(UpdateRequirements.forReplaceView(base, changes), changes);

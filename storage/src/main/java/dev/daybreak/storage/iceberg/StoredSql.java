@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.Namespace;
@@ -40,9 +41,13 @@ public record StoredSql(
     List<TableInfo.Column> columns,
     List<String> sources,
     Map<String, String> properties) {
+  /** Among its settings, the catalog of its names. Spark records none for the view's own. */
+  public static final String CATALOG = "catalog";
+
   /** Spark's own key. */
   private static final String SOURCES_KEY = "spark.query-column-names";
 
+  private static final String ONE_VERSION = "1";
   private static final String SETTING = "daybreak.setting.";
 
   /** The text that they belong to. Another engine may replace that, and keep the properties. */
@@ -58,10 +63,6 @@ public record StoredSql(
     }
   }
 
-  public StoredSql with(Map<String, String> newProperties) {
-    return new StoredSql(sql, dialect, namespace, settings, columns, sources, newProperties);
-  }
-
   static StoredSql of(ViewMetadata view, String name) {
     ViewVersion version = view.currentVersion();
     SQLViewRepresentation text =
@@ -74,7 +75,7 @@ public record StoredSql(
     Map<String, String> properties = new TreeMap<>(view.properties());
     String sources = properties.remove(SOURCES_KEY);
     properties.keySet().removeIf(TableInfo::isOwn);
-    properties.remove(ViewProperties.VERSION_HISTORY_SIZE);
+    properties.remove(ViewProperties.VERSION_HISTORY_SIZE, ONE_VERSION);
     return new StoredSql(
         text.sql(),
         NameCase.fold(text.dialect()),
@@ -88,6 +89,9 @@ public record StoredSql(
   }
 
   private static Map<String, String> settingsOf(ViewMetadata view, String sql) {
+    if (view.currentVersion().defaultCatalog() instanceof String catalog) {
+      return Map.of(CATALOG, catalog);
+    }
     return digestOf(sql).equals(view.properties().get(SETTINGS_OF))
         ? PropertyUtil.propertiesWithPrefix(view.properties(), SETTING)
         : Map.of();
@@ -111,7 +115,7 @@ public record StoredSql(
     Map<String, String> all = new TreeMap<>(properties);
     settings.forEach((key, value) -> all.put(SETTING + key, value));
     all.put(SETTINGS_OF, digestOf(sql));
-    all.put(ViewProperties.VERSION_HISTORY_SIZE, "1");
+    all.put(ViewProperties.VERSION_HISTORY_SIZE, ONE_VERSION);
     all.put(SOURCES_KEY, String.join(",", sources));
     ViewMetadata.Builder next =
         base == null
@@ -132,7 +136,43 @@ public record StoredSql(
     return next.setProperties(all).setCurrentVersion(version.build(), schema()).build();
   }
 
-  /** It is only shown. A query gets its types from the view's text. */
+  /** Those that Daybreak has defined do. See {@link RestView}. */
+  static boolean keepsOneVersion(ViewMetadata view) {
+    return ONE_VERSION.equals(view.properties().get(ViewProperties.VERSION_HISTORY_SIZE));
+  }
+
+  /** The view with other properties, and its definition as it is. */
+  static ViewMetadata altered(
+      ViewMetadata base, String name, UnaryOperator<Map<String, String>> edit, String job) {
+    Map<String, String> before = of(base, name).properties;
+    Map<String, String> after = edit.apply(before);
+    if (after.equals(before)) {
+      return base;
+    }
+    Map<String, String> set = new TreeMap<>(after);
+    set.entrySet().removeAll(before.entrySet());
+    ViewMetadata.Builder next =
+        ViewMetadata.buildFrom(base)
+            .removeProperties(
+                before.keySet().stream()
+                    .filter(key -> !after.containsKey(key))
+                    .collect(Collectors.toSet()))
+            .setProperties(set);
+    if (keepsOneVersion(base)) {
+      // A copy takes the version's place, so that this request cannot be applied again.
+      Map<String, String> summary = new TreeMap<>(base.currentVersion().summary());
+      summary.put(NextVersion.JOB_KEY, job);
+      next.setCurrentVersion(
+          ImmutableViewVersion.builder()
+              .from(base.currentVersion())
+              .summary(summary)
+              .timestampMillis(System.currentTimeMillis())
+              .build(),
+          base.schema());
+    }
+    return next.build();
+  }
+
   private Schema schema() {
     var ids = new AtomicInteger();
     return new Schema(

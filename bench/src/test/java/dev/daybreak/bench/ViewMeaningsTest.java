@@ -1,0 +1,122 @@
+package dev.daybreak.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.script.CatalogIntent;
+import dev.daybreak.sql.syntax.Language;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.inmemory.InMemoryFileIO;
+import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.view.View;
+import org.apache.iceberg.view.ViewBuilder;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A view means what it did, also in DuckDB's dialect, and beside another engine. */
+class ViewMeaningsTest {
+  private static final TableIdentifier NAME = TableIdentifier.of("lake", "v");
+  private static final String ALTER = "ALTER VIEW lake.v SET TBLPROPERTIES (team = 'pricing')";
+
+  private final RESTCatalog other = new RESTCatalog();
+  private ScriptRig rig;
+
+  @BeforeEach
+  void start(@TempDir Path scratch) throws Exception {
+    rig = new ScriptRig(ScriptRig.Kind.REST, scratch);
+    other.initialize(
+        "other",
+        Map.of("uri", rig.server.uri().toString(), "io-impl", InMemoryFileIO.class.getName()));
+    rig.run("CREATE TABLE lake.t AS SELECT 'Oslo' AS origin, 'Lima' AS dest");
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    other.close();
+    rig.close();
+  }
+
+  private ViewBuilder view(String sql, String... columns) {
+    var schema =
+        new Schema(
+            IntStream.range(0, columns.length)
+                .mapToObj(
+                    i -> Types.NestedField.optional(i + 1, columns[i], Types.StringType.get()))
+                .toList());
+    return other
+        .buildView(NAME)
+        .withSchema(schema)
+        .withDefaultNamespace(NAME.namespace())
+        .withQuery("spark", sql);
+  }
+
+  @Test
+  void aChangeOfPropertiesLeavesEveryVersionAsItIs() {
+    view("SELECT 'old' AS x", "x").create();
+    View before =
+        view("SELECT 'new' AS x", "x")
+            .withQuery("trino", "SELECT 'new' x")
+            .withDefaultCatalog("far")
+            .replace();
+    rig.run(ALTER);
+    View after = other.loadView(NAME);
+    assertThat(after.versions()).hasSize(2).containsExactlyElementsOf(before.versions());
+    assertThat(after.properties())
+        .containsEntry("team", "pricing")
+        .doesNotContainKey("version.history.num-entries");
+  }
+
+  @Test
+  void aChangeOfPropertiesUndoesNoReplacement() {
+    rig.run("CREATE VIEW lake.v AS SELECT 'old' AS x");
+    CatalogIntent alter = rig.intent(ALTER);
+    rig.run("CREATE OR REPLACE VIEW lake.v AS SELECT 'new' AS x");
+    rig.apply(alter, "job", false);
+    assertThat(rig.run("SELECT * FROM lake.v")).containsExactly("new");
+    assertThat(other.loadView(NAME).properties()).containsEntry("team", "pricing");
+  }
+
+  @Test
+  void aViewOfAnotherCatalogDoesNotReadThisOne() {
+    view("SELECT origin FROM t", "origin").withDefaultCatalog("far").create();
+    rig.refuses("SELECT * FROM lake.v", "another catalog");
+  }
+
+  @Test
+  void theNamesOfAnEarlierQuerySwapNothing() {
+    rig.run("CREATE VIEW lake.v AS SELECT origin, dest FROM lake.t");
+    view("SELECT dest, origin FROM t", "dest", "origin").replace();
+    assertThat(rig.run("SELECT origin, dest FROM lake.v")).containsExactly("Oslo,Lima");
+  }
+
+  @Test
+  void sparksOwnViewIsReadInItsUsersZone() {
+    view("SELECT from_unixtime(0, 'HH')", "h")
+        .withProperty("spark.query-column-names", "from_unixtime(0, HH)")
+        .create();
+    assertThat(rig.run("SET TIME ZONE 'America/Chicago'; SELECT * FROM lake.v"))
+        .containsExactly("18");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT *, 2 AS price FROM t", "FROM (SELECT *, 2 AS price FROM t)"})
+  void inDuckDbANewColumnTakesNoOthersPlace(String query) {
+    assertThat(
+            rig.run(
+                Language.DUCKDB,
+                "USE lake; CREATE VIEW v AS %s; ALTER TABLE t ADD COLUMN dest_2 INT; FROM v"
+                    .formatted(query)))
+        .containsExactly("origin,dest,price", "Oslo,Lima,2");
+    rig.refuses(
+        "ALTER TABLE lake.t ADD COLUMN price INT; SELECT * FROM lake.v", "Create the view again");
+  }
+}

@@ -1,0 +1,14 @@
+# All statements of a script had one clock
+
+- **Harm:** wrong answer
+- **Found by:** an independent tester (a model), of the manual
+- **Test:** `AcceptedClausesTest.eachStatementHasTheClockOfItsTurn`
+
+## How it showed
+Two rows of a status table had the same time, so the latest was the first.
+
+## Cause
+Each statement was bound with the time of submission.
+
+## Fix
+It is bound with the time of its turn, which its logged plan then holds.
