@@ -423,7 +423,7 @@ def test_a_statement_that_is_cancelled_with_no_leader_never_runs(pool):
     for server in pool.description["sql"]:
         if server != own:
             pool.signal(server["name"], signal.SIGKILL)
-    drop = start(connection, "/* {\"node_id\": \"withdrawn\"} */ DROP TABLE spared")
+    drop = start(connection, '/* {"node_id": "withdrawn"} */ DROP TABLE spared')
     assert drop.poll().operationState == TOperationState.RUNNING_STATE
     drop.cancel()
     drop.poll()

@@ -1,8 +1,10 @@
 """Whether a job can stand in for a submission, on a real cluster."""
 
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+import pytest
 from conftest import Cluster
 
 ALL = "SELECT * FROM sales"
@@ -54,3 +56,52 @@ def test_a_table_that_the_job_replaced_has_changed_with_any_later_commit(cluster
     assert cluster.client.compare(job, nothing, output="lake.emptied") == []
     run(cluster, "SELECT 2 AS n", output="lake.emptied", mode="append")
     assert cluster.client.compare(job, nothing, output="lake.emptied") == ["output"]
+
+
+@pytest.fixture
+def warehouse(tmp_path: Path) -> Iterator[Cluster]:
+    pool = Cluster(tmp_path)
+    pool.command("up", "--dir", pool.file.parent, "--workers", 1, "--memory", "512m", "--warehouse", tmp_path / "lake")
+    yield pool
+    pool.command("down", "--dir", pool.file.parent)
+
+
+@pytest.mark.parametrize("kind", ["cluster", "warehouse"])
+def test_a_script_has_changed_once_others_have_changed_what_it_read_or_wrote(
+    request: pytest.FixtureRequest, kind: str
+) -> None:
+    cluster: Cluster = request.getfixturevalue(kind)
+    asked: dict[str, Any] = {"tables": {"sales": cluster.sales}, "dialect": "spark"}
+    run(cluster, "CREATE SCHEMA IF NOT EXISTS lake")
+    run(cluster, "CREATE TABLE lake.rates AS SELECT 2 AS rate; CREATE TABLE lake.sums (n BIGINT)", **asked)
+    script = """
+        CREATE TABLE lake.scratch AS SELECT amount * rate AS n FROM sales, lake.rates;
+        DELETE FROM lake.sums WHERE n > 0;
+        INSERT INTO lake.sums SELECT sum(n) FROM lake.scratch;
+        UPDATE lake.sums SET n = n + 1;
+        DELETE FROM lake.sums WHERE n % 100 = 0;
+        ALTER TABLE lake.sums ADD COLUMN note STRING;
+        DROP TABLE lake.scratch"""
+
+    def changes_after(change: str) -> list[str]:
+        job = run(cluster, script, **asked)
+        assert cluster.client.compare(job, script, **asked) == []
+        if change:
+            run(cluster, change, **asked)
+        else:
+            cluster.sales.write_text("city,day,amount\nOslo,2026-01-01,50\n")
+        changes = cluster.client.compare(job, script, **asked)
+        run(cluster, "CREATE OR REPLACE TABLE lake.sums (n BIGINT)", **asked)
+        return changes
+
+    assert changes_after("") == ["input"]
+    assert changes_after("UPDATE lake.rates SET rate = 3") == ["input"]
+    assert "output" in changes_after("TRUNCATE TABLE lake.sums")
+
+
+def test_the_input_of_a_query_that_returns_rows_is_compared(cluster: Cluster) -> None:
+    request: dict[str, Any] = {"tables": {"sales": cluster.sales}, "output": "rows:"}
+    job = run(cluster, ALL, **request)
+    assert cluster.client.compare(job, ALL, **request) == []
+    cluster.sales.write_text("city,day,amount\nOslo,2026-01-01,50\n")
+    assert cluster.client.compare(job, ALL, **request) == ["input"]

@@ -1,5 +1,6 @@
 """What a try of an Airflow task submits, by what became of the tries before."""
 
+import asyncio
 from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime, timedelta
 from types import SimpleNamespace
@@ -9,8 +10,8 @@ import pytest
 from airflow.exceptions import AirflowFailException, AirflowTaskTimeout, TaskDeferralTimeout, TaskDeferred
 from conftest import Cluster
 
-from daybreak import Client, Job, JobFailed, Refused, State, Table
-from daybreak.airflow import DaybreakOperator
+from daybreak import Client, Job, JobFailed, Refused, State, Statement, Table
+from daybreak.airflow import DaybreakOperator, JobEnded
 
 BEGAN = datetime(2026, 1, 2, tzinfo=UTC)
 
@@ -26,11 +27,16 @@ class Pool:
     parameters: dict[str, object] = field(default_factory=dict)
     cancelled: list[str] = field(default_factory=list)
     changed: dict[str, list[str]] = field(default_factory=dict)
+    cancelled_keys: set[str] = field(default_factory=set)
+    half_done: set[str] = field(default_factory=set)
+    awaited: list[str] = field(default_factory=list)
 
-    def submit(self, _sql: str, *, key: str, parameters: object, output: str, **_: object) -> Job:
+    def submit(self, _sql: str, *, key: str, parameters: object, output: str | None, **_: object) -> Job:
+        if key in self.cancelled_keys and key not in self.by_key:
+            raise Refused("CANCELLED", "Its key was cancelled before it had a job.")
         if self.parameters.setdefault(key, parameters) != parameters:
             raise Refused("INVALID_ARGUMENT", "This key belongs to another job.")
-        output = self.real_output or output
+        output = self.real_output or output or ""
         new = Job(f"j{len(self.by_key) + 1}", None, "default", self.state, "A reason.", self.code, output, 1.0, None)
         return self.by_key.setdefault(key, new)
 
@@ -53,7 +59,16 @@ class Pool:
 
         vars(self).update(jobs=lambda **_: [], submit=submit)
 
+    def statements(self, job_id: str) -> list[Statement]:
+        return [Statement(1, 1, "", None, job_id in self.half_done)]
+
+    def _cancel_key(self, key: str, _team: str | None) -> None:
+        self.cancelled_keys.add(key)
+        if key in self.by_key:
+            self.cancel(self.by_key[key].id)
+
     def wait(self, job_id: str) -> Job:
+        self.awaited.append(job_id)
         return next(job for job in self.by_key.values() if job.id == job_id)
 
     def cancel(self, job_id: str) -> Job:
@@ -68,7 +83,7 @@ class Pool:
 @pytest.fixture
 def pool(monkeypatch: pytest.MonkeyPatch) -> Pool:
     pool = Pool()
-    monkeypatch.setattr(Client, "from_file", lambda _: pool)
+    monkeypatch.setattr(Client, "from_file", lambda _, **__: pool)
     return pool
 
 
@@ -230,11 +245,16 @@ def test_a_try_that_cannot_tell_a_clear_from_a_retry_says_so(pool: Pool) -> None
     assert len(pool.by_key) == 1
 
 
-def test_a_timeout_during_the_submission_cancels_its_job(pool: Pool) -> None:
-    submit = pool.submit
+@pytest.mark.parametrize("arrived", [False, True])
+def test_a_timeout_during_the_submission_cancels_its_job_and_starts_none(pool: Pool, arrived: bool) -> None:
+    submit, keys = pool.submit, set()
+    pool.state = State.RUNNING
 
     def interrupted(sql: str, **options: Any) -> Job:
         pool.submit = submit  # type: ignore[method-assign]
+        keys.add(options["key"])
+        if arrived:
+            submit(sql, **options)
         raise AirflowTaskTimeout
 
     pool.submit = interrupted  # type: ignore[assignment, method-assign]
@@ -242,7 +262,11 @@ def test_a_timeout_during_the_submission_cancels_its_job(pool: Pool) -> None:
     with pytest.raises(AirflowTaskTimeout):
         operator.execute(context)
     operator.on_kill()
-    assert pool.cancelled == ["j1"]
+    assert [job.state for job in pool.by_key.values()] == [State.CANCELLED] * arrived
+    assert pool.cancelled_keys == keys
+
+    pool.state = State.SUCCEEDED
+    assert run(2) == run(3) == f"j{1 + arrived}"
 
 
 def test_a_deferred_task_keeps_its_timeout_and_cancels_its_job_at_it(pool: Pool) -> None:
@@ -304,3 +328,52 @@ def test_a_script_is_run_again_only_if_it_changed_nothing_or_is_repeatable(clust
     assert list(client.query("SELECT n FROM lake.tries")) == [(1,)]
     assert run(4, repeatable=True, **task) == run(5, **task)
     assert list(client.query("SELECT n FROM lake.tries")) == [(1,), (1,)]
+
+
+LATER = BEGAN + timedelta(hours=1)
+
+
+def test_another_airflows_script_is_never_cancelled(pool: Pool) -> None:
+    pool.state = State.RUNNING
+    defer(1, output_url=None, parameters={"target": "prod"})
+    with pytest.raises(AirflowFailException, match="another Airflow's"):
+        run(2, output_url=None, parameters={"target": "staging"}, run_began=LATER)
+    operator, context = a_try(2, output_url=None, parameters={"target": "staging"}, run_began=LATER)
+    with pytest.raises(TaskDeferralTimeout):
+        operator.resume_execution("__fail__", {"error": "Trigger timeout"}, context)
+    defer(1, output_url=None, parameters={"target": "staging"}, run_began=LATER)
+    assert (len(pool.by_key), pool.cancelled, pool.awaited) == (2, [], [])
+
+    defer(1, output_url=None, parameters={"target": "prod"}, run_began=LATER + timedelta(hours=1))
+    assert (len(pool.by_key), pool.cancelled, pool.awaited) == (3, [], ["j1"])
+
+
+def test_a_cleared_task_cancels_its_own_script_whatever_has_changed(pool: Pool) -> None:
+    pool.state = State.RUNNING
+    defer(1, output_url=None, parameters={"day": 1})
+    defer(2, output_url=None, parameters={"day": 2}, max_tries=4)
+    assert (len(pool.by_key), pool.cancelled) == (2, ["j1"])
+
+
+@pytest.mark.parametrize(("half_done", "repeatable"), [(False, False), (True, True), (True, False)])
+def test_a_stale_script_is_cut_short_only_if_it_can_be_replaced(pool: Pool, half_done: bool, repeatable: bool) -> None:
+    pool.state = State.RUNNING
+    defer(1, output_url=None, repeatable=repeatable)
+    pool.changed["j1"], pool.half_done = ["input"], {"j1"} if half_done else set()
+    if half_done and not repeatable:
+        fails_naming("j1", 2, output_url=None)
+        assert (len(pool.by_key), pool.cancelled, pool.awaited) == (1, [], ["j1"])
+    else:
+        defer(2, output_url=None, repeatable=repeatable)
+        assert (len(pool.by_key), pool.cancelled) == (2, ["j1"])
+
+
+def test_a_trigger_that_is_refused_hands_its_job_back_to_the_task(pool: Pool) -> None:
+    def status(_job_id: str) -> Job:
+        raise Refused("INTERNAL_ERROR", "A fault in the coordinator.")
+
+    async def event() -> Any:
+        return await anext(JobEnded("j1", None).run())
+
+    vars(pool)["status"] = status
+    assert asyncio.run(event()).payload == {"job_id": "j1"}

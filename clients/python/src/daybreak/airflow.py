@@ -2,12 +2,11 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Mapping, Sequence
-from contextlib import suppress
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from typing import Any
 
-from airflow.exceptions import AirflowFailException, TaskDeferralError, TaskDeferralTimeout
+from airflow.exceptions import AirflowException, AirflowFailException, TaskDeferralError, TaskDeferralTimeout
 from airflow.sdk import BaseOperator, Context
 from airflow.sdk.execution_time.task_runner import RuntimeTaskInstance
 from airflow.triggers.base import BaseTrigger, TriggerEvent
@@ -16,7 +15,7 @@ from asgiref.sync import sync_to_async
 from .airflow_plugin import JOB_ENDED
 from .airflow_tries import OUTPUT_AS_WRITTEN, Tries, stopped_halfway
 from .client import Client, Dialect, Parameter, WriteMode
-from .model import Job, JobFailed, Refused, Table, Unreachable
+from .model import DaybreakError, Job, JobFailed, Refused, Table, Unreachable
 
 POLL_S = 5
 
@@ -83,7 +82,7 @@ class DaybreakOperator(BaseOperator):
 
     def execute(self, context: Context) -> str:
         client = Client.from_file(self.cluster_file)
-        self._tries = Tries(client, self.team, context)
+        self._tries = self._tries_of(client, context)
         job = self._job = self._job_of_this_try(client, self._tries)
         self.log.info("Daybreak job %s is %s", job.id, job.state)
         if self._killed:
@@ -98,7 +97,7 @@ class DaybreakOperator(BaseOperator):
             return super().resume_execution(next_method, next_kwargs, context)
         except (TaskDeferralError, TaskDeferralTimeout):
             # No triggerer may be running to do this.
-            self._tries = Tries(Client.from_file(self.cluster_file), self.team, context)
+            self._tries = self._tries_of(Client.from_file(self.cluster_file), context)
             self.on_kill()
             raise
 
@@ -109,11 +108,7 @@ class DaybreakOperator(BaseOperator):
         self._killed = True
         client, job = Client.from_file(self.cluster_file), self._job
         if not job and self._key:
-            # The leader may still be at work on the submission. A repeat joins it, and so learns its id.
-            try:
-                job = self._submit(client, self._key)
-            except Refused:
-                job = client.find(self._key, team=self.team)
+            client._cancel_key(self._key, self.team)  # The submission may still be on its way.
         elif not job and self._tries:
             job = self._tries.latest()
         if job:
@@ -132,17 +127,25 @@ class DaybreakOperator(BaseOperator):
         began: datetime = context["ti"].start_date
         return max(began + self.execution_timeout - datetime.now(UTC), timedelta(seconds=1))
 
+    def _tries_of(self, client: Client, context: Context) -> Tries:
+        return Tries(client, self.team, context, lambda job: client.compare(job.id, self.sql, **self._request()))
+
     def _job_of_this_try(self, client: Client, tries: Tries) -> Job:
-        found = tries.job_or_next_key(lambda job: client.compare(job.id, self.sql, **self._request()))
+        found = tries.job_or_next_keys()
         if isinstance(found, Job):
             return found
-        self._key = found
-        try:
-            return self._submit(client, found)
-        except Refused:
-            # An earlier try's submission, with other values in its templates, may have got in first.
-            if not client.find(found, team=self.team):
-                raise
+        for key in found:
+            self._key = key
+            if self._killed:
+                raise AirflowException("The task was killed before it had a job.")
+            try:
+                return self._submit(client, key)
+            except Refused as refusal:
+                # An earlier try's submission, with other values in its templates, may have got in first.
+                if client.find(key, team=self.team):
+                    break
+                if refusal.code != "CANCELLED" or key == found[-1]:
+                    raise
         return self._job_of_this_try(client, tries)
 
     def _submit(self, client: Client, key: str) -> Job:
@@ -180,9 +183,8 @@ class JobEnded(BaseTrigger):
         return JOB_ENDED, {"job_id": self.job_id, "cluster_file": self.cluster_file}
 
     async def run(self) -> AsyncIterator[TriggerEvent]:
-        client = Client.from_file(self.cluster_file, patience_s=POLL_S)
         try:
-            while not await asyncio.to_thread(self._has_ended, client):
+            while not await asyncio.to_thread(self._has_ended):
                 await asyncio.sleep(POLL_S)
         except asyncio.CancelledError:
             # Airflow repeats its cancellation every second, which must not cut this short.
@@ -196,10 +198,14 @@ class JobEnded(BaseTrigger):
         if not await sync_to_async(self._is_still_deferred)():
             await asyncio.to_thread(Client.from_file(self.cluster_file).cancel, self.job_id)
 
-    def _has_ended(self, client: Client) -> bool:
-        with suppress(Unreachable):
-            return client.status(self.job_id).state.ended
-        return False
+    def _has_ended(self) -> bool:
+        """On any other error the task's own process takes over. If the trigger failed, its job would be cancelled."""
+        try:
+            return Client.from_file(self.cluster_file, patience_s=POLL_S).status(self.job_id).state.ended
+        except Unreachable:
+            return False
+        except DaybreakError:
+            return True
 
     def _is_still_deferred(self) -> bool:
         task: Any = self.task_instance

@@ -6,12 +6,13 @@ import re
 import sys
 import uuid
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from typing import Any
 
 from airflow.exceptions import AirflowFailException
 from airflow.sdk import Context
 
-from .client import Client
+from .client import ROWS, Client
 from .model import Job, Refused, State
 
 # A parameter that no query can name. A job's status gives only the path that the pool resolved.
@@ -25,8 +26,10 @@ class Tries:
     that is still on its way from a try that died cannot become a second job.
     """
 
-    def __init__(self, client: Client, team: str | None, context: Context) -> None:
+    def __init__(self, client: Client, team: str | None, context: Context, changes: Callable[[Job], list[str]]) -> None:
+        """`changes` says how a job differs from the one that this try would submit."""
         self._client = client
+        self._changes = changes
         self._team = team
         operator: Any = context["task"]
         self._operator = operator
@@ -36,33 +39,66 @@ class Tries:
         # `airflow tasks test` borrows a real task's identity, and must leave its jobs alone.
         trial = uuid.uuid4().hex if sys.argv[1:3] == ["tasks", "test"] else ""
         self._any_try = _digest(task.dag_id, task.run_id, task.task_id, task.map_index, trial)
-        self._since_clear = self._any_try + _digest(task.max_tries, run.clear_number)
+        self._clears: int = run.clear_number
+        self._since_clear = self._any_try + _digest(task.max_tries, self._clears)
         # A run that is made again has its old id and a new start. So has one that is only queued again.
-        self._stem = self._since_clear + _digest(run.start_date.timestamp())
+        self._start = _digest(run.start_date.timestamp())
+        self._stem = self._since_clear + self._start
 
     def latest(self) -> Job | None:
-        return self._latest()[1] or self._before_new_start()
+        if job := self._latest()[1]:
+            return job
+        job = self._before_new_start()
+        return job if job and (not is_script(job.output) or self._has_our_request(job)) else None
 
-    def job_or_next_key(self, changes: Callable[[Job], list[str]]) -> Job | str:
-        """The job that this try must follow, or else the key under which it must submit one.
+    def job_or_next_keys(self) -> Job | list[str]:
+        """The job that this try must follow, or else keys, of which it must use the first that is not cancelled.
 
         A task that is cleared after its process died looks like one that is retried. So a job is followed
         only if `changes` finds nothing: then a new job would publish the same.
         """
         number, job = self._latest()
         if earlier := self._of_earlier_try(number, job):
-            if earlier.outcome_unknown or not (why := _why_stale(earlier, changes)):
+            if earlier.outcome_unknown or not (why := _why_stale(earlier, self._changes)):
                 return earlier
             if not earlier.state.ended:
-                earlier = self._client.wait(self._client.cancel(earlier.id).id)
+                earlier = self._end_stale(earlier, why)
             if self._may_publish(earlier):
                 raise _in_doubt(earlier, why)
             number = self._latest()[0]
         # A deferred task that is cleared or deleted has no process to cancel its job.
         for abandoned in self._jobs(self._any_try):
-            if not abandoned.state.ended:
+            if abandoned.state.ended:
+                continue
+            if self._may_cancel(abandoned):
                 self._client.wait(self._client.cancel(abandoned.id).id)
-        return self._key(max(number, self._cleared_after()) + 1)
+            elif self._has_our_request(abandoned):
+                self._client.wait(abandoned.id)
+        first = max(number, self._cleared_after()) + 1
+        # Each earlier try may have been killed before it had a job, and have cancelled one key.
+        return [self._key(each) for each in range(first, max(first, self._task.try_number) + 1)]
+
+    def _end_stale(self, job: Job, why: str) -> Job:
+        """A script that is cut short, and cannot be run again, would leave its tables half done."""
+        if not self._may_cancel(job):
+            raise _in_doubt(job, f"{why} Its run has another start, so it may be another Airflow's.")
+        begun = is_script(job.output) and any(each.changed for each in self._client.statements(job.id))
+        if self._operator.repeatable or not begun:
+            self._client.cancel(job.id)
+        return self._client.wait(job.id)
+
+    def _may_cancel(self, job: Job) -> bool:
+        """A script has no output to tell it from another Airflow's. But no other run has the same start."""
+        return not is_script(job.output) or any(
+            job.id == own.id
+            for max_tries in range(self._task.max_tries, -1, -1)
+            for own in self._jobs(self._any_try + _digest(max_tries, self._clears) + self._start)
+        )
+
+    def _has_our_request(self, job: Job) -> bool:
+        with suppress(Refused):  # Only an equal request has its tables looked at.
+            return "request" not in self._changes(job)
+        return True
 
     def _of_earlier_try(self, number: int, job: Job | None) -> Job | None:
         """The job that may publish, or has, for this task since it was last known to be cleared."""
@@ -132,9 +168,14 @@ def _plain(output: str) -> str:
     return re.sub(r"^(s3[an]?:|file:|(\.\./)+)", "", posixpath.normpath(output.removeprefix("iceberg:")))
 
 
+def is_script(output: str) -> bool:
+    """Takes the output in a job's status."""
+    return not output or output.startswith(ROWS)
+
+
 def stopped_halfway(client: Client, job: Job) -> bool:
     """Whether it is a script that has ended early, and may have changed something. The history may not tell."""
-    if job.output or job.state not in (State.FAILED, State.CANCELLED):
+    if not is_script(job.output) or job.state not in (State.FAILED, State.CANCELLED):
         return False
     statements = client.statements(job.id)
     return not statements or any(statement.changed for statement in statements)

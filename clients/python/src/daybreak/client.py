@@ -18,6 +18,7 @@ from urllib.parse import quote, urlencode
 
 from .connection import LeaderConnection, read_cluster_file
 from .model import Job, Pool, State, Statement, Table, Unreachable
+from .pager import Pager
 from .rows import Rows
 
 Parameter = str | int | float | bool | Decimal | date
@@ -101,8 +102,8 @@ class Client:
     def query_arrow(self, sql: str, **options: Any) -> Any:
         """The same as a `pyarrow.Table`, which needs that package."""
         pa, pq = import_module("pyarrow"), import_module("pyarrow.parquet")
-        pieces = self._pages(self._run(sql, PARQUET_ROWS, options), "file")
-        return pq.ParquetFile(pa.BufferReader(b"".join(base64.b64decode(piece["data"]) for piece in pieces))).read()
+        pieces = Pager(self._pages(self._run(sql, PARQUET_ROWS, options), "file"), lambda piece: [piece["data"]])
+        return pq.ParquetFile(pa.BufferReader(b"".join(map(base64.b64decode, pieces)))).read()
 
     def rows(self, job_id: str) -> Rows:
         """Return the rows of a job that has succeeded with the output "rows:"."""
@@ -120,15 +121,15 @@ class Client:
             job = self.submit(sql, output=output, **{**options, "key": key})
             return self.wait(job.id).check().id
         except KeyboardInterrupt:
-            self._leader.send("POST", "/v1/cancel", {"key": key, "team": options.get("team")})
+            self._cancel_key(key, options.get("team"))
             raise
 
-    def _pages(self, job_id: str, form: str) -> Iterator[Any]:
-        start = 0
-        while start is not None:
-            page = self._leader.send("GET", f"{_route(job_id)}/{form}?from={start}")
-            yield page
-            start = page.get("next")
+    def _cancel_key(self, key: str, team: str | None) -> None:
+        """Cancel the key's job. If it has none, its submission is refused as CANCELLED from now on."""
+        self._leader.send("POST", "/v1/cancel", {"key": key, "team": team})
+
+    def _pages(self, job_id: str, form: str) -> Callable[[Any], Any]:
+        return lambda start: self._leader.send("GET", f"{_route(job_id)}/{form}?from={start or 0}")
 
     def compare(
         self,
@@ -177,13 +178,12 @@ class Client:
 
     def jobs(self, *, team: str | None = None, state: State | None = None, key_prefix: str = "") -> Iterator[Job]:
         """Yield the jobs in the cluster's history, newest first. A `key_prefix` keeps to one team, as `find` does."""
-        before = None
-        while True:
+
+        def fetch(before: str | None) -> Any:
             query = _query(team=team, state=state, key_prefix=key_prefix, before=before)
-            page = self._leader.send("GET", f"/v1/jobs?{query}")
-            yield from map(Job.from_json, page["jobs"])
-            if not (before := page.get("next")):
-                return
+            return self._leader.send("GET", f"/v1/jobs?{query}")
+
+        return Pager(fetch, lambda page: map(Job.from_json, page["jobs"]))
 
     def pool(self) -> Pool:
         """Return the pool's size, and the size that its jobs' deadlines need."""

@@ -6,6 +6,8 @@ from datetime import date, datetime
 from decimal import Decimal
 from typing import Any, NamedTuple
 
+from .pager import Pager
+
 VALUE_BY_TYPE: dict[str, Callable[[str], Any]] = {
     "BOOLEAN": "true".__eq__,
     **dict.fromkeys(("TINYINT", "SMALLINT", "INTEGER", "BIGINT", "HUGEINT"), int),
@@ -22,28 +24,18 @@ class Column(NamedTuple):
 
 
 class Rows:
-    """An iterator of tuples, which fetches each page when it is reached."""
+    """An iterator of tuples, which fetches each page when it is reached. It can go on after a failed fetch."""
 
-    def __init__(self, pages: Iterator[Any]) -> None:
-        first = next(pages)
-        self.columns = [Column(column["name"], column["type"]) for column in first["columns"]]
+    def __init__(self, fetch: Callable[[Any], Any]) -> None:
+        self._texts = Pager(fetch, lambda page: page["rows"])
+        self.columns = [Column(column["name"], column["type"]) for column in self._texts.page()["columns"]]
         self._readers = [VALUE_BY_TYPE.get(_kind(column.type), str) for column in self.columns]
-        self._pages = pages
-        self._page = first
-        self._texts = iter(first["rows"])
 
     def __iter__(self) -> Iterator[tuple[Any, ...]]:
         return self
 
     def __next__(self) -> tuple[Any, ...]:
-        # Invariant: only the last page ends the rows. A failed fetch also exhausts the iterator of pages.
-        while (texts := next(self._texts, None)) is None:
-            if self._page.get("next") is None:
-                raise StopIteration
-            if (page := next(self._pages, None)) is None:
-                raise RuntimeError("The result has more rows, but a fetch has failed. Read it again with Client.rows.")
-            self._page, self._texts = page, iter(page["rows"])
-        row = zip(self._readers, texts, strict=True)
+        row = zip(self._readers, next(self._texts), strict=True)
         return tuple([None if text is None else read(text) for read, text in row])
 
 

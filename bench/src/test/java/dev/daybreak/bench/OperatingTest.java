@@ -71,6 +71,29 @@ class OperatingTest {
         .isZero();
   }
 
+  @Test
+  void aCopyOfAFolderDoesNotStartOnTheWarehouseInTheOriginal() throws Exception {
+    cluster.up(
+        "--coordinators",
+        1,
+        "--workers",
+        1,
+        "--memory",
+        "256m",
+        "--warehouse",
+        dir.resolve("lake"));
+    cluster.close();
+    Path copied = root.resolve("copy");
+    copy(dir, copied);
+    RealCluster copy = in(copied);
+
+    assertThat(copy.run("up", "--dir", copied).err()).contains("tables cannot move");
+
+    Path pool = copied.resolve("pool.json");
+    Files.writeString(pool, Files.readString(pool).replace(dir + "/lake", copied + "/empty"));
+    copy.up();
+  }
+
   /** The steps of "Back up and restore" in docs/operating.md. */
   @Test
   void aPoolIsBackedUpAndRestoredWhileItsWorkerRuns() throws Exception {

@@ -113,6 +113,22 @@ public final class ScriptTraces {
         : TableNames.qualified(target.name(), origin);
   }
 
+  /** Whether the table is gone, and is one that the script drops or renames. */
+  public boolean hasRemoved(String url) {
+    return uses.values().stream()
+        .flatMap(List::stream)
+        .filter(use -> use.kind == Kind.TABLE && use.effect == Effect.REMOVES)
+        .anyMatch(
+            use -> use.name != null && isNameOf(use.name, url) && historyOf(use).uuid() == null);
+  }
+
+  /** A warehouse's table goes by its folder, which spells its name. */
+  private static boolean isNameOf(String name, String url) {
+    return IcebergUrl.catalogName(url) instanceof String own
+        ? NameCase.same(name, own)
+        : NameCase.fold(url).endsWith(NameCase.fold("/" + name.replace('.', '/')));
+  }
+
   /** A name that cannot be looked at is left out. Its statement reports that in its turn. */
   public Pins pin() {
     Map<String, NameHistory.Pin> pins = new TreeMap<>();

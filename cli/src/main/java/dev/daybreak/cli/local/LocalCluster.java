@@ -210,8 +210,17 @@ public final class LocalCluster {
       return pool;
     }
     Path former = Path.of(nodes().getFirst().dir(), "../..").normalize();
-    if (running && !(Files.exists(former) && Files.isSameFile(former, dir))) {
+    boolean moved = !(Files.exists(former) && Files.isSameFile(former, dir));
+    if (moved && running) {
       throw invalid("%s was moved while its nodes ran. Run down, and then up.".formatted(dir));
+    }
+    if (moved && pool.hasWarehouseIn(former)) {
+      // Iceberg's metadata names each file by its whole path, so tables cannot follow the folder.
+      throw invalid(
+          """
+          %s was copied or moved from %s, where its warehouse %s lies, and tables cannot move. \
+          Put the folder back, or set "warehouse" in %s to an empty folder."""
+              .formatted(dir, former, pool.warehouse(), poolFile()));
     }
     return pool.moved(former, dir);
   }

@@ -5,6 +5,8 @@ import dev.daybreak.script.SessionState;
 import dev.daybreak.script.StatementBinder;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.sql.syntax.Query;
+import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.StatementText;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -29,7 +31,11 @@ final class ScriptTexts {
         (dialect == null ? Stream.of(Language.values()) : Stream.of(Language.named(dialect)))
             .map(language -> new Environment(Instant.EPOCH, ZoneOffset.UTC, parameters, language))
             .toList();
-    return readings.stream().noneMatch(reading -> holds(() -> reading.parse(sql) != null))
+    return readings.stream()
+            .noneMatch(
+                reading ->
+                    holds(() -> reading.parse(sql) != null)
+                        || holds(() -> isOneQuery(sql, reading)))
         && readings.stream()
             .anyMatch(
                 reading ->
@@ -39,6 +45,35 @@ final class ScriptTexts {
                                 || !StatementBinder.check(sql, SessionState.INITIAL, reading)
                                     .statements()
                                     .isEmpty()));
+  }
+
+  /** Also if it cannot have an output: as a script it would succeed, and do nothing at all. */
+  private static boolean isOneQuery(String sql, Environment reading) {
+    Language language = reading.language();
+    var whole = new StatementText(sql, 1, 1);
+    String filled =
+        language == Language.SPARK ? whole.filled(Map.of(), reading.parameters()).sql() : sql;
+    List<Statement> acts =
+        StatementText.split(filled, language).stream()
+            .map(text -> text.parse(language, reading.parameters()))
+            .filter(statement -> !onlySetsUp(statement))
+            .toList();
+    return acts.size() == 1 && acts.getFirst() instanceof Query;
+  }
+
+  private static boolean onlySetsUp(Statement statement) {
+    return switch (statement) {
+      case Statement.Setting _,
+          Statement.Reset _,
+          Statement.Use _,
+          Statement.Temporary _,
+          Statement.SetVariables _,
+          Statement.DropTemporary _,
+          Statement.DropView _,
+          Statement.Tuning _ ->
+          true;
+      default -> false;
+    };
   }
 
   private static boolean holds(BooleanSupplier test) {

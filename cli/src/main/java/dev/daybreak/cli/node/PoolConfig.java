@@ -16,7 +16,9 @@ import dev.daybreak.storage.iceberg.CatalogPlace;
 import dev.daybreak.storage.iceberg.CatalogSettings;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.wire.NodeCredentials;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
@@ -252,6 +254,20 @@ public record PoolConfig(
         catalog,
         warehouse,
         sql);
+  }
+
+  /** Whether its warehouse lies in the folder, under any name of that. */
+  public boolean hasWarehouseIn(Path folder) throws IOException {
+    if (warehouse == null || !ObjectStores.isLocal(warehouse)) {
+      return false;
+    }
+    Path named = Path.of(warehouse);
+    for (Path above = named; above != null; above = above.getParent()) {
+      if (Files.exists(above) && Files.exists(folder)) {
+        return above.toRealPath().startsWith(folder.toRealPath()) || named.startsWith(folder);
+      }
+    }
+    return named.startsWith(folder);
   }
 
   /** The same, with what was in one folder in another. What was denied there stays so. */

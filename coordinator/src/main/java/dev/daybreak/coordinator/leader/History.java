@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Footprint;
+import dev.daybreak.coordinator.log.InputDigest;
 import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.LoggedJob;
 import java.time.Duration;
@@ -105,7 +106,10 @@ final class History {
     bare.add(new Kept(job.id(), job.team(), ++ends, BYTES_OF_INDEXES + kept - plans));
     if (!job.stripped()) {
       long bytes =
-          Footprint.of(job.submission()) + Footprint.of(job.ending()) + Footprint.of(job.cursor());
+          Footprint.of(job.submission())
+              + Footprint.of(job.ending())
+              + Footprint.of(job.cursor())
+              + Footprint.of(job.input() instanceof InputDigest input ? input.tables() : null);
       bulk.add(new Kept(job.id(), job.team(), ends, bytes));
     }
   }

@@ -10,6 +10,7 @@ import dev.daybreak.coordinator.log.Batch;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.InputDigest;
+import dev.daybreak.coordinator.log.TableDigest;
 import dev.daybreak.coordinator.log.Turn;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
@@ -33,6 +34,7 @@ import dev.daybreak.storage.iceberg.Attempt;
 import dev.daybreak.storage.store.HeapBudget;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -165,7 +167,7 @@ public final class ScriptCalls {
                 ? cause
                 : new BlockingCall.Unbound(next.statement(), cause, session);
           }
-          return turnOf(call, next, statements, session);
+          return turnOf(call, job, next, statements, session);
         });
   }
 
@@ -221,9 +223,15 @@ public final class ScriptCalls {
   }
 
   private BlockingCall.Bound turnOf(
-      BlockingCall.Bind call, Next next, List<StatementText> statements, @Nullable Blob session) {
+      BlockingCall.Bind call,
+      ScriptPlanning.Job job,
+      Next next,
+      List<StatementText> statements,
+      @Nullable Blob session) {
     int n = next.statement();
-    var jobs = new Jobs(call, n, n < statements.size() ? statements.get(n).sql() : "");
+    var jobs =
+        new Jobs(
+            call, job.listed().values(), n, n < statements.size() ? statements.get(n).sql() : "");
     Blob assignment = null;
     Blob intent = null;
     switch (next.work()) {
@@ -276,12 +284,14 @@ public final class ScriptCalls {
   private final class Jobs {
     final List<Change> changes = new ArrayList<>();
     private final BlockingCall.Bind call;
+    private final Collection<TableDigest> listed;
     private final int number;
     private final String sql;
     private final List<String> ids = new ArrayList<>();
 
-    Jobs(BlockingCall.Bind call, int statement, String sql) {
+    Jobs(BlockingCall.Bind call, Collection<TableDigest> listed, int statement, String sql) {
       this.call = call;
+      this.listed = listed;
       this.number = statement + 1;
       this.sql = sql.length() <= MAX_SHOWN_SQL ? sql : sql.substring(0, MAX_SHOWN_SQL) + "...";
     }
@@ -358,7 +368,8 @@ public final class ScriptCalls {
               null,
               new Change.Submitted.Part(call.job(), request)));
       changes.add(
-          new Change.Pinned(id, plans.keep(id, query), InputDigest.of(submission, output, query)));
+          new Change.Pinned(
+              id, plans.keep(id, query), InputDigest.of(submission, output, query).with(listed)));
       ids.add(id);
     }
   }

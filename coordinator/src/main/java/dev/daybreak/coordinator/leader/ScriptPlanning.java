@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.daybreak.api.Grants;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
+import dev.daybreak.coordinator.log.TableDigest;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.OutputFormat;
@@ -18,20 +19,35 @@ import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.storage.iceberg.Attempt;
 import dev.daybreak.storage.iceberg.TableNeeds;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** All that the leader needs of SQL, and of the catalog, to run scripts. Calls block. */
 public interface ScriptPlanning {
-  /** A script whose statements are bound, and all that it may reach. An operator has no grants. */
+  /**
+   * A script whose statements are bound, and all that it may reach. An operator has no grants.
+   *
+   * @param listed gains each table that binding lists, by its name
+   */
   record Job(
       Submission submission,
       Instant at,
       Map<String, TableDefinition> namedTables,
-      @Nullable Grants grants) {
+      @Nullable Grants grants,
+      Map<String, TableDigest> listed) {
+    public Job(
+        Submission submission,
+        Instant at,
+        Map<String, TableDefinition> namedTables,
+        @Nullable Grants grants) {
+      this(submission, at, namedTables, grants, Collections.synchronizedMap(new TreeMap<>()));
+    }
+
     public String team() {
       return requireNonNull(submission.team());
     }

@@ -149,8 +149,19 @@ public record LoggedJob(
             submitted.part());
     Ending end = requireNonNull(ending).withoutProfile();
     return new LoggedJob(
-        number, now, kept, query, input, steps, startedAt, upload, end, cleaned, pinnedAt,
-        exposedAt, null);
+        number,
+        now,
+        kept,
+        query,
+        input == null ? null : input.withoutBulk(),
+        steps,
+        startedAt,
+        upload,
+        end,
+        cleaned,
+        pinnedAt,
+        exposedAt,
+        null);
   }
 
   /** The job after a change, or null if the change has come too late. */

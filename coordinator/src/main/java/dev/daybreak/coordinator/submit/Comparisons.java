@@ -34,24 +34,30 @@ record Comparisons(
     InputDigest now = InputDigest.of(again, job.output(), query);
     CommittedRows published = published(job, sender.grants());
     boolean sameInput =
-        job.input() instanceof InputDigest(String outputTable, String rest)
-            && rest.equals(now.rest())
-            && (outputTable.equals(now.outputTable()) || published == CommittedRows.LATEST);
-    // A new job that replaces all rows would also remove those that others have added since.
-    boolean replacesAll =
-        job.submission().overwrite()
-            || (request.write() != null && request.write().mode() == TableWrite.Mode.OVERWRITE);
-    boolean sameOutput =
-        published == CommittedRows.LATEST || (published == CommittedRows.INTACT && !replacesAll);
-    return new Comparison(false, !sameInput, job.state() == JobState.SUCCEEDED && !sameOutput);
+        job.input() instanceof InputDigest then
+            && then.rest().equals(now.rest())
+            && (then.outputTable().equals(now.outputTable()) || published == CommittedRows.LATEST);
+    return new Comparison(
+        false,
+        !sameInput,
+        job.state() == JobState.SUCCEEDED && !stands(published, job, request.write()));
   }
 
-  private CommittedRows published(LoggedJob job, @Nullable Grants grants) {
+  /** A new job that replaces all rows would also remove those that others have added since. */
+  static boolean stands(CommittedRows published, LoggedJob job, @Nullable TableWrite write) {
+    boolean replacesAll =
+        job.submission().overwrite()
+            || (write != null && write.mode() == TableWrite.Mode.OVERWRITE);
+    return published == CommittedRows.LATEST || (published == CommittedRows.INTACT && !replacesAll);
+  }
+
+  CommittedRows published(LoggedJob job, @Nullable Grants grants) {
     String url = job.output();
     var _ = places.writable(url, grants);
     if (IcebergUrl.is(url)) {
       return CommittedRows.of(
           job.id(),
+          other -> job.parent() instanceof String script && other.startsWith(script + "-"),
           url,
           store,
           planning.catalog(),

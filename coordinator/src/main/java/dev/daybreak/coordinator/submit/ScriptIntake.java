@@ -13,6 +13,7 @@ import dev.daybreak.coordinator.leader.ScriptPlanning;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.InputDigest;
+import dev.daybreak.coordinator.log.TableDigest;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Query;
@@ -24,6 +25,7 @@ import dev.daybreak.script.StatementBinder;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.storage.store.HeapBudget;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -135,10 +137,10 @@ record ScriptIntake(SqlScripts scripts, BlockingCalls calls, Sessions sessions) 
       // Only a script's record keeps the session that its client will ask for.
       return Optional.empty();
     }
-    return Optional.ofNullable(returned).map(result -> plain(whole, result));
+    return Optional.ofNullable(returned).map(result -> plain(whole, job.listed().values(), result));
   }
 
-  private Prepared plain(Change.Submitted whole, Returned result) {
+  private Prepared plain(Change.Submitted whole, Collection<TableDigest> listed, Returned result) {
     Query query = result.query();
     String id = whole.job();
     String output = scripts.resultOf(id, query.format());
@@ -158,7 +160,9 @@ record ScriptIntake(SqlScripts scripts, BlockingCalls calls, Sessions sessions) 
         List.of(
             submitted,
             new Change.Pinned(
-                id, calls.plans().keep(id, query), InputDigest.of(job, output, query))));
+                id,
+                calls.plans().keep(id, query),
+                InputDigest.of(job, output, query).with(listed))));
   }
 
   /** Null if they need a job after all. */

@@ -86,7 +86,8 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
             job.team(),
             job.grants(),
             given,
-            Stored.digest(job.team() + " " + asked.sql()));
+            Stored.digest(job.team() + " " + asked.sql()),
+            job.listed());
     TableWrite write = TableWrite.of(asked.output(), asked.overwrite(), asked.write());
     var target =
         new QueryTarget(
@@ -110,7 +111,8 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
     CatalogChanges.apply(
         intent,
         attempt,
-        new TeamResources(store, planning, places, team, grants, Map.of(), attempt.job()),
+        new TeamResources(
+            store, planning, places, team, grants, Map.of(), attempt.job(), new TreeMap<>()),
         use);
   }
 
@@ -135,7 +137,7 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
     return results.valueOf(job, type);
   }
 
-  private TeamResources resourcesOf(Job job, String sql) {
+  TeamResources resourcesOf(Job job, String sql) {
     Submission script = job.submission();
     return new TeamResources(
         store,
@@ -144,7 +146,8 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
         job.team(),
         job.grants(),
         Requests.visible(script.tables(), job.namedTables()),
-        Stored.digest(job.team() + " " + sql + new TreeMap<>(script.parameters())));
+        Stored.digest(job.team() + " " + sql + new TreeMap<>(script.parameters())),
+        job.listed());
   }
 
   private static Environment environmentOf(Job job) {

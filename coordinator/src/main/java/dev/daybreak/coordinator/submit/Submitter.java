@@ -52,6 +52,7 @@ public final class Submitter {
   private final QueryIntake queries;
   private final ScriptIntake scripts;
   private final Comparisons comparisons;
+  private final ScriptComparisons scriptComparisons;
   private final Turnstile turnstile = new Turnstile(PREPARED_AT_ONCE, LONGEST_TURN);
   private final SecureRandom random = new SecureRandom();
   private final Map<Try, CompletableFuture<?>> underWay = new ConcurrentHashMap<>();
@@ -66,6 +67,7 @@ public final class Submitter {
     queries = new QueryIntake(statements.store(), planning, calls, places);
     scripts = new ScriptIntake(statements, calls, sessions);
     comparisons = new Comparisons(statements.store(), planning, calls, places, queries);
+    scriptComparisons = new ScriptComparisons(statements, comparisons);
   }
 
   /** A job that is durable, or the answer to statements that need none. One of the two is null. */
@@ -266,10 +268,7 @@ public final class Submitter {
     if (!Requests.fingerprint(request).equals(job.submitted().fingerprint())) {
       return new Comparison(true, false, false);
     }
-    if (Requests.isOfStatements(request)) {
-      // A script pins each statement's input in its turn, and changes much of that itself.
-      return new Comparison(false, false, false);
-    }
+    Submission asked = request.inDialect(job.submission().dialect());
     Object question = List.of(job.id(), job.state(), request);
     return answer(
         leader,
@@ -278,8 +277,9 @@ public final class Submitter {
         question,
         Comparison.class,
         sender ->
-            comparisons.compare(
-                leader, sender, job, request.inDialect(job.submission().dialect())));
+            Requests.isOfStatements(request)
+                ? scriptComparisons.compare(leader, sender, job, asked)
+                : comparisons.compare(leader, sender, job, asked));
   }
 
   /** Answers a question that changes nothing, under grants that still hold when it is answered. */

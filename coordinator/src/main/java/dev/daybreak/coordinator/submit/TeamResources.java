@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.daybreak.api.Grants;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.coordinator.leader.Planning;
+import dev.daybreak.coordinator.log.TableDigest;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableSpec;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * What a statement reaches on a pool: what its team is granted, within its budgets.
  *
  * @param subject the same whenever any leader plans this same statement
+ * @param listed gains each table that is pinned, by its name
  */
 record TeamResources(
     ObjectStore store,
@@ -32,7 +34,8 @@ record TeamResources(
     String team,
     @Nullable Grants grants,
     Map<String, TableDefinition> tables,
-    String subject)
+    String subject,
+    Map<String, TableDigest> listed)
     implements Resources {
   @Override
   public Catalog catalog() {
@@ -64,6 +67,9 @@ record TeamResources(
     Map<String, PinnedTable> pinned =
         places.disks().reading(paths, grants, () -> planning.pin(team, wanted, grants));
     places.disks().requireMounted(wanted, pinned);
+    pinned.forEach(
+        (name, table) ->
+            listed.put(name, TableDigest.of(name, requireNonNull(wanted.get(name)), table)));
     return pinned;
   }
 

@@ -30,10 +30,16 @@ public enum CommittedRows {
   /**
    * Looks at the table now.
    *
+   * @param isOwn the other jobs whose later commits do not count, such as those of its script
    * @param check throws for a place that the caller may not use
    */
   public static CommittedRows of(
-      String job, String url, ObjectStore store, Catalog catalog, Consumer<String> check) {
+      String job,
+      Predicate<String> isOwn,
+      String url,
+      ObjectStore store,
+      Catalog catalog,
+      Consumer<String> check) {
     String root = IcebergUrl.place(url);
     StoreIo io = StoreIo.below(root, store, check);
     return io.briefly(
@@ -42,22 +48,25 @@ public enum CommittedRows {
             catalog
                 .homeOf(url, io)
                 .current()
-                .map(version -> of(job, version.metadata(), io))
+                .map(version -> of(job, isOwn, version.metadata(), io))
                 .orElse(CHANGED));
   }
 
-  private static CommittedRows of(String job, TableMetadata table, StoreIo io) {
+  private static CommittedRows of(
+      String job, Predicate<String> isOwn, TableMetadata table, StoreIo io) {
     Snapshot current = table.currentSnapshot();
     if (current == null) {
       return CHANGED;
     }
+    boolean onlyOwnSince = true;
     for (Snapshot commit : SnapshotUtil.ancestorsOf(current.snapshotId(), table::snapshot)) {
       if (job.equals(NextVersion.jobOf(commit))) {
-        if (commit.snapshotId() == current.snapshotId()) {
+        if (onlyOwnSince) {
           return LATEST;
         }
         return isIntact(job, commit, table, io) ? INTACT : CHANGED;
       }
+      onlyOwnSince &= NextVersion.jobOf(commit) instanceof String other && isOwn.test(other);
     }
     return CHANGED;
   }

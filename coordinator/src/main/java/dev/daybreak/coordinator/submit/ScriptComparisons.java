@@ -1,0 +1,151 @@
+package dev.daybreak.coordinator.submit;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import dev.daybreak.api.Comparison;
+import dev.daybreak.api.JobState;
+import dev.daybreak.api.Submission;
+import dev.daybreak.coordinator.host.Leadership;
+import dev.daybreak.coordinator.leader.ScriptCalls;
+import dev.daybreak.coordinator.leader.ScriptPlanning;
+import dev.daybreak.coordinator.log.Action;
+import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.Cursor;
+import dev.daybreak.coordinator.log.InputDigest;
+import dev.daybreak.coordinator.log.JobLog;
+import dev.daybreak.coordinator.log.LoggedJob;
+import dev.daybreak.coordinator.log.TableDigest;
+import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.table.AsOf;
+import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.script.ScriptTraces;
+import dev.daybreak.storage.iceberg.CommittedRows;
+import dev.daybreak.storage.store.HeapBudget;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells whether others have changed what a script has read or written so far.
+ *
+ * <p>Invariant: what cannot be compared has changed. A table that the script writes itself is
+ * unchanged if the script's commit is its latest, or the script has dropped it.
+ */
+record ScriptComparisons(SqlScripts scripts, Comparisons queries) {
+  private static final Comparison UNKNOWN = new Comparison(false, true, true);
+
+  Comparison compare(Leadership leader, Sender sender, LoggedJob script, Submission request) {
+    Submission asked = script.submission();
+    var job =
+        new ScriptPlanning.Job(
+            Requests.settled(request, script.team(), request.tables(), asked.output()),
+            script.submitted().at(),
+            leader.ask(reports -> reports.log().settings().tablesOf(script.team())),
+            sender.grants());
+    List<LoggedJob> jobs = leader.ask(reports -> jobsOf(script.id(), reports.log()));
+    while (jobs != null) {
+      Comparison found = compare(script, job, jobs);
+      List<LoggedJob> since = leader.ask(reports -> jobsOf(script.id(), reports.log()));
+      // A statement that began meanwhile may have made the change.
+      if (!found.inputChanged() || (since != null && since.size() == jobs.size())) {
+        return found;
+      }
+      jobs = since;
+    }
+    return UNKNOWN;
+  }
+
+  /** Null if the history has dropped any of what they listed. */
+  private static @Nullable List<LoggedJob> jobsOf(String id, JobLog log) {
+    if (!(log.find(id) instanceof LoggedJob script) || script.stripped()) {
+      return null;
+    }
+    List<LoggedJob> jobs =
+        script.cursor() instanceof Cursor cursor
+            ? cursor.jobs().map(log::find).filter(Objects::nonNull).toList()
+            : List.of(script);
+    boolean whole = !(script.cursor() instanceof Cursor all) || all.jobs().count() == jobs.size();
+    return whole
+            && jobs.stream()
+                .allMatch(job -> job.input() instanceof InputDigest input && input.tables() != null)
+        ? jobs
+        : null;
+  }
+
+  private Comparison compare(LoggedJob script, ScriptPlanning.Job job, List<LoggedJob> jobs) {
+    Change.Submitted.Script start = script.submitted().script();
+    ScriptTraces traces =
+        scripts.tracesOf(
+            job,
+            scripts.statements(job),
+            ScriptCalls.unpack(start == null ? null : start.session()));
+    // By table, its last writer that may have committed, and the last that has.
+    Map<String, LoggedJob> writing = new HashMap<>();
+    Map<String, LoggedJob> written = new HashMap<>();
+    for (LoggedJob each : jobs) {
+      if (!(each.action() instanceof Action.ReturnRows)) {
+        (each.state() == JobState.SUCCEEDED ? written : writing).put(keyOf(each.output()), each);
+      }
+    }
+    boolean inputChanged =
+        jobs.stream()
+            .flatMap(each -> requireNonNull(requireNonNull(each.input()).tables()).stream())
+            .distinct()
+            .anyMatch(
+                table ->
+                    !isLatest(written.get(keyOf(table.url())), job)
+                        && !traces.hasRemoved(table.url())
+                        && !isAsListed(table, job)
+                        && !isLatest(writing.get(keyOf(table.url())), job));
+    Set<String> touchedSince =
+        Maps.filterValues(
+                written, last -> !traces.hasRemoved(last.output()) && !isLatest(last, job))
+            .keySet();
+    boolean outputChanged =
+        script.state() == JobState.SUCCEEDED
+            && jobs.stream()
+                .filter(each -> each.state() == JobState.SUCCEEDED)
+                .filter(each -> touchedSince.contains(keyOf(each.output())))
+                .anyMatch(
+                    each ->
+                        !Comparisons.stands(
+                            queries.published(each, job.grants()),
+                            each,
+                            each.submission().write()));
+    return new Comparison(false, inputChanged, outputChanged);
+  }
+
+  private boolean isLatest(@Nullable LoggedJob writer, ScriptPlanning.Job job) {
+    return writer != null && queries.published(writer, job.grants()) == CommittedRows.LATEST;
+  }
+
+  private boolean isAsListed(TableDigest table, ScriptPlanning.Job job) {
+    TeamResources resources = scripts.resourcesOf(job, "");
+    // A name that the job is given hides the catalog's, also if it is new.
+    String given = AsOf.without(table.name());
+    TableSpec spec =
+        resources.tableNames().contains(given)
+            ? resources.table(given)
+            : TableSpec.of(IcebergUrl.inCatalog(given));
+    Map<String, TableSpec> wanted =
+        Map.of(
+            table.name(),
+            given.equals(table.name())
+                ? spec
+                : TableSpec.of(spec.url() + AsOf.suffixOf(table.name())));
+    var _ = HeapBudget.OF_PROCESS.keeping(job.team(), () -> resources.pin(wanted));
+    return table.equals(job.listed().get(table.name()));
+  }
+
+  /** The same for a table that is read, and for the output of a job that writes it. */
+  private static String keyOf(String url) {
+    return IcebergUrl.catalogName(url) instanceof String name
+        ? NameCase.fold(name)
+        : IcebergUrl.place(url);
+  }
+}
