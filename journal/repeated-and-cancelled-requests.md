@@ -18,6 +18,6 @@ Can a request act twice, or after its cancellation was confirmed? Only a job's o
 | Such a copy comes after later calls | It is refused if it is among the last 32. **An older one acts again** | Read |
 | dbt repeats a statement that has its `node_id` | It gets the first's outcome, or fails as `OUTCOME_UNKNOWN` | Test |
 | dbt repeats one whose `query-comment` has no `node_id` | **It runs twice** | Read |
-| Airflow kills a task whose submission has not got through | **It is submitted in order to be cancelled, so its first statement may run** | Read |
-| Airflow retries a script | It follows the earlier job, **even if the input has changed** | Read |
-| A second Airflow runs a script with the same DAG, run and team | **It cancels the first's** | Read |
+| Airflow kills a task whose submission has not got through | Its key is cancelled | `test_retries.py` |
+| Airflow retries a script | It follows the earlier job only if its tables are unchanged | `test_compare.py` |
+| A second Airflow runs a script with the same DAG, run and team | It cancels nothing | `test_retries.py` |
