@@ -23,6 +23,8 @@ from conftest import Cluster, until
 from lossy_proxy import LossyProxy
 from pyhive import hive
 from TCLIService.ttypes import (
+    TCloseOperationReq,
+    TCloseSessionReq,
     TExecuteStatementReq,
     TFetchResultsReq,
     TGetOperationStatusReq,
@@ -121,6 +123,38 @@ def test_every_type_arrives_through_many_pieces_of_a_large_result(pool):
     with connect(pool) as connection:
         assert run(connection, sql) == [expected(n) for n in range(25000)]
         assert str(run(connection, "SELECT double('nan'), float('nan') FROM range(1)")) == "[(nan, nan)]"
+
+
+@pytest.mark.parametrize(
+    ("value", "expected"),
+    [
+        ("array(TIMESTAMP '2026-01-30 10:00:00.123456')", ["2026-01-30T10:00:00.123456Z"]),
+        ("array(TIMESTAMP_NTZ '1969-01-30 10:00:00.000001')", ["1969-01-30T10:00:00.000001"]),
+        ("array(TIMESTAMP '2026-01-30 10:00:00')", ["2026-01-30T10:00:00.000Z"]),
+        ("map(DATE '2026-01-30', map(1.50, map(0.5D, X'00FF')))", {"2026-01-30": {"1.50": {"0.5": "AP8="}}}),
+        ("map(X'00FF', map(true, map(named_struct('a', 'b'), 1)))", {"AP8=": {"true": {'{"a":"b"}': 1}}}),
+        ("named_struct('i', array(INTERVAL '90' MINUTE), 'n', 1)", {"i": ["INTERVAL '90' MINUTE"], "n": 1}),
+    ],
+)
+def test_every_nested_value_arrives_whole(pool, value, expected):
+    assert json.loads(run(connect(pool), f"SELECT {value} FROM range(1)")[0][0]) == expected
+
+
+def test_rows_arrive_that_no_csv_file_could_have(pool):
+    rows = run(connect(pool), "SELECT repeat('a', int(id) * 3000000) FROM range(1, 3) ORDER BY id DESC")
+    assert [len(text) for (text,) in rows] == [6_000_000, 3_000_000]
+
+
+def test_a_repeated_name_takes_no_other_columns(pool):
+    cursor = connect(pool).cursor()
+    cursor.execute("SELECT 1 AS a, 2 AS a, 3 AS a_1")
+    assert [column[0] for column in cursor.description] == ["a", "a_2", "a_1"]
+
+
+def test_a_seeds_batch_of_ten_thousand_rows_loads(pool):
+    values = ",".join(f"(cast({n}.0 as bigint),cast('City {n}' as string))" for n in range(10_000))
+    load = f"CREATE TABLE zips (zip BIGINT, city STRING); insert into zips values {values}"
+    assert run(connect(pool), f"{load}; SELECT count(DISTINCT city) FROM zips") == [(10_000,)]
 
 
 def test_sqlalchemy_lists_schemas_tables_and_columns(pool):
@@ -296,6 +330,13 @@ def test_a_team_reaches_only_its_own(pool):
         connect(pool, token=token)
 
 
+def test_another_tools_file_in_one_schema_fails_no_list_of_schemas(pool):
+    (folder := pool.folder / "warehouse" / "foreign").mkdir(parents=True)
+    (folder / "_schema.json").write_text('{"type": "struct", "fields": []}')
+    assert {("default",), ("foreign",)} <= set(run(connect(pool), "SHOW SCHEMAS"))
+    (folder / "_schema.json").unlink()
+
+
 def test_bad_frames_are_refused_and_an_abandoned_statement_is_cancelled(pool):
     server, token = follower(pool), pool.description["token"]
     login = f"\0token\0{token}".encode()
@@ -336,6 +377,77 @@ def test_a_slow_statement_undoes_no_other_change_of_the_session(pool):
     pool.release_work()
     assert end_of(slow, 0) == TOperationState.FINISHED_STATE
     assert run(connection, "SELECT current_schema(), top") == [("meanwhile", 4)]
+
+
+@pytest.mark.parametrize(
+    ("earlier", "later", "question", "answer"),
+    [
+        ("USE prod", "USE scratch", "SELECT current_schema()", ("scratch",)),
+        ("USE prod", "USE default", "SELECT current_schema()", ("default",)),
+        ("SET a = 1; SET b = 1", "SET a = 2", "SELECT ${a}, ${b}", (2, 1)),
+        ("SET a = 1", "RESET", "SET a", ("a", "<undefined>")),
+        ("SET VAR top = 1", "SET VAR top = 0", "SELECT top", (0,)),
+        ("CREATE TEMP VIEW shade AS SELECT 1", "CREATE TEMP VIEW shade AS SELECT 2", "FROM shade", (2,)),
+    ],
+)
+def test_the_later_of_two_calls_decides_though_it_ends_first(pool, earlier, later, question, answer):
+    connection = connect(pool)
+    run(connection, "CREATE SCHEMA IF NOT EXISTS prod; CREATE SCHEMA IF NOT EXISTS scratch; DECLARE top = 0")
+    pool.hold_work()
+    try:
+        slow = start(connection, f"{earlier}; FROM range(9)")
+        until(lambda: waits_for_workers(pool))
+        run(connection, later)
+        slow.cancel()
+        assert end_of(slow, 0) == TOperationState.CANCELED_STATE
+    finally:
+        pool.release_work()
+    assert run(connection, question) == [answer]
+
+
+def waits_for_workers(pool):
+    scripts = [job for job in pool.client.jobs() if not job.state.ended]
+    return any(each.state is State.SUCCEEDED for job in scripts for each in pool.client.statements(job.id))
+
+
+def test_a_call_after_a_cancellation_sees_what_the_cancelled_one_had_set(pool):
+    connection = connect(pool)
+    pool.hold_work()
+    try:
+        slow = start(connection, "SET a = 1; FROM range(9)")
+        until(lambda: waits_for_workers(pool))
+        slow.cancel()
+        assert run(connection, "SET a") == [("a", "1")]
+    finally:
+        pool.release_work()
+
+
+def test_a_connections_settings_are_values(pool):
+    settings = {"a": "eu--07", "b": "it's", "c": "s3://lake/*.csv", "d": "x; y", "e": " `it's` "}
+    connection = connect(pool, configuration=settings)
+    assert [run(connection, f"SET {name}")[0] for name in settings] == list(settings.items())
+    run(connection, "CREATE SCHEMA kept_first; CREATE TABLE kept_first.t (n INT); RESET")
+    assert run(connection, "SHOW TABLES IN kept_first") == [("t", "kept_first", False)]
+    with pytest.raises(hive.OperationalError, match="team cannot change"):
+        run(connection, "SET daybreak.team = other")
+
+
+def test_a_copy_of_a_close_succeeds(pool):
+    connection = connect(pool, "http")
+    handle = start(connection, "SELECT 1")._operationHandle
+    replies = [connection.client.CloseOperation(TCloseOperationReq(handle)) for _ in range(2)]
+    replies += [connection.client.CloseSession(TCloseSessionReq(connection.sessionHandle)) for _ in range(2)]
+    assert {reply.status.statusCode for reply in replies} == {TStatusCode.SUCCESS_STATUS}
+    handle.operationId.guid = bytes(16)
+    assert connection.client.CloseOperation(TCloseOperationReq(handle)).status.statusCode == TStatusCode.ERROR_STATUS
+
+
+def test_dbts_comment_in_a_string_marks_no_retry(pool):
+    connection = connect(pool)
+    run(connection, "CREATE TABLE quoted (text STRING)")
+    for cursor in [start(connection, f"insert into quoted select 'it\\'s {FROM_DBT}'") for _ in range(2)]:
+        end_of(cursor, 0)
+    assert run(connection, "SELECT count(*) FROM quoted") == [(2,)]
 
 
 def test_a_copy_of_a_numbered_call_gets_the_first_reply(pool):

@@ -2,7 +2,7 @@
 
 import json
 import signal
-from datetime import UTC, date, datetime
+from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 
 import pytest
@@ -40,6 +40,21 @@ def test_values_come_back_exactly_through_every_interface(cluster: Cluster) -> N
     assert json.loads(cluster.command("sql", "SELECT '' AS a, NULL::DATE AS b", "--json"))["rows"] == [["", None]]
     with pytest.raises(JobFailed, match="Oslo|Lima"):
         cluster.client.query("SELECT city::INTEGER FROM sales", tables={"sales": cluster.sales})
+
+
+def test_a_statement_without_rows_gives_none(cluster: Cluster) -> None:
+    rows = cluster.client.query("CREATE TABLE lake.rowless AS SELECT 1 AS n")
+    assert (rows.columns, list(rows)) == ([], [])
+    assert cluster.client.query_arrow("INSERT INTO lake.rowless VALUES (2)").shape == (0, 0)
+    assert cluster.command("sql", "-- Both rows.\nFROM lake.rowless") == "n\n1\n2\n"
+
+
+def test_arrow_gets_intervals_as_durations(cluster: Cluster) -> None:
+    sql = """SELECT d, [d, NULL] AS l, {'d': d} AS s, MAP {'k': d} AS m, 'twelve bytes'::BLOB AS b
+        FROM (SELECT TIMESTAMP '2026-03-03 11:30:00.5' - TIMESTAMP '2026-03-01 10:00:00' AS d)"""
+    d = timedelta(days=2, minutes=90, milliseconds=500)
+    row = {"d": d, "l": [d, None], "s": {"d": d}, "m": [("k", d)], "b": b"twelve bytes"}
+    assert cluster.client.query_arrow(sql).to_pylist() == [row]
 
 
 def test_pages_go_on_under_the_next_leader(cluster: Cluster) -> None:

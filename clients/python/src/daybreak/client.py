@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Any, Literal, Self
 from urllib.parse import quote, urlencode
 
+from .arrow import with_durations
 from .connection import LeaderConnection, read_cluster_file
 from .model import Job, Pool, State, Statement, Table, Unreachable
 from .pager import Pager
@@ -95,15 +96,19 @@ class Client:
     def query(self, sql: str, **options: Any) -> Rows:
         """Run a query or a script, with the options of `submit`, and return its last statement's rows.
 
-        Raise `JobFailed` if it fails.
+        Raise `JobFailed` if it fails. A statement such as INSERT gives no rows and no columns.
         """
-        return self.rows(self._run(sql, ROWS, options))
+        job = self._run(sql, ROWS, options)
+        return self.rows(job.id) if self._has_rows(job) else Rows(lambda _: {"columns": [], "rows": [], "next": None})
 
     def query_arrow(self, sql: str, **options: Any) -> Any:
         """The same as a `pyarrow.Table`, which needs that package."""
         pa, pq = import_module("pyarrow"), import_module("pyarrow.parquet")
-        pieces = Pager(self._pages(self._run(sql, PARQUET_ROWS, options), "file"), lambda piece: [piece["data"]])
-        return pq.ParquetFile(pa.BufferReader(b"".join(map(base64.b64decode, pieces)))).read()
+        job = self._run(sql, PARQUET_ROWS, options)
+        if not self._has_rows(job):
+            return pa.table({})
+        pieces = Pager(self._pages(job.id, "file"), lambda piece: [piece["data"]])
+        return with_durations(pq.ParquetFile(pa.BufferReader(b"".join(map(base64.b64decode, pieces)))).read())
 
     def rows(self, job_id: str) -> Rows:
         """Return the rows of a job that has succeeded with the output "rows:"."""
@@ -115,14 +120,19 @@ class Client:
             Statement.from_json(each) for each in self._leader.send("GET", f"{_route(job_id)}/detail")["statements"]
         ]
 
-    def _run(self, sql: str, output: str, options: Mapping[str, Any]) -> str:
+    def _run(self, sql: str, output: str, options: Mapping[str, Any]) -> Job:
         key = str(uuid.uuid4()) if options.get("key") is None else options["key"]
         try:
             job = self.submit(sql, output=output, **{**options, "key": key})
-            return self.wait(job.id).check().id
+            return self.wait(job.id).check()
         except KeyboardInterrupt:
             self._cancel_key(key, options.get("team"))
             raise
+
+    def _has_rows(self, job: Job) -> bool:
+        """A script keeps the output that it was given, and a query gets its result's place."""
+        is_script = job.output in (ROWS, PARQUET_ROWS)
+        return not is_script or self._leader.send("GET", f"{_route(job.id)}/outcome")["rows"] is not None
 
     def _cancel_key(self, key: str, team: str | None) -> None:
         """Cancel the key's job. If it has none, its submission is refused as CANCELLED from now on."""

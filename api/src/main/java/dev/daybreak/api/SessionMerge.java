@@ -1,12 +1,20 @@
 package dev.daybreak.api;
 
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries what some statements have changed over to a session that others have changed meanwhile.
+ * Carries what some statements have set over to a session that others have changed meanwhile.
  *
- * @param before the session that the statements were sent with; null for a new one
  * @param after the session of their outcome
+ * @param touched from the same outcome
+ * @param kept what the outcomes of later requests have touched, which stays as in {@code current}
  */
 public record SessionMerge(
-    @Nullable String before, String after, String current, @Nullable String team) {}
+    String after, List<String> touched, String current, List<String> kept, @Nullable String team) {
+  public SessionMerge {
+    kept = requireNonNullElse(kept, List.of());
+  }
+}

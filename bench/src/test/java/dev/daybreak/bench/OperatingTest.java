@@ -3,6 +3,8 @@ package dev.daybreak.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.NodeStatus.Role;
+import dev.daybreak.api.Rows;
+import dev.daybreak.api.Submission;
 import dev.daybreak.bench.cluster.RealCluster;
 import dev.daybreak.bench.cluster.RealCluster.Result;
 import dev.daybreak.cli.io.ClusterFile;
@@ -12,6 +14,7 @@ import java.io.BufferedReader;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +72,17 @@ class OperatingTest {
   private static void copy(Path from, Path to) throws Exception {
     assertThat(new ProcessBuilder("cp", "-a", from.toString(), to.toString()).start().waitFor())
         .isZero();
+  }
+
+  @Test
+  void aMovedFolderStillServesItsResults() throws Exception {
+    up();
+    String job = cluster.client().submit(Submission.of("SELECT 7", Map.of(), Rows.OUTPUT)).id();
+    var _ = cluster.client().watch(List.of(job), Duration.ofMinutes(1));
+    cluster.close();
+    RealCluster moved = in(Files.move(dir, root.resolve("moved")));
+    moved.up();
+    assertThat(moved.client().rows(job, 0).rows()).containsExactly(List.of("7"));
   }
 
   @Test

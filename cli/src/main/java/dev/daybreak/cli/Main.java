@@ -23,6 +23,7 @@ import dev.daybreak.cli.command.WorkerCommand;
 import dev.daybreak.cli.io.Terminal;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -84,7 +85,15 @@ public final class Main {
     CommandLine root = new CommandLine(new Main());
     (named.isEmpty() ? COMMANDS : named).forEach(root::addSubcommand);
     root.getCommandSpec().usageMessage().footer(named.isEmpty() ? FOOTER : "");
-    return execute(root, args);
+    // No option has a space or a line break before its value, so such an argument is SQL that
+    // begins with a comment.
+    return execute(
+        root,
+        Stream.of(args)
+            .map(
+                arg ->
+                    args[0].equals("sql") && arg.matches("(?s)--[^\\s=]*+\\s.*") ? " " + arg : arg)
+            .toArray(String[]::new));
   }
 
   /** Runs a command with Daybreak's conventions for arguments, errors and exit codes. */

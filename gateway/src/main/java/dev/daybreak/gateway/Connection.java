@@ -1,8 +1,6 @@
 package dev.daybreak.gateway;
 
-import dev.daybreak.api.Outcome;
 import dev.daybreak.api.Rows;
-import dev.daybreak.api.SessionMerge;
 import dev.daybreak.api.Submission;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
@@ -11,7 +9,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -24,13 +21,13 @@ final class Connection {
 
   final UUID id = UUID.randomUUID();
   final Login login;
+  final SharedSession session;
   final Replies replies = new Replies(this::hold);
   private final @Nullable String team;
   private final Quota bytes;
   private final Map<UUID, Connection> byOperation;
   private final LongSupplier clockNanos;
   private final Map<UUID, Operation> operations = new LinkedHashMap<>();
-  private @Nullable String session;
   private @Nullable Operation last;
   private boolean closed;
   private volatile long usedNanos;
@@ -47,6 +44,7 @@ final class Connection {
     this.bytes = bytes;
     this.byOperation = byOperation;
     this.clockNanos = clockNanos;
+    session = new SharedSession(team, this::hold);
     touch();
   }
 
@@ -67,54 +65,21 @@ final class Connection {
     }
   }
 
-  /**
-   * The request that runs statements in the session as it is now, once however often it is sent.
-   */
-  synchronized Outcome.Request requestFor(String sql) {
-    var submission =
-        new Submission(
-            sql,
-            Map.of(),
-            Map.of(),
-            Rows.SPARK_OUTPUT,
-            false,
-            team,
-            Dbt.nodeOf(sql).orElse("sql"),
-            UUID.randomUUID().toString(),
-            null,
-            List.of(),
-            null,
-            "spark");
-    return new Outcome.Request(submission, session);
-  }
-
-  /**
-   * Takes over what a request has changed in the session. Other statements may have changed it
-   * since the request was made, and their changes stay.
-   */
-  void adopt(Outcome.Request request, String after, Function<SessionMerge, String> merge) {
-    String expected = request.session();
-    String next = after;
-    while (replaceSession(expected, next) instanceof String current) {
-      expected = current;
-      next = merge.apply(new SessionMerge(request.session(), after, current, team));
-    }
-  }
-
-  /** Null if it is done. Otherwise the session that was found in place of the expected one. */
-  private synchronized @Nullable String replaceSession(@Nullable String expected, String next) {
-    if (!closed && !Objects.equals(session, expected)) {
-      return session;
-    }
-    goOnIn(next);
-    return null;
-  }
-
-  synchronized void goOnIn(String next) {
-    if (!closed) {
-      hold(next.length() - (session == null ? 0L : session.length()));
-      session = next;
-    }
+  /** Runs the statements once, however often it is sent. */
+  Submission submissionOf(String sql) {
+    return new Submission(
+        sql,
+        Map.of(),
+        Map.of(),
+        Rows.SPARK_OUTPUT,
+        false,
+        team,
+        Dbt.nodeOf(sql).orElse("sql"),
+        UUID.randomUUID().toString(),
+        null,
+        List.of(),
+        null,
+        "spark");
   }
 
   /** Starts a statement, unless it is dbt's retry of the last one. */
@@ -192,7 +157,7 @@ final class Connection {
 
   synchronized void close() {
     List.copyOf(operations.keySet()).forEach(this::close);
-    goOnIn("");
+    session.close();
     replies.close();
     closed = true;
   }

@@ -3,8 +3,10 @@ package dev.daybreak.gateway;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
@@ -20,9 +22,11 @@ final class Connections {
   static final int MAX_OF_TEAM = 1000;
   static final int MAX_OF_ALL = 4000;
   static final Duration IDLE_FOR = Duration.ofHours(8);
+  private static final int CLOSED_REMEMBERED = 20_000;
 
   private final Map<UUID, Connection> open = new ConcurrentHashMap<>();
   private final Map<UUID, Connection> byOperation = new ConcurrentHashMap<>();
+  private final SequencedSet<UUID> closedByClients = new LinkedHashSet<>();
   private final Quota count =
       new Quota(
           MAX_OF_TEAM,
@@ -75,6 +79,17 @@ final class Connections {
         .map(connection -> connection.login)
         .filter(login -> login.has(token))
         .findAny();
+  }
+
+  /** Closes a handle, unless a client has done so: JDBC repeats a call whose reply was lost. */
+  synchronized void closeOnce(UUID handle, Runnable close) {
+    if (!closedByClients.contains(handle)) {
+      close.run();
+      closedByClients.add(handle);
+      if (closedByClients.size() > CLOSED_REMEMBERED) {
+        closedByClients.removeFirst();
+      }
+    }
   }
 
   /** Cancels what it still runs. */

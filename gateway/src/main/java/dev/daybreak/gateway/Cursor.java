@@ -27,6 +27,7 @@ final class Cursor {
   private byte[] bytes = new byte[0];
   private int at;
   private @Nullable Long nextFrom;
+  private long columnBytes;
   private long held;
   private long given;
 
@@ -37,6 +38,11 @@ final class Cursor {
     this.connection = connection;
     firstRows = result.first().rows();
     nextFrom = result.first().next();
+    columnBytes =
+        columns.stream()
+            .mapToLong(
+                column -> 2L * BYTES_OF_VALUE + column.name().length() + column.type().length())
+            .sum();
     hold(
         firstRows.stream()
             .flatMap(List::stream)
@@ -61,7 +67,7 @@ final class Cursor {
       fromFirstRows(Math.min(most, firstRows.size()), reply);
     }
     if (!hasMore()) {
-      close();
+      dropRows();
     }
     return reply;
   }
@@ -116,12 +122,18 @@ final class Cursor {
     return !firstRows.isEmpty() || at < bytes.length || nextFrom != null;
   }
 
-  private void hold(long total) {
+  private void hold(long ofRows) {
+    long total = columnBytes + ofRows;
     connection.hold(total - held);
     held = total;
   }
 
   synchronized void close() {
+    columnBytes = 0;
+    dropRows();
+  }
+
+  private void dropRows() {
     hold(0);
     firstRows = List.of();
     bytes = new byte[0];

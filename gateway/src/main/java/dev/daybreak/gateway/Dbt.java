@@ -16,8 +16,20 @@ final class Dbt {
   /** What may stand between two words: spaces and comments. */
   private static final String GAP = "(?:\\s++|--[^\\n]*+|/\\*.*?\\*/)*+";
 
-  private static final Pattern NODE =
-      Pattern.compile("/\\*[^*]{0,2000}?\"node_id\": *\"([^\"*]{1,400})\"");
+  /** A block comment, or text in which none can begin. */
+  private static final Pattern COMMENT_OR_QUOTED =
+      Pattern.compile(
+          String.join(
+              "|",
+              "(?is)(/\\*.*?(?:\\*/|\\z))",
+              "--[^\\n]*+",
+              "`[^`]*+`?",
+              "\\br'[^']*+'?",
+              "\\br\"[^\"]*+\"?",
+              "'(?:[^'\\\\]++|\\\\.)*+'?",
+              "\"(?:[^\"\\\\]++|\\\\.)*+\"?"));
+
+  private static final Pattern NODE = Pattern.compile("\"node_id\": *\"([^\"*]{1,400})\"");
   private static final Pattern STAGING_VIEW =
       Pattern.compile(
           String.join(
@@ -47,8 +59,13 @@ final class Dbt {
 
   /** The model, test or seed that a statement is for. */
   static Optional<String> nodeOf(String sql) {
-    Matcher node = NODE.matcher(sql);
-    return node.find() ? Optional.ofNullable(node.group(1)) : Optional.empty();
+    return COMMENT_OR_QUOTED
+        .matcher(sql)
+        .results()
+        .filter(found -> found.start(1) >= 0)
+        .flatMap(comment -> NODE.matcher(comment.group()).results())
+        .findFirst()
+        .map(node -> node.group(1));
   }
 
   /**

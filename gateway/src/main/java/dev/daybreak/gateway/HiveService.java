@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.api.Api;
+import dev.daybreak.api.client.UnreachableException;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -192,10 +194,12 @@ final class HiveService implements TCLIService.Iface {
         reply -> {
           var options =
               new SessionOptions(requireNonNullElse(request.getConfiguration(), Map.of()), version);
-          String setUp = options.statements();
+          Map<String, String> settings = options.settings();
           Connection connection = connections.open(login, options.team());
           try {
-            var _ = new StatementRun(connection).execute(setUp);
+            var _ =
+                new StatementRun(connection)
+                    .perform(run -> run.execute(settings, options.statements()));
           } catch (RuntimeException e) {
             connections.close(connection);
             throw e;
@@ -211,11 +215,14 @@ final class HiveService implements TCLIService.Iface {
   public TCloseSessionResp CloseSession(TCloseSessionReq request) {
     return answer(
         TCloseSessionResp::new,
-        _ -> {
-          Connection connection = connections.get(request.getSessionHandle(), login);
-          opened.remove(connection);
-          connections.close(connection);
-        });
+        _ ->
+            connections.closeOnce(
+                Handles.idOf(request.getSessionHandle()),
+                () -> {
+                  Connection connection = connections.get(request.getSessionHandle(), login);
+                  opened.remove(connection);
+                  connections.close(connection);
+                }));
   }
 
   @Override
@@ -319,9 +326,10 @@ final class HiveService implements TCLIService.Iface {
   @Override
   public TCloseOperationResp CloseOperation(TCloseOperationReq request) {
     TOperationHandle handle = request.getOperationHandle();
+    UUID id = Handles.idOf(handle);
     return answer(
         TCloseOperationResp::new,
-        _ -> connections.holding(handle, login).close(Handles.idOf(handle)));
+        _ -> connections.closeOnce(id, () -> connections.holding(handle, login).close(id)));
   }
 
   @Override
@@ -344,17 +352,31 @@ final class HiveService implements TCLIService.Iface {
             return;
           }
           Cursor rows = rowsOf(request.getOperationHandle());
-          // Rows that were read ahead are not for a token that has been revoked since.
-          var _ = login.client().identity();
           long offset = rows.position();
           TFetchOrientation way = request.getOrientation();
           if (way != TFetchOrientation.FETCH_NEXT
               && !(way == TFetchOrientation.FETCH_FIRST && offset == 0)) {
             throw new JobException(ErrorCode.NOT_SUPPORTED, "A result can only be read forwards.");
           }
-          reply.setResults(RowSets.of(rows.next(request.getMaxRows()), offset));
+          reply.setResults(RowSets.of(nextRows(request), offset));
           reply.setHasMoreRows(rows.hasMore());
         });
+  }
+
+  /** Waits for a leader as a statement does, while the operation is open. */
+  private List<WireColumn> nextRows(TFetchResultsReq request) {
+    while (true) {
+      try {
+        // Rows that were read ahead are not for a token that has been revoked since.
+        var _ = login.client().identity();
+        return rowsOf(request.getOperationHandle()).next(request.getMaxRows());
+      } catch (UnreachableException | Failure.Raised e) {
+        if (!Failure.of(e).is(ErrorCode.NO_LEADER)) {
+          throw e;
+        }
+        var _ = operation(request.getOperationHandle());
+      }
+    }
   }
 
   @Override

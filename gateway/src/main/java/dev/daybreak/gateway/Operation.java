@@ -39,7 +39,7 @@ final class Operation {
   void start(Function<StatementRun, Result> work) {
     var _ =
         ended.completeAsync(
-            () -> new Cursor(work.apply(run), connection), Thread::startVirtualThread);
+            () -> new Cursor(run.perform(work), connection), Thread::startVirtualThread);
   }
 
   void cancelAfter(Duration limit) {

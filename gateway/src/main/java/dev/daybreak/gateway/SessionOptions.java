@@ -3,7 +3,6 @@ package dev.daybreak.gateway;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.util.Map;
-import java.util.StringJoiner;
 import java.util.TreeMap;
 import org.apache.hive.service.rpc.thrift.TProtocolVersion;
 import org.jspecify.annotations.Nullable;
@@ -23,43 +22,39 @@ record SessionOptions(Map<String, String> given, TProtocolVersion version) {
 
   /** The team that an operator's token acts for, if it names one. */
   @Nullable String team() {
-    return settings().get(TEAM);
+    return named().get(TEAM);
   }
 
-  /** A script that sets the session up. */
+  /** A script that enters the session's first schema. */
   String statements() {
+    return given.get(SCHEMA) instanceof String schema
+            && !schema.isEmpty()
+            && !schema.equals("default")
+        ? "USE " + Metadata.quoted(schema)
+        : "";
+  }
+
+  Map<String, String> settings() {
     if (version.getValue() < OLDEST.getValue()) {
       throw new JobException(
           ErrorCode.NOT_SUPPORTED, "This client's protocol is older than Hive 0.13's.");
     }
-    var script = new StringJoiner("\n;");
+    Map<String, String> settings = named();
     if (version == OLDEST) {
       // PyHive takes the first column of SHOW TABLES for the name.
-      script.add("SET daybreak.show.namesFirst=true");
+      settings.putIfAbsent("daybreak.show.namesFirst", "true");
     }
-    settings().forEach((name, value) -> script.add("SET %s=%s".formatted(name, value)));
-    if (given.get(SCHEMA) instanceof String schema
-        && !schema.isEmpty()
-        && !schema.equals("default")) {
-      script.add("USE " + Metadata.quoted(schema));
-    }
-    return script.toString();
+    return settings;
   }
 
-  private Map<String, String> settings() {
+  private Map<String, String> named() {
     Map<String, String> settings = new TreeMap<>();
     given.forEach(
         (key, value) -> {
           String name = key.replaceFirst("^set:(hiveconf:|hivevar:)?", "");
-          if (key.startsWith("use:") || name.startsWith("hive.server2.")) {
-            return;
+          if (!key.startsWith("use:") && !name.startsWith("hive.server2.")) {
+            settings.put(name, value);
           }
-          if (!name.matches("[-\\w.]+") || value.contains(";")) {
-            throw new JobException(
-                ErrorCode.INVALID_ARGUMENT,
-                "Give the setting %s with SET, once the connection is open.".formatted(name));
-          }
-          settings.put(name, value);
         });
     return settings;
   }

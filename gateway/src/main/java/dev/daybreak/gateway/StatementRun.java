@@ -14,6 +14,8 @@ import dev.daybreak.api.client.UnreachableException;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.time.Duration;
+import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,22 +27,37 @@ final class StatementRun {
 
   private final Connection connection;
   private final Client client;
-  private volatile boolean cancelled;
+  private final SharedSession.Call call;
   private volatile @Nullable String job;
   private volatile @Nullable Cancellation cancellation;
 
   StatementRun(Connection connection) {
     this.connection = connection;
     this.client = connection.login.client();
+    call = connection.session.begin();
+  }
+
+  /** Does all of its work. This is called once. */
+  Result perform(Function<StatementRun, Result> work) {
+    try {
+      return work.apply(this);
+    } finally {
+      call.end();
+    }
   }
 
   /** Returns once the statements have succeeded, and throws otherwise. */
   Result execute(String sql) {
-    Outcome.Request request = connection.requestFor(sql);
+    return execute(Map.of(), sql);
+  }
+
+  Result execute(Map<String, String> settings, String sql) {
+    SharedSession.Version found = call.session();
+    var request = new Outcome.Request(connection.submissionOf(sql), found.sealed(), settings);
     var byKey =
         new Cancellation(requireNonNull(request.submission().key()), request.submission().team());
     cancellation = byKey;
-    if (cancelled) {
+    if (call.isCancelled()) {
       throw neverRan();
     }
     Outcome outcome = submit(request, byKey);
@@ -51,7 +68,7 @@ final class StatementRun {
     }
     // The statements before one that has failed are not undone, and neither are their settings.
     if (outcome.session() instanceof String next) {
-      connection.adopt(request, next, this::merge);
+      call.adopt(found, next, outcome.touched(), this::merge);
     }
     if (outcome.job() instanceof JobStatus status && status.state() != JobState.SUCCEEDED) {
       throw new Failure.Raised(
@@ -65,9 +82,9 @@ final class StatementRun {
   }
 
   private Outcome submit(Outcome.Request request, Cancellation byKey) {
-    for (boolean inDoubt = false; !cancelled; inDoubt = true) {
+    for (boolean inDoubt = false; !call.isCancelled(); inDoubt = true) {
       try {
-        return client.execute(request, Duration.ZERO, () -> cancelled);
+        return client.execute(request, Duration.ZERO, call::isCancelled);
       } catch (UnreachableException _) {
         // Statements wait for a leader.
       } catch (RefusedException e) {
@@ -87,7 +104,7 @@ final class StatementRun {
       try {
         return client.merge(sessions);
       } catch (UnreachableException e) {
-        if (cancelled) {
+        if (call.isCancelled()) {
           throw unknown(e);
         }
       } catch (RefusedException e) {
@@ -98,12 +115,12 @@ final class StatementRun {
 
   private Outcome follow(String id, Outcome last) {
     try {
-      if (cancelled) {
+      if (call.isCancelled()) {
         var _ = client.cancel(id);
       }
       return client.outcome(id, POLL);
     } catch (UnreachableException e) {
-      if (cancelled) {
+      if (call.isCancelled()) {
         throw unknown(e);
       }
       return last;
@@ -122,7 +139,7 @@ final class StatementRun {
 
   /** It ends as cancelled, unless it is already committing. */
   void cancel() {
-    cancelled = true;
+    call.cancel();
     if (cancellation instanceof Cancellation byKey) {
       Thread.startVirtualThread(
           () -> {

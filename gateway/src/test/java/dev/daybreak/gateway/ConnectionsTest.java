@@ -74,7 +74,8 @@ class ConnectionsTest {
   void expiryGivesBackTheTeamsPlacesAndMemory() {
     for (int night = 0; night < 2; night++) {
       Connection large = connections.open(login, null);
-      large.goOnIn("s".repeat(BYTES_OF_TEAM));
+      SharedSession.Call call = large.session.begin();
+      call.adopt(call.session(), "s".repeat(BYTES_OF_TEAM), List.of(), _ -> "");
       assertThatThrownBy(() -> large.hold(1)).hasMessageContaining("too much");
       for (int i = 1; i < Connections.MAX_OF_TEAM; i++) {
         var _ = connections.open(login, null);

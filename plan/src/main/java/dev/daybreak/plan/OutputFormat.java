@@ -11,7 +11,9 @@ public enum OutputFormat {
   /**
    * The values of one text column, a line each. The column's name comes first, unless it is empty.
    */
-  LINES;
+  LINES,
+  /** CSV that goes back to a client. No scan reads it, so its rows may be of any length. */
+  ROWS;
 
   /** The format that an output's extension names. */
   public static OutputFormat of(String url) {

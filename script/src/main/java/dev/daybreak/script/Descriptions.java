@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Answers DESCRIBE, with the columns that each dialect's own engine gives. */
 final class Descriptions {
@@ -94,14 +95,33 @@ final class Descriptions {
             .orElseThrow(() -> CatalogNames.missing("table or view", wanted));
     var details =
         new ArrayList<>(List.of(Map.entry("Name", view.name()), Map.entry("Type", "VIEW")));
+    if (!mayRead(view, binding)) {
+      return new Subject(columnsOf(view, binding), List.of(), Map.of(), details);
+    }
+    details.add(Map.entry("View Text", readable(view, binding).sql().sql()));
+    return new Subject(view.sql().columns(), List.of(), view.sql().properties(), details);
+  }
+
+  /** A column with no alias is named by its expression, which is part of the view's text. */
+  static List<TableInfo.Column> columnsOf(CatalogLookup.Stored view, Binding binding) {
+    List<TableInfo.Column> columns = view.sql().columns();
+    return mayRead(view, binding)
+        ? columns
+        : IntStream.range(0, columns.size())
+            .mapToObj(i -> new TableInfo.Column("_c" + i, columns.get(i).type(), false, null))
+            .toList();
+  }
+
+  private static boolean mayRead(CatalogLookup.Stored view, Binding binding) {
     try {
-      details.add(Map.entry("View Text", readable(view, binding).sql().sql()));
+      binding.resources().checkRead(IcebergUrl.place(IcebergUrl.of(view.folder())) + "/metadata");
+      return true;
     } catch (JobException e) {
       if (e.code() != ErrorCode.ACCESS_DENIED) {
         throw e;
       }
+      return false;
     }
-    return new Subject(view.sql().columns(), List.of(), view.sql().properties(), details);
   }
 
   /** A view's text can hold data, as in VALUES, so the right to write it does not show it. */
@@ -188,6 +208,10 @@ final class Descriptions {
     if (schema.folder() instanceof String folder) {
       CatalogNames.checkEither(binding.resources(), IcebergUrl.place(IcebergUrl.of(folder)));
       rows.add("Location", folder);
+    } else if (!binding.resources().needsNoGrants()
+        && lookup.contents(schema.name(), true).isEmpty()) {
+      // No grant covers the schema itself, so only a right to something in it shows more.
+      return rows;
     }
     Map<String, String> properties = new TreeMap<>(schema.properties());
     properties.remove("location");

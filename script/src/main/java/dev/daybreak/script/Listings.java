@@ -179,7 +179,8 @@ final class Listings {
               .formatted(table.folder(), tree(table.columns())));
     }
     for (CatalogLookup.Stored view : held.views()) {
-      information.putIfAbsent(last(view.name()), "Type: VIEW\n" + tree(view.sql().columns()));
+      information.putIfAbsent(
+          last(view.name()), "Type: VIEW\n" + tree(Descriptions.columnsOf(view, binding)));
     }
     var rows =
         new TextRows(

@@ -1,40 +1,64 @@
 package dev.daybreak.script;
 
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.script.SessionState.Definition;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
-/** What some statements have done to their session. */
-public record SessionChanges(SessionState before, SessionState after) {
+/**
+ * What a call has done to its session. A part is the schema, or one setting, variable, view or
+ * function, as in {@code variable top}.
+ *
+ * @param touched the parts that the call has set
+ * @param kept the parts that later calls have set, whose values stay
+ */
+public record SessionChanges(SessionState after, Set<String> touched, Set<String> kept) {
+  static final String SCHEMA = "schema";
+  static final String SETTING = "setting ";
+  static final String ALL_SETTINGS = "settings";
+  static final String VARIABLE = "variable ";
+
+  static String partOf(SessionState.Kind kind, String name) {
+    return NameCase.fold(kind + " " + name);
+  }
+
   /** Makes the same changes to a session that has moved on, and leaves the rest of it alone. */
   public SessionState applyTo(SessionState current) {
-    SessionState merged =
-        before.namespace().equals(after.namespace()) ? current : current.using(after.namespace());
-    for (String name : changed(before.settings(), after.settings())) {
+    SessionState merged = takes(SCHEMA) ? current.using(after.namespace()) : current;
+    for (String name : taken(SETTING, current.settings(), after.settings())) {
       merged = merged.withSetting(name, after.settings().get(name));
     }
-    for (String name : changed(before.variables(), after.variables())) {
+    for (String name : taken(VARIABLE, current.variables(), after.variables())) {
       merged = merged.withVariable(name, after.variables().get(name));
     }
-    for (Definition old : before.definitions()) {
-      if (after.find(old.kind(), old.name()).isEmpty()) {
+    for (Definition old : current.definitions()) {
+      if (takes(partOf(old.kind(), old.name()))) {
         merged = merged.without(old.kind(), old.name());
       }
     }
     for (Definition definition : after.definitions()) {
-      if (!before.definitions().contains(definition)) {
+      if (takes(partOf(definition.kind(), definition.name()))) {
         merged = merged.with(definition);
       }
     }
     return merged;
   }
 
-  private static <V> List<String> changed(Map<String, V> from, Map<String, V> to) {
+  private boolean takes(String part) {
+    return covers(touched, part) && !covers(kept, part);
+  }
+
+  private static boolean covers(Set<String> parts, String part) {
+    return parts.contains(part) || (part.startsWith(SETTING) && parts.contains(ALL_SETTINGS));
+  }
+
+  private <V> List<String> taken(String kind, Map<String, V> from, Map<String, V> to) {
     return Stream.concat(from.keySet().stream(), to.keySet().stream())
         .distinct()
-        .filter(name -> !Objects.equals(from.get(name), to.get(name)))
+        .filter(name -> takes(kind + name) && !Objects.equals(from.get(name), to.get(name)))
         .toList();
   }
 }

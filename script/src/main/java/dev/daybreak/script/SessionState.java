@@ -9,6 +9,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.sql.syntax.StatementText;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,17 +26,28 @@ import org.jspecify.annotations.Nullable;
  * @param settings what SET has given, in which parameters are not yet filled in
  * @param namespace where a bare name is looked for
  * @param variables by folded name
+ * @param touched the {@linkplain SessionChanges parts} that a client's call has set so far, also to
+ *     the values that they had; null outside such a call
  */
 public record SessionState(
     Map<String, String> settings,
     String namespace,
     List<Definition> definitions,
-    Map<String, Literal> variables) {
+    Map<String, Literal> variables,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> touched) {
   public static final SessionState INITIAL =
       new SessionState(Map.of(), "default", List.of(), Map.of());
 
   /** The leader holds a session uncompressed, for each script that it is binding. */
   private static final int MAX_CHARACTERS = 16_000_000;
+
+  public SessionState(
+      Map<String, String> settings,
+      String namespace,
+      List<Definition> definitions,
+      Map<String, Literal> variables) {
+    this(settings, namespace, definitions, variables, null);
+  }
 
   /** Views and functions may have the same names. */
   public enum Kind {
@@ -94,39 +106,73 @@ public record SessionState(
 
   /** Replaces any of the same kind and name. */
   public SessionState with(Definition definition) {
-    List<Definition> others = without(definition.kind, definition.name).definitions;
+    SessionState others = without(definition.kind, definition.name);
     return new SessionState(
             settings,
             namespace,
-            Stream.concat(others.stream(), Stream.of(definition)).toList(),
-            variables)
+            Stream.concat(others.definitions.stream(), Stream.of(definition)).toList(),
+            variables,
+            others.touched)
         .grownFrom(this);
   }
 
   public SessionState without(Kind kind, String name) {
     List<Definition> left = new ArrayList<>(definitions);
     find(kind, name).ifPresent(left::remove);
-    return new SessionState(settings, namespace, List.copyOf(left), variables);
+    return new SessionState(
+        settings,
+        namespace,
+        List.copyOf(left),
+        variables,
+        touching(SessionChanges.partOf(kind, name)));
   }
 
   public SessionState using(String other) {
-    return new SessionState(settings, other, definitions, variables);
+    return new SessionState(
+        settings, other, definitions, variables, touching(SessionChanges.SCHEMA));
   }
 
   /** A null value removes the setting. */
   public SessionState withSetting(String name, @Nullable String value) {
-    return new SessionState(changed(settings, name, value), namespace, definitions, variables)
+    return new SessionState(
+            changed(settings, name, value),
+            namespace,
+            definitions,
+            variables,
+            touching(SessionChanges.SETTING + name))
         .grownFrom(this);
   }
 
+  /** Those that describe a client's connection stay. */
   public SessionState withoutSettings() {
-    return new SessionState(Map.of(), namespace, definitions, variables);
+    Map<String, String> left = new TreeMap<>(settings);
+    left.keySet().removeIf(name -> !name.startsWith("daybreak."));
+    return new SessionState(
+        Collections.unmodifiableMap(left),
+        namespace,
+        definitions,
+        variables,
+        touching(SessionChanges.ALL_SETTINGS));
+  }
+
+  public SessionState withTouched(@Nullable List<String> parts) {
+    return new SessionState(settings, namespace, definitions, variables, parts);
+  }
+
+  private @Nullable List<String> touching(String part) {
+    return touched == null || touched.contains(part)
+        ? touched
+        : Nodes.concat(touched, List.of(part));
   }
 
   /** A null value drops the variable. */
   public SessionState withVariable(String name, @Nullable Literal value) {
     return new SessionState(
-            settings, namespace, definitions, changed(variables, NameCase.fold(name), value))
+            settings,
+            namespace,
+            definitions,
+            changed(variables, NameCase.fold(name), value),
+            touching(SessionChanges.VARIABLE + NameCase.fold(name)))
         .grownFrom(this);
   }
 

@@ -65,7 +65,7 @@ final class SessionStatements {
         drop.variable()
             ? session.withVariable(drop.name(), null)
             : session.without(SessionState.Kind.FUNCTION, drop.name());
-    if (next.equals(session) && !drop.ifExists()) {
+    if (next.withTouched(session.touched()).equals(session) && !drop.ifExists()) {
       throw binding
           .text()
           .unknown(

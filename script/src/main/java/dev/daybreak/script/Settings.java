@@ -10,7 +10,6 @@ import dev.daybreak.sql.syntax.SparkSettings;
 import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.sql.syntax.Substitution;
-import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -23,19 +22,31 @@ final class Settings {
           "(?i)threads|worker_threads|memory_limit|max_memory|temp_directory|max_temp_directory_size"
               + "|preserve_insertion_order|enable_progress_bar|enable_object_cache");
 
+  private static final String TEAM = "daybreak.team";
+
   private Settings() {}
 
   static SessionState after(
       Statement.Setting setting, SessionState session, Environment environment) {
-    Map<String, String> parameters = environment.parameters();
-    String name = Substitution.nameOf(Substitution.plain(setting.name(), parameters));
+    String name = Substitution.plain(setting.name(), environment.parameters());
+    if (name.equals(TEAM) && !setting.value().equals(session.settings().get(TEAM))) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          "A session's team cannot change. Give %s as the connection opens.".formatted(TEAM));
+    }
+    return with(name, setting.value(), session, environment);
+  }
+
+  static SessionState with(
+      String written, String value, SessionState session, Environment environment) {
+    String name = Substitution.nameOf(written);
     if (environment.language() == Language.DUCKDB && !ONLY_TUNE_DUCKDB.matcher(name).matches()) {
       throw new JobException(
           ErrorCode.NOT_SUPPORTED,
           "The setting %s may change an answer, and is not supported.".formatted(name)
               + (name.startsWith("spark.") ? " " + SparkHint.TEXT : ""));
     }
-    SessionState next = session.withSetting(name, setting.value());
+    SessionState next = session.withSetting(name, value);
     var _ = spark(next, environment);
     return next;
   }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Ids;
-import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.Select;
@@ -13,7 +12,7 @@ import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.Environment;
-import dev.daybreak.sql.scalar.Dialect;
+import dev.daybreak.sql.scalar.spark.ClientJson;
 import dev.daybreak.sql.scalar.spark.SparkDialect;
 import dev.daybreak.sql.syntax.SparkSettings;
 import java.util.ArrayList;
@@ -26,7 +25,7 @@ public final class SparkText {
   private SparkText() {}
 
   public static Query of(Query query, SessionState session, Environment environment) {
-    Dialect spark = dialectOf(session, environment);
+    SparkDialect spark = dialectOf(session, environment);
     Select select = query.select();
     var ids = new Ids(select.nextId());
     Map<Symbol, Expr> texts = new LinkedHashMap<>();
@@ -52,7 +51,7 @@ public final class SparkText {
         query.format());
   }
 
-  static Dialect dialectOf(SessionState session, Environment environment) {
+  static SparkDialect dialectOf(SessionState session, Environment environment) {
     SparkSettings settings =
         requireNonNullElse(
             Settings.spark(session, environment), new SparkSettings(true, environment.zone()));
@@ -69,12 +68,10 @@ public final class SparkText {
     return order;
   }
 
-  private static Expr textOf(Symbol column, Dialect spark) {
+  private static Expr textOf(Symbol column, SparkDialect spark) {
     Type type = column.type();
     if (type.nested()) {
-      Expr keepNulls =
-          spark.call("map", List.of(Literal.of("ignoreNullFields"), Literal.of("false")));
-      return spark.call("to_json", List.of(column, keepNulls));
+      return ClientJson.of(column, spark);
     }
     return switch (type.kind()) {
       case BINARY -> spark.call("base64", List.of(column));

@@ -14,6 +14,7 @@ import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.storage.store.StoreException;
 import java.util.List;
+import java.util.Map;
 
 /** The way into this module. */
 public final class StatementBinder {
@@ -28,6 +29,20 @@ public final class StatementBinder {
   public record Checked(List<StatementText> statements, boolean writes) {}
 
   private StatementBinder() {}
+
+  /** The session with settings that were given as values. */
+  public static SessionState configure(
+      SessionState start, Map<String, String> settings, Environment environment) {
+    if (settings.size() > MAX_STATEMENTS) {
+      throw new JobException(
+          ErrorCode.LIMIT_EXCEEDED, "Give at most %d settings.".formatted(MAX_STATEMENTS));
+    }
+    SessionState session = start;
+    for (var setting : settings.entrySet()) {
+      session = Settings.with(setting.getKey(), setting.getValue(), session, environment);
+    }
+    return session;
+  }
 
   /**
    * A script's statements. It refuses all that can be told without a table, so that a mistyped last

@@ -105,7 +105,7 @@ class SparkTextTest {
   @Test
   void definitionsCannotGrowWithoutBound() {
     assertThatThrownBy(() -> compile("SET a=x;" + "SET a=${a}${a};".repeat(40) + "SELECT 1", ""))
-        .hasMessageContaining("more than 262144 characters");
+        .hasMessageContaining("more than 1048576 characters");
     assertThatThrownBy(
             () -> compile("DECLARE a = 1;" + "SET VAR a = a + 1;".repeat(500) + "SELECT a", ""))
         .hasMessageContaining("more than 32 deep");

@@ -86,7 +86,9 @@ public final class Client {
     var keyed =
         submission.key() == null
             ? new Outcome.Request(
-                submission.withKey(UUID.randomUUID().toString()), request.session())
+                submission.withKey(UUID.randomUUID().toString()),
+                request.session(),
+                request.settings())
             : request;
     return outcome("POST", Api.STATEMENTS, keyed, wait, withdrawn);
   }
@@ -113,7 +115,8 @@ public final class Client {
     return new Outcome(
         answer.hasNonNull("job") ? Api.JSON.treeToValue(answer.get("job"), JobStatus.class) : null,
         answer.hasNonNull("session") ? answer.get("session").asString() : null,
-        answer.hasNonNull("rows") ? rowsOf(answer.get("rows")) : null);
+        answer.hasNonNull("rows") ? rowsOf(answer.get("rows")) : null,
+        answer.path("touched").valueStream().map(JsonNode::asString).toList());
   }
 
   /** The view of the first coordinator that answers, whether or not it leads. */

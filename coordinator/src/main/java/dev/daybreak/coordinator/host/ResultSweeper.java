@@ -3,6 +3,7 @@ package dev.daybreak.coordinator.host;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.results.Expiry;
 import dev.daybreak.coordinator.results.Results;
+import dev.daybreak.plan.Traces;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.StoreException;
 import java.time.Duration;
@@ -31,6 +32,8 @@ public record ResultSweeper(Supervisor supervisor, Results results) implements R
         // The leader does it.
       } catch (StoreException e) {
         LOG.warn("Expired results stay in the state store for now: {}", e.getMessage());
+      } catch (RuntimeException e) {
+        LOG.warn("Expired results stay in the state store for now", Traces.withoutMessages(e));
       }
     }
   }

@@ -11,6 +11,7 @@ import dev.daybreak.api.Outcome;
 import dev.daybreak.api.Rows;
 import dev.daybreak.api.SessionMerge;
 import dev.daybreak.coordinator.leader.Reports;
+import dev.daybreak.coordinator.leader.ScriptCalls;
 import dev.daybreak.coordinator.leader.ScriptReports;
 import dev.daybreak.coordinator.log.Action;
 import dev.daybreak.coordinator.log.Blob;
@@ -111,11 +112,10 @@ final class ResultRoutes {
     return bounded(
         request,
         () ->
-            new Outcome(
+            sessions.outcome(
+                status.team(),
                 status,
-                left.session() instanceof Blob session
-                    ? sessions.seal(status.team(), session)
-                    : null,
+                ScriptCalls.unpack(left.session()),
                 left.result() instanceof Action.ReturnRows result ? results.first(result) : null));
   }
 

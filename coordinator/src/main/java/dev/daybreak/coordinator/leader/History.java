@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Footprint;
-import dev.daybreak.coordinator.log.InputDigest;
 import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.LoggedJob;
 import java.time.Duration;
@@ -104,12 +103,8 @@ final class History {
     long kept = Footprint.of(job.withoutBulk(0)) - Footprint.of(job.steps());
     long plans = Footprint.of(job.query());
     bare.add(new Kept(job.id(), job.team(), ++ends, BYTES_OF_INDEXES + kept - plans));
-    if (!job.stripped()) {
-      long bytes =
-          Footprint.of(job.submission())
-              + Footprint.of(job.ending())
-              + Footprint.of(job.cursor())
-              + Footprint.of(job.input() instanceof InputDigest input ? input.tables() : null);
+    long bytes = job.bulkBytes();
+    if (bytes > 0) {
       bulk.add(new Kept(job.id(), job.team(), ends, bytes));
     }
   }

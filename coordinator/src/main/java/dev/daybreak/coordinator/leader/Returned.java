@@ -2,6 +2,7 @@ package dev.daybreak.coordinator.leader;
 
 import dev.daybreak.api.Rows;
 import dev.daybreak.api.Submission;
+import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Query;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.script.SparkText;
@@ -20,8 +21,12 @@ public record Returned(Query query, List<Rows.Column> columns) {
     var environment =
         new Environment(
             Instant.EPOCH, ZoneOffset.UTC, job.parameters(), Language.named(job.dialect()));
+    Query printed =
+        job.output().equals(Rows.SPARK_OUTPUT) ? SparkText.of(query, session, environment) : query;
     return new Returned(
-        job.output().equals(Rows.SPARK_OUTPUT) ? SparkText.of(query, session, environment) : query,
+        query.format() == OutputFormat.CSV
+            ? new Query(printed.select(), printed.tables(), OutputFormat.ROWS)
+            : printed,
         ScriptCalls.columnsOf(query.select().fields()));
   }
 }

@@ -113,9 +113,25 @@ public record LoggedJob(
         : JobState.RUNNING;
   }
 
-  /** Whether its SQL, tables, parameters and profile have been dropped. */
+  /** Whether its SQL, tables, parameters, columns and profile have been dropped. */
   public boolean stripped() {
     return ending != null && ending.profile() == null;
+  }
+
+  /** What {@link #withoutBulk} frees. Release 0.4.0 left a stripped job its result's columns. */
+  public long bulkBytes() {
+    long columns =
+        submitted.result() instanceof List<Rows.Column> result && !result.isEmpty()
+            ? Footprint.of(result)
+            : 0;
+    return stripped()
+        ? columns
+        : columns
+            + Footprint.of(submission())
+            + Footprint.of(submitted.script())
+            + Footprint.of(ending)
+            + Footprint.of(cursor)
+            + Footprint.of(input == null ? null : input.tables());
   }
 
   /** What is left of an ended job without them: all that its status and its key need. */
@@ -142,7 +158,7 @@ public record LoggedJob(
             submitted.at(),
             submitted.confined(),
             null,
-            submitted.result(),
+            submitted.result() == null ? null : List.of(),
             submitted.script() instanceof Change.Submitted.Script script
                 ? new Change.Submitted.Script(script.statements(), null)
                 : null,

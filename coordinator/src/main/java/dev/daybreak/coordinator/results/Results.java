@@ -65,7 +65,7 @@ public final class Results {
   /** The same for a statement of a script. */
   public String urlFor(String job, OutputFormat format) {
     return requireNonNull(
-        urlFor(job, format == OutputFormat.CSV ? Rows.OUTPUT : Rows.PARQUET_OUTPUT));
+        urlFor(job, format == OutputFormat.PARQUET ? Rows.PARQUET_OUTPUT : Rows.OUTPUT));
   }
 
   /** The one value that a job has written for a variable; empty if it has expired. */
@@ -108,6 +108,7 @@ public final class Results {
 
   /** The first page. That of a Parquet file has only the columns. */
   public Rows first(Action.ReturnRows result) {
+    requireKept(result);
     return OutputFormat.of(result.url()) == OutputFormat.CSV
         ? rows(result, 0)
         : new Rows(result.columns(), List.of(), null);
@@ -137,11 +138,22 @@ public final class Results {
   }
 
   private ObjectInfo find(Action.ReturnRows result, long from) {
-    ObjectInfo file = state.call(() -> store.head(result.url())).orElseThrow(Results::expired);
+    requireKept(result);
+    // The state may have moved since the job ran.
+    String url = folder + result.url().substring(result.url().lastIndexOf('/') + 1);
+    ObjectInfo file = state.call(() -> store.head(url)).orElseThrow(Results::expired);
     if (from < 0 || from >= file.size()) {
       throw noSuchPage();
     }
     return file;
+  }
+
+  private static void requireKept(Action.ReturnRows result) {
+    if (result.columns().isEmpty()) {
+      throw new JobException(
+          ErrorCode.JOB_NOT_FOUND,
+          "This job's result has expired: the history had no room for it beside the team's newer jobs. Run it again.");
+    }
   }
 
   private byte[] read(ObjectInfo file, long from, int most) {

@@ -26,8 +26,9 @@ import dev.daybreak.storage.store.HeapBudget;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,10 +48,10 @@ record ScriptComparisons(SqlScripts scripts, Comparisons queries) {
             script.submitted().at(),
             leader.ask(reports -> reports.log().settings().tablesOf(script.team())),
             sender.grants());
-    List<LoggedJob> jobs = leader.ask(reports -> jobsOf(script.id(), reports.log()));
+    List<LoggedJob> jobs = jobsOf(script.id(), leader);
     while (jobs != null) {
       Comparison found = compare(script, job, jobs);
-      List<LoggedJob> since = leader.ask(reports -> jobsOf(script.id(), reports.log()));
+      List<LoggedJob> since = jobsOf(script.id(), leader);
       // A statement that began meanwhile may have made the change.
       if (!found.inputChanged() || (since != null && since.size() == jobs.size())) {
         return found;
@@ -60,6 +61,10 @@ record ScriptComparisons(SqlScripts scripts, Comparisons queries) {
     return UNKNOWN;
   }
 
+  private static @Nullable List<LoggedJob> jobsOf(String id, Leadership leader) {
+    return leader.ask(reports -> Optional.ofNullable(jobsOf(id, reports.log()))).orElse(null);
+  }
+
   /** Null if the history has dropped any of what they listed. */
   private static @Nullable List<LoggedJob> jobsOf(String id, JobLog log) {
     if (!(log.find(id) instanceof LoggedJob script) || script.stripped()) {
@@ -67,7 +72,7 @@ record ScriptComparisons(SqlScripts scripts, Comparisons queries) {
     }
     List<LoggedJob> jobs =
         script.cursor() instanceof Cursor cursor
-            ? cursor.jobs().map(log::find).filter(Objects::nonNull).toList()
+            ? cursor.jobs().flatMap(job -> Stream.ofNullable(log.find(job))).toList()
             : List.of(script);
     boolean whole = !(script.cursor() instanceof Cursor all) || all.jobs().count() == jobs.size();
     return whole

@@ -2,7 +2,6 @@ package dev.daybreak.coordinator.submit;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.daybreak.api.Outcome;
 import dev.daybreak.api.Rows;
 import dev.daybreak.api.Submission;
 import dev.daybreak.coordinator.host.Leadership;
@@ -27,6 +26,7 @@ import dev.daybreak.storage.store.HeapBudget;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -43,8 +43,8 @@ record ScriptIntake(SqlScripts scripts, BlockingCalls calls, Sessions sessions) 
    *
    * @param takesAnswer whether it can do without a job
    */
-  record Terms(@Nullable String session, boolean takesAnswer) {
-    static final Terms JOB = new Terms(null, false);
+  record Terms(@Nullable String session, Map<String, String> settings, boolean takesAnswer) {
+    static final Terms JOB = new Terms(null, Map.of(), false);
   }
 
   Prepared prepare(
@@ -66,8 +66,12 @@ record ScriptIntake(SqlScripts scripts, BlockingCalls calls, Sessions sessions) 
             now,
             leader.ask(reports -> reports.log().settings().tablesOf(sender.team())),
             sender.grants());
-    Blob packed = sessions.open(sender.team(), terms.session());
-    SessionState session = ScriptCalls.unpack(packed);
+    SessionState found = ScriptCalls.unpack(sessions.open(sender.team(), terms.session()));
+    SessionState session =
+        terms.takesAnswer()
+            ? scripts.configure(job, found.withTouched(List.of()), terms.settings())
+            : found;
+    Blob packed = terms.takesAnswer() ? ScriptCalls.pack(session) : null;
     StatementBinder.Checked checked = scripts.check(job, session);
     List<StatementText> statements = checked.statements();
     Requests.require(!statements.isEmpty() || terms.takesAnswer(), "The script has no statement.");
@@ -123,15 +127,17 @@ record ScriptIntake(SqlScripts scripts, BlockingCalls calls, Sessions sessions) 
         };
     Returned returned = query == null ? null : Returned.of(query, job.submission(), next.session());
     Rows rows =
-        returned == null || !returned.query().equals(query) || format != OutputFormat.CSV
+        returned == null
+                || !returned.query().select().equals(query == null ? null : query.select())
+                || format == OutputFormat.PARQUET
             ? null
             : rowsOf(
                 work instanceof Bound.Listing listing
                     ? listing
                     : KnownRows.of(returned.query()).orElse(null));
     if (terms.takesAnswer() && (work == null || rows != null)) {
-      String after = changed ? sessions.seal(job.team(), ScriptCalls.pack(next.session())) : null;
-      return Optional.of(new Prepared.Answered(new Outcome(null, after, rows)));
+      return Optional.of(
+          new Prepared.Answered(sessions.outcome(job.team(), null, next.session(), rows)));
     }
     if (changed && terms.takesAnswer()) {
       // Only a script's record keeps the session that its client will ask for.

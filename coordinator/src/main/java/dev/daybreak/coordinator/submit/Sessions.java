@@ -2,7 +2,11 @@ package dev.daybreak.coordinator.submit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import dev.daybreak.api.JobStatus;
+import dev.daybreak.api.Outcome;
+import dev.daybreak.api.Rows;
 import dev.daybreak.api.SessionMerge;
 import dev.daybreak.coordinator.leader.ScriptCalls;
 import dev.daybreak.coordinator.log.Blob;
@@ -10,8 +14,11 @@ import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.script.SessionChanges;
+import dev.daybreak.script.SessionState;
 import java.security.MessageDigest;
 import java.util.Base64;
+import java.util.HashSet;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +29,17 @@ import org.jspecify.annotations.Nullable;
  * @param derive gives the pool's secret for a purpose
  */
 public record Sessions(UnaryOperator<String> derive) {
-  public String seal(String team, Blob session) {
+  /** Of a call that has ended in this session. */
+  public Outcome outcome(
+      String team, @Nullable JobStatus job, SessionState session, @Nullable Rows rows) {
+    List<String> touched = session.touched();
+    return (touched == null ? session.equals(SessionState.INITIAL) : touched.isEmpty())
+        ? new Outcome(job, null, rows)
+        : new Outcome(job, seal(team, session), rows, requireNonNullElse(touched, List.of()));
+  }
+
+  private String seal(String team, SessionState state) {
+    Blob session = ScriptCalls.pack(state.withTouched(null));
     return proofOf(team, session.digest())
         + "."
         + Base64.getEncoder().encodeToString(requireNonNull(session.bytes()));
@@ -30,14 +47,14 @@ public record Sessions(UnaryOperator<String> derive) {
 
   public String merge(String team, SessionMerge asked) {
     Requests.require(
-        asked.after() != null && asked.current() != null,
-        "The request needs 'after' and 'current'.");
+        asked.after() != null && asked.touched() != null && asked.current() != null,
+        "The request needs 'after', 'touched' and 'current'.");
     var changes =
         new SessionChanges(
-            ScriptCalls.unpack(open(team, asked.before())),
-            ScriptCalls.unpack(open(team, asked.after())));
-    return seal(
-        team, ScriptCalls.pack(changes.applyTo(ScriptCalls.unpack(open(team, asked.current())))));
+            ScriptCalls.unpack(open(team, asked.after())),
+            new HashSet<>(asked.touched()),
+            new HashSet<>(asked.kept()));
+    return seal(team, changes.applyTo(ScriptCalls.unpack(open(team, asked.current()))));
   }
 
   /** Null for a new session. */

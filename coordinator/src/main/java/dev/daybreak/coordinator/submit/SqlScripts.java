@@ -137,6 +137,10 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
     return results.valueOf(job, type);
   }
 
+  SessionState configure(Job job, SessionState session, Map<String, String> settings) {
+    return StatementBinder.configure(session, settings, environmentOf(job));
+  }
+
   TeamResources resourcesOf(Job job, String sql) {
     Submission script = job.submission();
     return new TeamResources(

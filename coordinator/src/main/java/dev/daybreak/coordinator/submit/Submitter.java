@@ -28,7 +28,9 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -91,12 +93,15 @@ public final class Submitter {
     Requests.require(
         Requests.isOfStatements(request.submission()),
         "Statements have no output but '%s' or '%s'.".formatted(Rows.OUTPUT, Rows.PARQUET_OUTPUT));
+    Requests.require(
+        request.settings().values().stream().allMatch(Objects::nonNull),
+        "A setting needs a value.");
     return take(
         leader,
         caller,
         team,
         request.submission(),
-        new ScriptIntake.Terms(request.session(), true));
+        new ScriptIntake.Terms(request.session(), request.settings(), true));
   }
 
   private Taken take(
@@ -104,7 +109,8 @@ public final class Submitter {
     Requests.validate(request);
     String fingerprint =
         Requests.fingerprint(request)
-            + (terms.session() == null ? "" : Stored.digest(terms.session()));
+            + (terms.session() == null ? "" : Stored.digest(terms.session()))
+            + (terms.settings().isEmpty() ? "" : Blob.of(new TreeMap<>(terms.settings())).digest());
     var asked =
         new Asked(
             caller,

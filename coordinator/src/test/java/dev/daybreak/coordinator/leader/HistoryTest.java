@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.JobProfile;
 import dev.daybreak.api.JobState;
+import dev.daybreak.api.Rows;
 import dev.daybreak.api.SlotSeconds;
 import dev.daybreak.api.Submission;
 import dev.daybreak.coordinator.log.Batch;
@@ -84,6 +85,24 @@ class HistoryTest {
 
   private void trim(Instant now) {
     trim(now, History.MAX_BYTES, History.MAX_BYTES);
+  }
+
+  @Test
+  void aResultsColumnsAreBulkAlsoOfAJobThatAnOlderReleaseHasStripped() {
+    var columns = List.of(new Rows.Column("c".repeat(100_000), "INTEGER"));
+    for (Blob profile : new Blob[] {null, Blob.of(JobProfile.EMPTY), Blob.of(JobProfile.EMPTY)}) {
+      String id = "j" + log.position().version();
+      var job = new Submission(sql, Map.of(), Map.of(), id, false, team, null, id, null, after);
+      apply(new Change.Submitted(id, job, "", null, clock, false, null, columns));
+      apply(
+          new Change.Ended(
+              id,
+              new Ending(JobState.CANCELLED, null, null, clock, 0, 0, SlotSeconds.NONE, profile)));
+    }
+    trim(THEN, 150_000, History.MAX_BYTES);
+    assertThat(log.jobs().values())
+        .map(job -> job.submitted().result().size())
+        .containsExactly(0, 0, 1);
   }
 
   @Test

@@ -29,6 +29,13 @@ public record DocumentOptions(Map<String, String> given, Map<String, DateTimeFor
       DatePatterns.compile("yyyy-MM-dd'T'HH:mm:ss.SSSXXX", false);
   private static final DateTimeFormatter LOCAL =
       DatePatterns.compile("yyyy-MM-dd'T'HH:mm:ss.SSS", false);
+  private static final DateTimeFormatter EXACT_INSTANT =
+      DatePatterns.compile("yyyy-MM-dd'T'HH:mm:ss.SSSSSSXXX", false);
+  private static final DateTimeFormatter EXACT_LOCAL =
+      DatePatterns.compile("yyyy-MM-dd'T'HH:mm:ss.SSSSSS", false);
+
+  /** A flag that no SQL can set: a timestamp is printed with any microseconds that it has. */
+  public static final String EXACT_TIMES = "exact times";
 
   /** As one argument of a kernel. */
   public static String pack(Map<String, String> options) {
@@ -101,9 +108,11 @@ public record DocumentOptions(Map<String, String> given, Map<String, DateTimeFor
       return requireNonNullElse(pattern, DateTimeFormatter.ISO_LOCAL_DATE)
           .format(LocalDate.ofEpochDay(value));
     }
+    boolean exact = value % 1000 != 0 && flag(EXACT_TIMES, false);
     return type.zoned()
-        ? requireNonNullElse(pattern, INSTANT).format(SparkTimes.inZone(value, zone))
-        : requireNonNullElse(pattern, LOCAL).format(SparkTimes.local(value));
+        ? requireNonNullElse(pattern, exact ? EXACT_INSTANT : INSTANT)
+            .format(SparkTimes.inZone(value, zone))
+        : requireNonNullElse(pattern, exact ? EXACT_LOCAL : LOCAL).format(SparkTimes.local(value));
   }
 
   private @Nullable DateTimeFormatter patternOf(Type type, boolean parses) {

@@ -43,7 +43,7 @@ final class JsonPrinter implements SparkKernels.Body {
   private void printMembers(Type type, NestedReader reader, Args args, JsonGenerator out) {
     for (int i = 0; reader.hasNext(); i++) {
       if (type.kind() == Type.Kind.MAP) {
-        out.writeName(values.readLeaf(type.key(), reader.enter()).toString());
+        out.writeName(keyOf(type.key(), reader.enter(), args));
         print(type.value(), reader, args, out);
         reader.leave();
       } else if (!(args.flag(1) && reader.skipNull())) {
@@ -54,6 +54,18 @@ final class JsonPrinter implements SparkKernels.Body {
         print(type.child(i), reader, args, out);
       }
     }
+  }
+
+  /** Any other key than text or a whole number is its JSON, without the quotes around a date's. */
+  private String keyOf(Type type, NestedReader reader, Args args) {
+    if (type.kind() == Type.Kind.VARCHAR || type.integral()) {
+      return values.readLeaf(type, reader).toString();
+    }
+    String json = JsonQueries.written(out -> print(type, reader, args, out));
+    // Each level of keys within keys can double the backslashes.
+    nameChars += 2L * json.length();
+    args.requireRoom(nameChars);
+    return json.startsWith("\"") ? json.substring(1, json.length() - 1) : json;
   }
 
   private static void printLeaf(Type type, Object value, Args args, JsonGenerator out) {

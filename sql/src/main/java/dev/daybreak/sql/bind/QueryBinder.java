@@ -58,7 +58,9 @@ public final class QueryBinder {
               new Select(
                   context.spark ? NegativeZeros.guard(root) : root,
                   columns,
-                  Names.distinct(table.names()),
+                  context.spark
+                      ? Names.distinctBesideOwn(table.names())
+                      : Names.distinct(table.names()),
                   order,
                   context.ids.next());
           return context.lateColumns.withScans(select, context);

@@ -2,7 +2,7 @@ package dev.daybreak.sql.syntax;
 
 /** The sizes beyond which a query is refused. They bound the time and the stack of planning. */
 public final class Limits {
-  public static final int CHARACTERS = 256 * 1024;
+  public static final int CHARACTERS = 1 << 20;
 
   /** Of parentheses and CASE expressions, and of types. */
   public static final int NESTING = 64;

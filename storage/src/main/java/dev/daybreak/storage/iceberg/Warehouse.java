@@ -123,9 +123,21 @@ record Warehouse(ObjectStore store, String url) implements Directory {
     }
     List<String> names =
         Stream.concat(Stream.of(DEFAULT), namesIn(url).stream()).distinct().toList();
-    return SideBySide.map(names, name -> Optional.of(name).filter(this::hasSchema)).stream()
+    return SideBySide.map(names, name -> Optional.of(name).filter(this::mayBeSchema)).stream()
         .flatMap(Optional::stream)
         .toList();
+  }
+
+  /** One team's damaged file fails no list of the others. */
+  private boolean mayBeSchema(String name) {
+    try {
+      return hasSchema(name);
+    } catch (JobException e) {
+      if (e.code() != ErrorCode.BAD_DATA) {
+        throw e;
+      }
+      return true;
+    }
   }
 
   /** A folder that another engine has made is a schema too. */

@@ -9,6 +9,7 @@ import dev.daybreak.engine.nested.NestedText;
 import dev.daybreak.engine.text.BlobText;
 import dev.daybreak.engine.text.TextWriter;
 import dev.daybreak.plan.Field;
+import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Type;
 import java.util.Arrays;
 import java.util.List;
@@ -23,10 +24,11 @@ final class CsvEncoder implements OutputEncoder {
   private final List<Field> fields;
 
   private final boolean quotes;
+  private final boolean mayBeScanned;
 
-  /** Without quotes it suits only one column, whose values are whole lines. */
-  CsvEncoder(List<Field> fields, boolean quotes) {
-    this.quotes = quotes;
+  CsvEncoder(List<Field> fields, OutputFormat format) {
+    quotes = format != OutputFormat.LINES;
+    mayBeScanned = format != OutputFormat.ROWS;
     this.fields = fields;
   }
 
@@ -99,7 +101,9 @@ final class CsvEncoder implements OutputEncoder {
           }
           text.append(separatorAfter(i));
         }
-        OutputLimits.checkCsvRecord(text.size() - start - 1);
+        if (mayBeScanned) {
+          OutputLimits.checkCsvRecord(text.size() - start - 1);
+        }
       }
     }
 

@@ -27,8 +27,7 @@ public sealed interface OutputEncoder permits ParquetEncoder, CsvEncoder {
   static OutputEncoder of(OutputFormat format, List<Field> fields, int version) {
     return switch (format) {
       case PARQUET -> new ParquetEncoder(fields, version);
-      case CSV -> new CsvEncoder(fields, true);
-      case LINES -> new CsvEncoder(fields, false);
+      case CSV, LINES, ROWS -> new CsvEncoder(fields, format);
     };
   }
 

@@ -23,7 +23,7 @@ public final class OutputLimits {
     double chunks = (double) rows / ChunkWriter.mostRows(columns);
     switch (format) {
       case PARQUET -> checkEncoded(0, (long) (chunks * columns * MIN_METADATA_BYTES_PER_COLUMN));
-      case CSV, LINES -> checkEncoded((long) ((double) rows * columns), 0);
+      case CSV, LINES, ROWS -> checkEncoded((long) ((double) rows * columns), 0);
     }
   }
 
