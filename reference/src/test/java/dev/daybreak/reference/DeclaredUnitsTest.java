@@ -71,6 +71,8 @@ class DeclaredUnitsTest {
         "SELECT s.d < ms.d FROM s, ms",
         "SELECT 2 * s.d - ms.d FROM s, ms",
         "SELECT s.d / ms.d FROM s, ms",
+        "SELECT s.d / 1000 > ms.d / 1000 FROM s, ms",
+        "SELECT a < d FROM (SELECT d / 1000 a FROM s), ms",
         "SELECT coalesce(s.d, ms.d) FROM s, ms",
         "SELECT count(*) FROM s JOIN ms USING (d)",
         "SELECT d FROM s UNION ALL SELECT d FROM ms",

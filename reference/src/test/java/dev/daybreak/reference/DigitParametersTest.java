@@ -40,6 +40,7 @@ class DigitParametersTest {
       quoteCharacter = '"',
       value = {
         "month = $m | 9",
+        "list_contains([$m, $last], month) | 9 10",
         "month = $padded | 9",
         "month >= $m | 9 10",
         "$m >= month | 8 9",
@@ -86,6 +87,25 @@ class DigitParametersTest {
       })
   void bothAreFollowedThroughTheQuery(String sql, String rows) throws IOException {
     assertThat(run(sql)).isEqualTo(rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "list_max([%s, $last]) | 10",
+        "list_sort(l)[1] FROM (SELECT [$last, %s] l) | 10",
+        "count(*) FROM v WHERE list_position([%s], month) = 1 | 1",
+        "count(*) FROM v, (SELECT [%s] l) WHERE month IN l | 1",
+        "count(*) FROM v WHERE list_has_any([month], [%s]) | 1",
+        "count(*) FROM v WHERE [month] = [%s] | 1",
+        "count(*) FROM v WHERE month = {a: [%s]}.a[1] | 1"
+      })
+  void aListHidesNoParameter(String query, String rows) throws IOException {
+    assertThatThrownBy(() -> run("SELECT " + query.formatted("$m")))
+        .hasMessageContaining("would compare differently as a number");
+    assertThat(run("SELECT " + query.formatted("$last"))).isEqualTo(rows);
   }
 
   @Test

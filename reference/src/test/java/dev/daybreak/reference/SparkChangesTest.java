@@ -52,6 +52,11 @@ class SparkChangesTest {
     return scriptsOf("spark/views.txt");
   }
 
+  @TestFactory
+  Stream<DynamicTest> aQueryFollowsSparksRulesAndNotDuckDbs() throws IOException {
+    return scriptsOf("spark/rules.txt");
+  }
+
   private Stream<DynamicTest> scriptsOf(String file) throws IOException {
     List<String> all = ExpectedRows.lines(file).toList();
     String given =

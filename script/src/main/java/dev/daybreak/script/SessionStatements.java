@@ -4,13 +4,12 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.planner.QueryTarget;
-import dev.daybreak.sql.scalar.spark.SparkTypes;
+import dev.daybreak.sql.scalar.spark.SparkDialect;
 import dev.daybreak.sql.syntax.CatalogStatement;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.Names;
-import dev.daybreak.sql.syntax.Parser;
 import dev.daybreak.sql.syntax.Position;
 import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.Script;
@@ -111,8 +110,10 @@ final class SessionStatements {
       }
       fields.add(new Expression.Text(at, name.last()));
       fields.add(
-          new Expression.Cast(
-              at, name, Parser.type(SparkTypes.name(old.type()), Language.SPARK), false, false));
+          Invocation.function(
+              at,
+              SparkDialect.ASSIGN,
+              List.of(name, new Expression.Name(at, List.of("system", "session", name.last())))));
     }
     if (binding.check(binding.scriptOf(several.row())).columns().size() != several.names().size()) {
       throw binding

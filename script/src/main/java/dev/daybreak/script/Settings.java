@@ -93,8 +93,9 @@ final class Settings {
     return environment.language() == Language.SPARK
         ? Identifiers.fill(
             written.filled(session.settings(), environment.parameters()),
-            environment.parameters(),
-            name -> Variables.textOf(session, name))
+environment.parameters(),
+            name -> Variables.textOf(session, name),
+            session.variables())
         : written;
   }
 }

@@ -35,8 +35,16 @@ final class MixedUnits {
   /** The least ratio between two units of durations. {@code 2 * took} is no conversion. */
   private static final double LEAST_RATIO = 1000;
 
-  /** A unit, and the column that it came from. */
-  private record Origin(CountUnit unit, String column) {}
+  /** A unit, the column that it came from, and the constant that it has been multiplied by. */
+  private record Origin(CountUnit unit, String column, double factor) {
+    /** Whether both are durations whose factors have brought them to one unit, or near it. */
+    boolean isConvertedTo(Origin other) {
+      return !unit.countsPeriods()
+          && !other.unit.countsPeriods()
+          && (isFar(factor) || isFar(other.factor) || isFar(factor / other.factor))
+          && !isFar(factor * other.unit.nanos() / (other.factor * unit.nanos()));
+    }
+  }
 
   private final Map<String, TableSchema> tables;
   private final Map<Symbol, Origin> origins = new HashMap<>();
@@ -86,7 +94,7 @@ final class MixedUnits {
     Map<String, CountUnit> units = Objects.requireNonNull(tables.get(scan.table())).units();
     for (Symbol column : scan.columns()) {
       if (units.get(column.name()) instanceof CountUnit unit) {
-        give(column, new Origin(unit, scan.table() + "." + column.name()));
+        give(column, new Origin(unit, scan.table() + "." + column.name(), 1));
       }
     }
     scan.filters().forEach(this::originOf);
@@ -130,22 +138,36 @@ final class MixedUnits {
     Origin origin = met.getFirst();
     return switch (call.function()) {
       case MULTIPLY, DIVIDE, QUOTIENT, INTEGER_DIVIDE ->
-          met.size() > 1 || call.args().stream().anyMatch(arg -> converts(arg, origin.unit))
-              ? null
-              : origin;
+          met.size() > 1 ? null : scaled(origin, call);
       default -> origin;
     };
   }
 
-  private static boolean converts(Expr factor, CountUnit unit) {
-    return Exprs.symbols(factor).isEmpty()
-        && Constants.fold(Call.of(Function.CAST, Type.DOUBLE, factor)) instanceof Literal.Real real
-        && (unit.countsPeriods()
-            || Math.max(Math.abs(real.value()), 1 / Math.abs(real.value())) >= LEAST_RATIO);
+  /** Null for what no longer counts a unit: a rate, or periods that a constant has converted. */
+  private static @Nullable Origin scaled(Origin origin, Call product) {
+    boolean divides = product.function() != Function.MULTIPLY;
+    for (int i = 0; i < product.args().size(); i++) {
+      Expr arg = product.args().get(i);
+      if (Exprs.symbols(arg).isEmpty()
+          && Constants.fold(Call.of(Function.CAST, Type.DOUBLE, arg))
+              instanceof Literal.Real real) {
+        double size = Math.abs(real.value());
+        return origin.unit.countsPeriods() || size == 0 || (divides && i == 0)
+            ? null
+            : new Origin(
+                origin.unit, origin.column, divides ? origin.factor / size : origin.factor * size);
+      }
+    }
+    return origin;
+  }
+
+  /** With some room for the rounding of a factor such as 0.001. */
+  private static boolean isFar(double ratio) {
+    return Math.max(ratio, 1 / ratio) > LEAST_RATIO - 1e-6;
   }
 
   private static @Nullable Origin meet(@Nullable Origin one, @Nullable Origin other) {
-    if (one != null && other != null && !one.unit.equals(other.unit)) {
+    if (one != null && other != null && !one.unit.equals(other.unit) && !one.isConvertedTo(other)) {
       throw new JobException(
           ErrorCode.TYPE_MISMATCH,
           "%s counts %s, but %s counts %s, so they cannot be compared or combined. %s."

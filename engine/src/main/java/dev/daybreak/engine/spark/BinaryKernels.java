@@ -37,7 +37,11 @@ final class BinaryKernels {
           return checksum.getValue();
         });
     kernels.define(
-        "strict unbase64", args -> Base64.getDecoder().decode(args.text(0).replaceAll("\\s", "")));
+        "strict unbase64",
+        args -> {
+          Rejected.unless(args.text(0).matches("[^=]*+=*+"), "the text goes on after its padding");
+          return Base64.getDecoder().decode(args.text(0).replaceAll("\\s", ""));
+        });
     kernels.define("lpad", args -> padded(args, true));
     kernels.define("rpad", args -> padded(args, false));
     kernels.define("make_valid_utf8", args -> new String(args.bytes(0), UTF_8));

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CsvRows {
   private static final int BUFFER_CHARS = 128;
+  private static final String SEPARATOR = "(?:[^\\\\]|\\\\[trbf\"'\\\\])++";
   private static final int MAX_FIELDS = 20_480;
 
   private final JavaValues values = new JavaValues();
@@ -140,8 +141,17 @@ final class CsvRows {
     return new CsvWriter(settings);
   }
 
+  private static String unescaped(String separator) {
+    if (!separator.matches(SEPARATOR)) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          "'%.40s' is no separator of CSV. A backslash must start an escape.".formatted(separator));
+    }
+    return separator.translateEscapes();
+  }
+
   private static void format(CsvFormat format, DocumentOptions options) {
-    format.setDelimiter(options.text("sep", options.text("delimiter", ",")).replace("\\t", "\t"));
+    format.setDelimiter(unescaped(options.text("sep", options.text("delimiter", ","))));
     format.setQuote((options.text("quote", "\"") + "\0").charAt(0));
     format.setQuoteEscape((options.text("escape", "\\") + "\0").charAt(0));
   }

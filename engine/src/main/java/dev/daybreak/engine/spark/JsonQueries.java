@@ -4,6 +4,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.io.StringWriter;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -17,14 +18,19 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamWriteConstraints;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonFactoryBuilder;
 import tools.jackson.core.json.JsonReadFeature;
 
 /** Spark's functions that look into a JSON text. Each gives null for one that is malformed. */
 final class JsonQueries {
+  /** The depth that Spark's version of the parser allows. */
+  private static final int MAX_DEPTH = 1_000;
+
   private static final JsonFactory JSON =
-      JsonFactory.builder()
-          .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+      factory()
           .enable(
               JsonReadFeature.ALLOW_SINGLE_QUOTES, JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS)
           .build();
@@ -39,6 +45,14 @@ final class JsonQueries {
 
   private interface Query {
     @Nullable Object apply(Args args, JsonParser parser);
+  }
+
+  static JsonFactoryBuilder factory() {
+    return JsonFactory.builder()
+        .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+        .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
+        .streamWriteConstraints(
+            StreamWriteConstraints.builder().maxNestingDepth(MAX_DEPTH).build());
   }
 
   static void define(SparkKernels kernels) {
@@ -91,8 +105,9 @@ final class JsonQueries {
   private static @Nullable String atPath(Args args, JsonParser parser) {
     Optional<List<Step>> path = args.compiled(1, JsonQueries::steps);
     List<String> found = new ArrayList<>();
-    path.ifPresent(steps -> find(parser, steps, false, found));
-    return found.isEmpty() ? null : String.join("", found);
+    return path.isPresent() && find(parser, path.get(), false, found)
+        ? String.join("", found)
+        : null;
   }
 
   private static Optional<List<Step>> steps(String path) {
@@ -121,46 +136,63 @@ final class JsonQueries {
    * value's end.
    *
    * @param listed whether an earlier step takes every element, so that what is found joins a list
+   * @return whether it found any. Within a list, an inner list is added even if it is empty
    */
-  private static void find(JsonParser parser, List<Step> path, boolean listed, List<String> found) {
+  private static boolean find(
+      JsonParser parser, List<Step> path, boolean listed, List<String> found) {
     if (path.isEmpty()) {
       found.add(listed ? asJson(parser) : asText(parser));
-      return;
+      return true;
     }
     Step step = path.getFirst();
     if (!parser.hasToken(step.key == null ? JsonToken.START_ARRAY : JsonToken.START_OBJECT)) {
       parser.skipChildren();
-      return;
+      return false;
     }
     boolean every = step.position == EVERY;
     List<String> items = every ? new ArrayList<>() : found;
+    int matches = 0;
     for (int position = 0; !parser.nextValue().isStructEnd(); position++) {
       if (step.key == null
           ? every || position == step.position
           : step.key.equals(parser.currentName()) && !parser.hasToken(JsonToken.VALUE_NULL)) {
-        int before = items.size();
-        find(parser, path.subList(1, path.size()), listed || every, items);
-        if (!every && items.size() > before) {
+        matches += find(parser, path.subList(1, path.size()), listed || every, items) ? 1 : 0;
+        if (!every && matches > 0) {
           names(parser);
-          return;
+          return true;
         }
       } else {
         parser.skipChildren();
       }
     }
-    if (every && !items.isEmpty()) {
-      found.add(
-          items.size() == 1 && !listed ? items.getFirst() : "[" + String.join(",", items) + "]");
+    if (every && (listed || matches > 0)) {
+      String all = String.join(",", items);
+      found.add(matches == 1 && !listed ? all : "[" + all + "]");
     }
-  }
-
-  /** A string without its quotes, or any other value as JSON. */
-  static String asText(JsonParser parser) {
-    return parser.hasToken(JsonToken.VALUE_STRING) ? parser.getString() : asJson(parser);
+    return matches > 0;
   }
 
   private static String asJson(JsonParser parser) {
     return written(out -> out.copyCurrentStructure(parser));
+  }
+
+  /**
+   * A string without its quotes, or any other value as JSON. Spark copies that to bytes, with an
+   * escape for each half of a surrogate pair.
+   */
+  static String asText(JsonParser parser) {
+    if (parser.hasToken(JsonToken.VALUE_STRING)) {
+      return parser.getString();
+    }
+    StringBuilder escaped = new StringBuilder();
+    for (char each : asJson(parser).toCharArray()) {
+      if (Character.isSurrogate(each)) {
+        escaped.append("\\u").append(HexFormat.of().withUpperCase().toHexDigits(each));
+      } else {
+        escaped.append(each);
+      }
+    }
+    return escaped.toString();
   }
 
   static String written(Consumer<JsonGenerator> content) {

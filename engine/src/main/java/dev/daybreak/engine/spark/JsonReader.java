@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -24,8 +25,7 @@ import tools.jackson.core.json.JsonReadFeature;
  */
 final class JsonReader implements SparkKernels.Body {
   static final JsonFactory JSON =
-      JsonFactory.builder()
-          .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+      JsonQueries.factory()
           .enable(JsonReadFeature.ALLOW_SINGLE_QUOTES, JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
           .build();
 
@@ -122,7 +122,7 @@ final class JsonReader implements SparkKernels.Body {
       return map(type, parser, args);
     }
     List<@Nullable Object> items = new ArrayList<>();
-    while (!parser.nextToken().isStructEnd()) {
+    while (hasNext(parser, JsonToken.END_ARRAY)) {
       items.add(read(type.element(), parser, args));
     }
     return items;
@@ -131,40 +131,51 @@ final class JsonReader implements SparkKernels.Body {
   private List<@Nullable Object> struct(Type type, JsonParser parser, Args args) {
     List<Field> fields = type.children();
     @Nullable Object[] found = new Object[fields.size()];
-    for (; !parser.nextValue().isStructEnd(); parser.skipChildren()) {
+    while (hasNext(parser, JsonToken.END_OBJECT)) {
       int position = 0;
       while (position < found.length && !fields.get(position).name().equals(parser.currentName())) {
         position++;
       }
-      if (position < found.length) {
-        found[position] = readOrSkip(type.child(position), parser, args);
+      int field = position;
+      if (field < found.length) {
+        readOrSkip(type.child(field), parser, args, value -> found[field] = value);
+      } else {
+        parser.skipChildren();
       }
     }
     return Arrays.asList(found);
   }
 
+  private static boolean hasNext(JsonParser parser, JsonToken end) {
+    JsonToken next = parser.nextToken();
+    return next != null && next != end;
+  }
+
   /** As in Spark, both of two equal keys stay, and a look-up finds the first. */
   private List<?> map(Type type, JsonParser parser, Args args) {
     List<List<@Nullable Object>> entries = new ArrayList<>();
-    while (!parser.nextValue().isStructEnd()) {
+    int keys = 0;
+    for (; hasNext(parser, JsonToken.END_OBJECT); keys++) {
       String key = parser.currentName();
-      entries.add(Arrays.asList(key, read(type.value(), parser, args)));
+      readOrSkip(type.value(), parser, args, value -> entries.add(Arrays.asList(key, value)));
     }
+    expect(entries.size() == keys);
     return entries;
   }
 
-  private @Nullable Object readOrSkip(Type type, JsonParser parser, Args args) {
-    int depth =
-        parser.streamReadContext().getNestingDepth()
-            - (parser.currentToken().isStructStart() ? 1 : 0);
+  /** After a bad value, or even bad syntax, Spark goes on from wherever its parser stands. */
+  private void readOrSkip(Type type, JsonParser parser, Args args, Consumer<@Nullable Object> use) {
     try {
-      return read(type, parser, args);
-    } catch (IllegalArgumentException | ArithmeticException | DateTimeException _) {
-      malformed = true;
-      while (parser.streamReadContext().getNestingDepth() > depth) {
+      if (parser.hasToken(JsonToken.PROPERTY_NAME)) {
         parser.nextToken();
       }
-      return null;
+      use.accept(read(type, parser, args));
+    } catch (JacksonException
+        | IllegalArgumentException
+        | ArithmeticException
+        | DateTimeException _) {
+      malformed = true;
+      parser.skipChildren();
     }
   }
 

@@ -42,8 +42,10 @@ public final class NumberFormats {
         Pattern.compile(
             (suffix.equals("PR") ? "<?" : sign(prefix))
                 + Pattern.quote(currency)
-                + "([0-9,]*+)"
-                + (fraction.isEmpty() ? "()" : "((?:\\.\\d{0," + type().scale() + "})?)")
+                // Spaces may stand only where digits may.
+                + (whole.isEmpty() ? "()" : "([0-9,\\s]*+)")
+                + (fraction.isEmpty() ? "" : "\\.?")
+                + (fraction.length() < 2 ? "()" : "([0-9\\s]*+)")
                 + sign(suffix));
   }
 
@@ -63,11 +65,14 @@ public final class NumberFormats {
   }
 
   private BigDecimal parse(String text) {
-    Matcher parts = written.matcher(text.replaceAll("\\s", ""));
+    Matcher parts = written.matcher(text);
     Rejected.unless(
         parts.matches() && text.contains("<") == text.contains(">"),
         "the text does not match the format");
-    String[] groups = part(parts, 1).split(",", -1);
+    String before = part(parts, 1).replaceAll("\\s", "");
+    String after = part(parts, 2).replaceAll("\\s", "");
+    Rejected.unless(after.length() <= type().scale(), "the text has too many places");
+    String[] groups = before.split(",", -1);
     String[] allowed = whole.split(",", -1);
     Rejected.unless(groups.length <= allowed.length, "the text has too many commas");
     for (int i = 1; i <= allowed.length; i++) {
@@ -77,7 +82,7 @@ public final class NumberFormats {
           group.startsWith("0") ? digits == group.length() : digits <= group.length(),
           "the digits do not match the format");
     }
-    BigDecimal value = new BigDecimal(part(parts, 1).replace(",", "") + part(parts, 2));
+    BigDecimal value = new BigDecimal(before.replace(",", "") + "." + after);
     return text.contains("-") || text.contains("<") ? value.negate() : value;
   }
 

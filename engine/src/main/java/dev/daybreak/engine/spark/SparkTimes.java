@@ -23,7 +23,7 @@ public final class SparkTimes {
   private static final Pattern TIMESTAMP =
       Pattern.compile(
           "([+-]?\\d{4,6})(?:-(\\d\\d?)(?:-(\\d\\d?)(?:[ T](\\d\\d?)(?::(\\d\\d?)(?::(\\d\\d?+)(?:\\.(\\d{0,6})\\d*+)?(\\D.*+)?)?)?)?)?)?");
-  private static final Pattern TIME_ALONE = Pattern.compile("T\\d.*+|\\d\\d?:\\d.*+");
+  private static final Pattern TIME_ALONE = Pattern.compile("T\\d\\d?+(?::.*+)?|\\d\\d?:\\d.*+");
   private static final Pattern ONE_DIGIT = Pattern.compile("(?<=[+-])\\d(?=:)|(?<=:)\\d$");
   private static final DateTimeFormatter PRINTED =
       new DateTimeFormatterBuilder()
@@ -35,7 +35,7 @@ public final class SparkTimes {
 
   /** A region, an offset such as +1:00, or a short name such as PST. */
   public static ZoneId zone(String name) {
-    return ZoneId.of(ONE_DIGIT.matcher(name).replaceAll("0$0"), ZoneId.SHORT_IDS).normalized();
+    return ZoneId.of(ONE_DIGIT.matcher(name).replaceAll("0$0"), ZoneId.SHORT_IDS);
   }
 
   static LocalDateTime local(long micros) {
@@ -73,6 +73,10 @@ public final class SparkTimes {
     Matcher parts = TIMESTAMP.matcher(CastKernels.trimmed(text));
     if (!parts.matches()) {
       if (instant && TIME_ALONE.matcher(CastKernels.trimmed(text)).matches()) {
+        // Text that would be no time on any date is rejected as usual.
+        var _ =
+            parseTimestamp(
+                "1970-01-01T" + CastKernels.trimmed(text).replaceFirst("^T", ""), zone, false);
         throw new JobException(
             ErrorCode.NOT_SUPPORTED,
             "Spark would give the time '%.40s' the date of the run. Put a date before it."

@@ -18,8 +18,7 @@ import tools.jackson.core.json.JsonFactory;
  * Boolean, BigDecimal, Double and null.
  */
 final class VariantTrees {
-  private static final JsonFactory JSON =
-      JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES).build();
+  private static final JsonFactory JSON = JsonQueries.factory().build();
 
   /** About what a tree takes for each character of its text. */
   private static final int BYTES_PER_CHAR = 8;

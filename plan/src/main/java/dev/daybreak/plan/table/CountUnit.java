@@ -2,6 +2,7 @@ package dev.daybreak.plan.table;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.List;
 
 /**
  * What a column of integers counts, as its files declare: Arrow's durations count fractions of a
@@ -27,6 +28,11 @@ public record CountUnit(@JsonValue String code) {
 
   public boolean countsPeriods() {
     return code.startsWith(PERIODS);
+  }
+
+  /** The length of a duration's unit. */
+  public double nanos() {
+    return Math.pow(1000, List.of(NANOS, MICROS, MILLIS, SECONDS).indexOf(this));
   }
 
   /** Its name in a message. */

@@ -6,7 +6,9 @@ import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Function;
+import dev.daybreak.plan.Lambdas;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
@@ -80,16 +82,21 @@ final class AmbiguousDigits {
     for (Expr part : Exprs.operands(Function.AND, checked)) {
       List<Expr> doubts = new ArrayList<>();
       Expr plain = withoutChecks(part, doubts);
-      if (!doubts.isEmpty() && !plain.equals(Exprs.TRUE) && !Failures.mayReject(written)) {
-        parts.add(Exprs.connect(Function.OR, Nodes.concat(List.of(plain), doubts)));
+      Expr lead = Exprs.connect(Function.OR, Nodes.concat(List.of(plain), doubts));
+      if (!doubts.isEmpty()
+          && !plain.equals(Exprs.TRUE)
+          && !Failures.mayReject(written)
+          && !Failures.mayReject(lead)) {
+        parts.add(lead);
       }
       parts.add(part);
     }
     return Exprs.connect(Function.AND, parts);
   }
 
+  /** A check in a lambda stays, since its doubt has no value outside. */
   private static Expr withoutChecks(Expr expr, List<Expr> doubts) {
-    if (!(expr instanceof Call(var function, var args, var type))) {
+    if (!(expr instanceof Call(var function, var args, var type)) || Lambdas.isLambda(expr)) {
       return expr;
     }
     List<Expr> plain = args.stream().map(arg -> withoutChecks(arg, doubts)).toList();
@@ -165,6 +172,17 @@ final class AmbiguousDigits {
     return doubts.isEmpty()
         ? value
         : checked(Exprs.connect(Function.OR, doubts), parameters.getLast(), value);
+  }
+
+  /** The value, unless a list's texts have another order as numbers. */
+  static Expr amongItems(Expr value, Expr list) {
+    Expr texts = Functions.call("list_sort", List.of(list));
+    Expr numbers =
+        NestedExprs.withoutNulls(NestedExprs.transform(texts, AmbiguousDigits::fraction));
+    return checked(
+        Exprs.test(Function.NOT_EQUAL, numbers, Functions.call("list_sort", List.of(numbers))),
+        NestedExprs.element(texts, Build.bigint(0)),
+        value);
   }
 
   /** The value, unless two rows of a group have parameters whose order as numbers is another. */

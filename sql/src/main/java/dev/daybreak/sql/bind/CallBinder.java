@@ -6,6 +6,7 @@ import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.SqlException;
+import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Comparisons;
 import dev.daybreak.sql.scalar.Functions;
@@ -95,7 +96,7 @@ final class CallBinder {
             && COMPARE_ROWS.contains(call.name())
             && args.stream().allMatch(Row.class::isInstance)
         ? Comparisons.ofRows(call.name(), tests.row(args.getFirst()), tests.row(args.getLast()))
-        : invoke(call);
+        : context.spark ? invoke(call) : new Lists(exprs).marked(call, invoke(call));
   }
 
   /**
@@ -185,12 +186,27 @@ final class CallBinder {
       return clock.get();
     }
     if (context.spark) {
-      return context.dialect.call(name, nested.arguments(call, exprs::bindOperand));
+      List<Expr> values = nested.arguments(call, this::sparksArgument);
+      Optional<Expr> flag = tests.ofFlag(call, values);
+      return flag.isPresent() ? flag.get() : context.dialect.call(name, values);
     }
     return DigitColumns.call(
         context,
         nested.arguments(call, Functions.takesMonths(name) ? exprs::bindOperand : exprs::bind),
-        values -> Functions.callWritten(name, values));
+        values -> {
+          Optional<Expr> item = new Lists(exprs).subscript(call, values);
+          return item.isPresent() ? item.get() : Functions.callWritten(name, values);
+        });
+  }
+
+  /** Beside a decimal, a numeral has just its own digits. A variable or a call has its type's. */
+  private Expr sparksArgument(Expression written) {
+    Expr value = exprs.bindOperand(written);
+    return value instanceof Literal.Exact
+            && value.type().integral()
+            && !(written instanceof Expression.Numeral)
+        ? Build.coalesce(value, value)
+        : value;
   }
 
   /** The columns of a select list's one generator. */

@@ -62,6 +62,8 @@ final class Context {
 
   final Ids ids = new Ids(0);
   final Subqueries subqueries = new Subqueries(this);
+  final SparkLists sparkLists = new SparkLists();
+  final Negations negations = new Negations(this);
 
   /** For the columns with no value that are not bound as the keyword NULL. */
   final Map<ValuelessColumns.Name, Type> valuelessTypes;
@@ -203,7 +205,9 @@ final class Context {
 
   /** A new symbol with the name and type of a value. */
   Symbol symbolLike(Expr value) {
-    return ids.symbol(value instanceof Symbol symbol ? symbol.name() : "expr", value.type());
+    Symbol like = ids.symbol(value instanceof Symbol symbol ? symbol.name() : "expr", value.type());
+    sparkLists.pass(value, like);
+    return like;
   }
 
   List<Symbol> symbolsLike(List<? extends Expr> values) {

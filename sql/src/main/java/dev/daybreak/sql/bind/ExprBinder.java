@@ -50,6 +50,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -83,11 +84,16 @@ final class ExprBinder {
     AFTER_COLUMNS,
     BEFORE_COLUMNS,
     HIDDEN,
+    /** In Spark's select list, a subquery takes a variable before an alias. */
+    LATERAL,
     /** Under grouping sets, which of the two Spark's HAVING takes depends on its other terms. */
     REFUSED_BESIDE_KEYS
   }
 
   private Aliases aliasRule = Aliases.AFTER_COLUMNS;
+
+  /** The items of the select list, while it is bound. */
+  private List<Expression> selectList = List.of();
 
   private boolean afterGrouping;
   private int columnsNamed;
@@ -131,6 +137,34 @@ final class ExprBinder {
     T bound = clause.get();
     aliasRule = Aliases.AFTER_COLUMNS;
     return bound;
+  }
+
+  /** Binds each item of a select list. */
+  void inSelectList(List<Expression> items, Consumer<Expression> bind) {
+    selectList = items;
+    aliasRule = context.spark ? Aliases.LATERAL : Aliases.AFTER_COLUMNS;
+    items.forEach(bind);
+    aliasRule = Aliases.AFTER_COLUMNS;
+    selectList = List.of();
+  }
+
+  /**
+   * Whether Spark's optimizer would write a value out where this stands, and so see a NOT before
+   * it. It does not in ORDER BY, or for a column that a select list has twice.
+   */
+  boolean isWrittenOut(Expression value) {
+    return !(value instanceof Name name)
+        || (!isOnlyAlias(name)
+            && aliasRule != Aliases.BEFORE_COLUMNS
+            && selectList.stream().noneMatch(Star.class::isInstance)
+            && selectList.stream()
+                    .flatMap(
+                        item ->
+                            SyntaxTrees.find(
+                                item instanceof Aliased named ? named.value() : item, Name.class))
+                    .filter(other -> NameCase.same(other.last(), name.last()))
+                    .count()
+                < 2);
   }
 
   private Map<String, Alias> visibleAliases() {
@@ -261,7 +295,10 @@ final class ExprBinder {
             () -> {
               Expr bound = bindParts(node);
               context.charge(bound);
-              return bound;
+              // Spark finds a key by its meaning, so substr(s, 2) is the key substring(s, 2).
+              return context.spark && seesKeys() && !meansAlias(node)
+                  ? aggregation.keys().withValue(bound).orElse(bound)
+                  : bound;
             });
     context.expressionDepth--;
     context.expressionsBound++;
@@ -507,6 +544,10 @@ final class ExprBinder {
     Keys keys = aggregation.keys();
     List<Column> named =
         visibleAliases().entrySet().stream()
+            .filter(
+                alias ->
+                    aliasRule != Aliases.LATERAL
+                        || !context.session.hasVariable(alias.getKey(), context))
             .map(
                 alias ->
                     Column.of(alias.getKey(), keys.keepingNullUntyped(valueOf(alias.getValue()))))

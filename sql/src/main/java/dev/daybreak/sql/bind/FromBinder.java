@@ -97,12 +97,13 @@ final class FromBinder {
     int drawnIn = 0;
     for (Source.Join join : joins) {
       boolean comma = join.type() == JoinType.COMMA;
-      // A subquery may use the columns before it, with or without LATERAL.
       Table before = cross(done, item);
       Table right =
           item(
               join.right(),
-              join.right() instanceof Source.Named ? scope : scope.nested(before.columns()));
+              join.seesLeft() && !(join.right() instanceof Source.Named)
+                  ? scope.nested(before.columns())
+                  : scope);
       boolean lateral =
           !Collections.disjoint(Trees.freeSymbols(right.node()), before.node().outputs());
       if (comma && !lateral) {
@@ -329,10 +330,15 @@ final class FromBinder {
     List<Name> names =
         left.columns().stream()
             .filter(column -> !column.qualifiedOnly())
-            .filter(column -> right.names().stream().anyMatch(NameCase.sameAs(column.name())))
+            // Here alone, Spark's names must agree in case.
+            .filter(
+                column ->
+                    right.names().stream()
+                        .anyMatch(
+                            context.spark ? column.name()::equals : NameCase.sameAs(column.name())))
             .map(column -> new Name(join.at(), column.name()))
             .toList();
-    if (names.isEmpty()) {
+    if (names.isEmpty() && !context.spark) {
       throw text.error(
           ErrorCode.UNKNOWN_NAME, join, "The sides of this NATURAL JOIN have no column in common.");
     }

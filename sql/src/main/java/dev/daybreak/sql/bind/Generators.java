@@ -72,6 +72,7 @@ final class Generators {
           new Source.Renamed(at, new Source.Generated(call.at(), outerCall), alias, names),
           false,
           false,
+          join.seesLeft(),
           always,
           List.of());
     }

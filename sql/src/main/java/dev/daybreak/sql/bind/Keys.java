@@ -1,6 +1,8 @@
 package dev.daybreak.sql.bind;
 
+import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.sql.scalar.Literals;
 import java.util.Collection;
@@ -139,6 +141,15 @@ final class Keys {
 
   Optional<Expr> withShape(int shape) {
     return Optional.ofNullable(byShape.get(shape));
+  }
+
+  /** Among several sets, the key that this call computes anew from other keys. */
+  Optional<Expr> withValue(Expr call) {
+    if (sets.size() == 1 || !(call instanceof Call) || Exprs.symbols(call).isEmpty()) {
+      return Optional.empty();
+    }
+    Expr overRows = Trees.replace(call, values);
+    return values.keySet().stream().filter(key -> overRows.equals(values.get(key))).findFirst();
   }
 
   Optional<Expr> ofOutput(int output) {

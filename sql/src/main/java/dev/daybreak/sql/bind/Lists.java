@@ -16,6 +16,7 @@ import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Subquery;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Operators;
+import dev.daybreak.sql.syntax.SyntaxTrees;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -81,18 +82,24 @@ final class Lists {
     return switch (call.name() + "/" + call.args().size()) {
       case "len/1", "length/1", "array_length/1", "size/1", "cardinality/1" ->
           lengthOfGroup(call.requirePlain(), list);
-      case Operators.SUBSCRIPT + "/2" ->
-          Optional.of(call).filter(_ -> isSparks(list)).map(this::fromZero);
       case "list_contains/2", "array_contains/2", "contains/2" ->
           Optional.of(call)
-              .filter(_ -> ofSparkArray)
+              .filter(_ -> ofSparkArray || (isWritten(list) && hasParameter(call)))
               .map(
-                  _ ->
-                      Comparisons.in(
-                          exprs.bind(call.requirePlain().args().getLast()),
-                          exprs.bindAll(list.requirePlain().args())));
+                  _ -> {
+                    Expr value = exprs.bind(call.requirePlain().args().getLast());
+                    List<Expr> items = exprs.bindAll(list.requirePlain().args());
+                    return ofSparkArray ? Comparisons.in(value, items) : contain(items, value);
+                  });
       default -> Optional.empty();
     };
+  }
+
+  /** A parameter of digits takes its meaning from what it is compared with, as in IN. */
+  private static boolean hasParameter(Invocation call) {
+    return !((Invocation) call.args().getFirst()).args().isEmpty()
+        && SyntaxTrees.find(call, Expression.Text.class)
+            .anyMatch(text -> text.parameter() && NumberParameters.isDecimal(text.value()));
   }
 
   /**
@@ -108,8 +115,26 @@ final class Lists {
     }
   }
 
-  private Expr fromZero(Invocation subscript) {
-    List<Expr> args = exprs.bindAll(subscript.requirePlain().args());
+  /** The call's value, with the mark of {@link SparkLists} if it is one. */
+  Expr marked(Invocation call, Expr value) {
+    return SPARK_ONLY.contains(call.name())
+            && value.type().kind() == Type.Kind.ARRAY
+            && !Generators.generates(call)
+        ? exprs.context.sparkLists.marked(value)
+        : value;
+  }
+
+  /** The call's value, if it is a subscript that counts from 0. */
+  Optional<Expr> subscript(Invocation call, List<Expr> args) {
+    return call.isOperator()
+            && call.name().equals(Operators.SUBSCRIPT)
+            && args.getFirst().type().kind() == Type.Kind.ARRAY
+            && exprs.context.sparkLists.has(args.getFirst())
+        ? Optional.of(fromZero(args))
+        : Optional.empty();
+  }
+
+  private static Expr fromZero(List<Expr> args) {
     Expr position = Coercion.to(Type.BIGINT, args.getLast());
     return NestedExprs.element(
         args.getFirst(),

@@ -22,6 +22,7 @@ import dev.daybreak.sql.syntax.Invocation;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Binds the tests of a value, or a row of values, against several: IN, ANY and LIKE ANY. */
@@ -40,10 +41,35 @@ final class Memberships {
 
   /** Spark plans an IN of a subquery as a join, which says false where the standard says null. */
   Expr in(In test) {
-    Expr result = test.negated() ? Build.not(isAmong(test)) : isAmong(test);
-    return context.spark && test.among() instanceof Subquery
-        ? Exprs.connect(Function.AND, context.subqueries.conjuncts(result))
-        : result;
+    Expr among = isAmong(test);
+    if (!context.spark || !(test.among() instanceof Subquery)) {
+      return test.negated() ? Build.not(among) : among;
+    }
+    Expr found = Exprs.connect(Function.AND, context.subqueries.conjuncts(among));
+    Expr absent = Exprs.connect(Function.AND, context.subqueries.conjuncts(Build.not(among)));
+    Expr result = test.negated() ? absent : found;
+    context.negations.put(result, test.negated() ? found : absent);
+    return result;
+  }
+
+  /**
+   * In Spark's dialect, NOT of a {@linkplain Negations flag}, or its comparison with a constant.
+   */
+  Optional<Expr> ofFlag(Invocation call, List<Expr> values) {
+    for (int i = 0; i < values.size(); i++) {
+      Expr flag = values.get(i);
+      if (context.negations.hasOwn(flag) && exprs.isWrittenOut(call.args().get(i))) {
+        if (call.name().equals("not")) {
+          return Optional.of(context.negations.not(flag));
+        }
+        if (call.name().matches("=|<>")
+            && call.args().get(1 - i) instanceof Expression.Truth other) {
+          return Optional.of(
+              other.value() == call.name().equals("=") ? flag : context.negations.not(flag));
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   /** The negation as Spark has it when it plans that join: with each NOT moved inwards. */

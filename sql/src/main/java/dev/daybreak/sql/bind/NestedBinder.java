@@ -178,6 +178,11 @@ final class NestedBinder {
             columns.add(Column.of(name, exprs.bind(value)));
         case Name name -> columns.add(Column.of(name.last(), exprs.bind(arg)));
         case Member member -> columns.add(Column.of(member.name(), exprs.bind(arg)));
+        case Invocation call
+            when context.spark
+                && call.name().equals(Operators.SUBSCRIPT)
+                && call.args().getLast() instanceof Expression.Text key ->
+            columns.add(Column.of(key.value(), exprs.bind(arg)));
         case Star star when star.excluded().isEmpty() && star.replaced().isEmpty() -> {
           SelectList all = new SelectList(context.text, scope.columns(), exprs, null);
           all.expand(star).forEach(column -> columns.add(column.with(exprs.valueOf(column))));

@@ -12,7 +12,9 @@ import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
+import dev.daybreak.plan.Lambdas;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.SortKey;
@@ -214,7 +216,7 @@ final class NumberParameters {
 
   /** Those that are among its values, if other digits may be too. */
   private List<Expr> parametersAmong(Symbol column) {
-    return mayHoldNumbers(column) ? parametersIn(column) : List.of();
+    return !column.type().nested() && mayHoldNumbers(column) ? parametersIn(column) : List.of();
   }
 
   private List<Expr> parametersIn(Expr value) {
@@ -223,7 +225,7 @@ final class NumberParameters {
 
   private Stream<String> textsIn(Expr value) {
     return ofEach.entrySet().stream()
-        .filter(each -> each.getValue().of(value).contains(Origin.PARAMETER))
+        .filter(each -> each.getValue().within(value).contains(Origin.PARAMETER))
         .map(Map.Entry::getKey);
   }
 
@@ -231,20 +233,72 @@ final class NumberParameters {
     if (!(expr instanceof Call written)) {
       return expr;
     }
-    List<Expr> args = written.args().stream().map(this::rewrite).toList();
+    List<Expr> args =
+        written.args().stream()
+            .map(arg -> Lambdas.isLambda(arg) ? rewriteLambda(arg, written) : rewrite(arg))
+            .toList();
     Call call = new Call(written.function(), args, written.type());
     return switch (call.function()) {
       case EQUAL, NOT_EQUAL, NOT_DISTINCT, LESS, LESS_EQUAL, GREATER, GREATER_EQUAL ->
           comparison(call);
       case IN -> in(call);
       case LEAST, GREATEST -> extreme(call);
+      case ARRAY_SORT ->
+          isOfTexts(args.getFirst())
+                  && ofDecimals.within(args.getFirst()).contains(Origin.PARAMETER)
+              ? AmbiguousDigits.amongItems(call, args.getFirst())
+              : call;
+      case ARRAY_POSITION, ARRAY_INTERSECT, ARRAY_EXCEPT ->
+          isOfTexts(args.getFirst())
+              ? matched(
+                  matched(call, args.getFirst(), args.getLast()), args.getLast(), args.getFirst())
+              : call;
       default -> call;
     };
+  }
+
+  /** It is built anew, since a check in its body may have lambdas of its own. */
+  private Expr rewriteLambda(Expr lambda, Call owner) {
+    return Lambdas.of(
+        Lambdas.parametersOf(lambda).stream().map(Symbol::type).toList(),
+        names -> {
+          Stream.concat(Stream.of(origins, ofDecimals), ofEach.values().stream())
+              .forEach(each -> each.enter(owner, names));
+          return rewrite(Lambdas.apply(lambda, names));
+        });
+  }
+
+  private static boolean isOfTexts(Expr list) {
+    return list.type().element().equals(Type.VARCHAR);
+  }
+
+  /**
+   * The value, unless a text, or one in a list, is one of the other's parameters with zeros before
+   * it.
+   */
+  private Expr matched(Expr value, Expr texts, Expr other) {
+    List<Expr> parameters = parametersIn(other);
+    if (parameters.isEmpty() || !mayHoldNumbers(texts)) {
+      return value;
+    }
+    return Build.onlyIf(
+        texts.type().nested()
+            ? NestedExprs.reduce(
+                Build.coalesce(texts, NestedExprs.array(Type.VARCHAR, List.of())),
+                Exprs.TRUE,
+                (_, text) -> AmbiguousDigits.isNotPadded(text, parameters))
+            : AmbiguousDigits.isNotPadded(texts, parameters),
+        value);
   }
 
   private Expr comparison(Call call) {
     Expr left = call.args().getFirst();
     Expr right = call.args().getLast();
+    if (left.type().nested()) {
+      return left.type().kind() == Type.Kind.ARRAY && isOfTexts(left)
+          ? matched(matched(call, left, right), right, left)
+          : call;
+    }
     if (meet(left, right)) {
       return asNumbers(call);
     }
@@ -288,7 +342,8 @@ final class NumberParameters {
     List<Expr> args = call.args();
     if (!originsOf(args).equals(NUMBERS)) {
       List<Expr> parameters = args.stream().filter(this::isParameter).toList();
-      List<Expr> texts = args.stream().filter(this::mayHoldNumbers).toList();
+      List<Expr> texts =
+          args.stream().filter(arg -> !arg.type().nested() && mayHoldNumbers(arg)).toList();
       return withParametersChecked(AmbiguousDigits.ordered(call, texts, parameters), args);
     }
     List<Expr> numbers = args.stream().map(AmbiguousDigits::number).toList();
@@ -328,7 +383,7 @@ final class NumberParameters {
   }
 
   private boolean mayHoldNumbers(Expr text) {
-    return !Collections.disjoint(origins.of(text), Set.of(Origin.FOLDER, Origin.UNKNOWN));
+    return !Collections.disjoint(origins.within(text), Set.of(Origin.FOLDER, Origin.UNKNOWN));
   }
 
   private Expr asNumbers(Call comparison) {

@@ -1,5 +1,6 @@
 package dev.daybreak.sql.bind;
 
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.ErrorCode;
@@ -33,6 +34,7 @@ import dev.daybreak.sql.syntax.Parser;
 import dev.daybreak.sql.syntax.Position;
 import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.Source;
+import dev.daybreak.sql.syntax.Syntax;
 import dev.daybreak.sql.syntax.SyntaxTrees;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,15 +68,20 @@ final class Pivots {
   private Table pivot(Table source, Source.Pivot pivot, Scope scope, boolean nullIfAbsent) {
     Position at = pivot.at();
     List<Name> axes = pivot.axes();
-    Set<String> used =
-        Stream.concat(axes.stream(), pivot.aggregates().stream().map(Pivots::unnamed))
-            .flatMap(part -> SyntaxTrees.find(part, Name.class))
-            .map(name -> Names.fold(name.last()))
+    Set<Column> used =
+        Stream.concat(axes.stream(), pivot.aggregates().stream())
+            .flatMap(part -> columnsIn(part, Scope.EMPTY.nested(source.columns()), Set.of()))
             .collect(Collectors.toSet());
     List<Name> keys =
-        source.names().stream()
-            .filter(name -> !used.contains(Names.fold(name)))
-            .map(name -> new Name(at, name))
+        source.columns().stream()
+            .filter(column -> !column.qualifiedOnly() && !used.contains(column))
+            .map(
+                column ->
+                    new Name(
+                        at,
+                        column.table().isEmpty()
+                            ? List.of(column.name())
+                            : List.of(column.table(), column.name())))
             .toList();
     List<Expression> items = new ArrayList<>(keys);
     for (Expression entry : pivot.entries()) {
@@ -102,7 +109,7 @@ final class Pivots {
                       : nameOf(aggregate));
         }
         context.count(1);
-        Expression value = filtered(unnamed(aggregate), matches);
+        Expression value = filtered(unnamed(aggregate), matches, context.spark && !nullIfAbsent);
         if (nullIfAbsent) {
           value =
               new Case(
@@ -130,22 +137,56 @@ final class Pivots {
     return new SelectBinder(context, source, scope).bind(select, null);
   }
 
-  /** The value with the condition on each of its aggregates, as in {@code round(sum(x) / 2)}. */
-  private Expression filtered(Expression value, Expression matches) {
+  /**
+   * The columns that a value reads, within lambdas of these parameters. To DuckDB those are columns
+   * too.
+   */
+  private Stream<Column> columnsIn(Syntax node, Scope scope, Set<String> parameters) {
+    return switch (node) {
+      case Name name when parameters.contains(Names.fold(name.parts().getFirst())) ->
+          Stream.empty();
+      case Name name ->
+          scope.withFields(name, _ -> false) instanceof Expression.Member field
+              ? columnsIn(field.owner(), scope, parameters)
+              : scope.matching(name).stream();
+      case Aliased named -> columnsIn(named.value(), scope, parameters);
+      case Expression.Lambda lambda when context.spark ->
+          columnsIn(
+              lambda.body(),
+              scope,
+              Sets.union(
+                  parameters,
+                  lambda.parameters().stream().map(Names::fold).collect(Collectors.toSet())));
+      default ->
+          SyntaxTrees.children(node).stream().flatMap(part -> columnsIn(part, scope, parameters));
+    };
+  }
+
+  /**
+   * The value with the condition on each of its aggregates, as in {@code round(sum(x) / 2)}.
+   *
+   * @param skipsNulls whether first and last do, as in Spark unless all aggregates are numbers
+   */
+  private Expression filtered(Expression value, Expression matches, boolean skipsNulls) {
     return switch (value) {
+      case Invocation call
+          when skipsNulls
+              && !call.args().isEmpty()
+              && call.name().matches("(first|last)(_value)?") ->
+          call.with(call.name(), call.args().subList(0, 1)).ignoringNulls().filteredBy(matches);
       case Invocation call when context.dialect.aggregates().contains(call.name()) ->
           call.filteredBy(matches);
       case Invocation call when context.spark -> {
         List<Expression> args = new ArrayList<>();
         for (Expression arg : call.args()) {
-          args.add(filtered(arg, matches));
+          args.add(filtered(arg, matches, skipsNulls));
         }
         yield call.with(call.name(), args);
       }
       case Cast cast when context.spark ->
           new Cast(
               cast.at(),
-              filtered(cast.value(), matches),
+              filtered(cast.value(), matches, skipsNulls),
               cast.type(),
               cast.lenient(),
               cast.literal());
@@ -202,14 +243,18 @@ final class Pivots {
     }
     List<Column> turned = entries.stream().flatMap(List::stream).toList();
     List<String> labels =
-        Streams.zip(
-                unpivot.labels().stream(),
-                entries.stream(),
-                (label, columns) ->
-                    label
+        IntStream.range(0, entries.size())
+            .mapToObj(
+                i ->
+                    unpivot
+                        .labels()
+                        .get(i)
                         .map(this::nameOf)
                         .orElse(
-                            columns.stream().map(Column::name).collect(Collectors.joining("_"))))
+                            (context.spark
+                                    ? unpivot.columns().get(i).stream().map(Name::last)
+                                    : entries.get(i).stream().map(Column::name))
+                                .collect(Collectors.joining("_"))))
             .toList();
     List<Column> kept =
         source.columns().stream()

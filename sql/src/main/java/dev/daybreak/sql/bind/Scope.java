@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,19 +95,37 @@ record Scope(List<Column> columns, Map<String, WithQuery> withQueries, @Nullable
 
   /**
    * A name such as {@code address.city} as a field, if only a start of it names a value. Otherwise
-   * the name.
+   * the name. An inner query's struct comes before an outer query's table.
    *
    * @param isOwn which other bare names have values
    */
   Expression withFields(Name name, Predicate<Name> isOwn) {
-    if (name.isSimple() || has(name)) {
+    if (name.isSimple()) {
       return name;
     }
     Name start = new Name(name.at(), name.parts().subList(0, name.parts().size() - 1));
+    for (Scope each = this; each != null; each = each.outer) {
+      if (!each.matching(name).isEmpty()) {
+        return name;
+      }
+      if (each.hasPartsIn(start)) {
+        break;
+      }
+    }
     Expression owner = withFields(start, isOwn);
     return owner instanceof Expression.Member || has(start) || isOwn.test(start)
         ? new Expression.Member(name.at(), owner, name.last())
         : name;
+  }
+
+  /** Whether the name, or a start of it, is a nested column of the innermost FROM. */
+  private boolean hasPartsIn(Name name) {
+    return IntStream.rangeClosed(1, name.parts().size())
+        .mapToObj(length -> name.parts().subList(0, length))
+        .anyMatch(
+            start ->
+                columns.stream()
+                    .anyMatch(column -> matches(column, start) && column.value().type().nested()));
   }
 
   private boolean has(Name name) {

@@ -1,5 +1,6 @@
 package dev.daybreak.sql.bind;
 
+import com.google.common.collect.Streams;
 import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
@@ -20,6 +21,7 @@ import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.EveryColumn;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Expression.Star;
+import dev.daybreak.sql.syntax.GroupingItem;
 import dev.daybreak.sql.syntax.OrderItem;
 import dev.daybreak.sql.syntax.Query;
 import java.util.ArrayList;
@@ -35,7 +37,6 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the clauses of one SELECT, and stacks their operators in the order that SQL gives them. */
@@ -203,7 +204,8 @@ final class SelectBinder {
   /** Binds the output columns, and gives the items of their UNNEST, if they have one. */
   private @Nullable Table bindList(Query.Block select) {
     select.windows().forEach(exprs.windowBinder::declare);
-    Table unnested = exprs.calls.allowingUnnest(() -> select.items().forEach(outputs::add));
+    Table unnested =
+        exprs.calls.allowingUnnest(() -> exprs.inSelectList(select.items(), outputs::add));
     if (outputs.columns().isEmpty()) {
       throw context.text.error(
           ErrorCode.SYNTAX_ERROR, select, "EXCLUDE leaves this SELECT no columns.");
@@ -211,8 +213,14 @@ final class SelectBinder {
     return unnested;
   }
 
-  private static boolean isEveryColumn(Query.GroupBy groupBy) {
-    return groupBy.items().size() == 1 && groupBy.items().getFirst() instanceof EveryColumn;
+  private List<GroupingItem> itemsOf(Query.GroupBy groupBy) {
+    return groupBy.items().stream()
+        .map(item -> item instanceof EveryColumn all ? outputs.orColumnNamedAll(all, from) : item)
+        .toList();
+  }
+
+  private boolean isEveryColumn(Query.GroupBy groupBy) {
+    return groupBy.items().size() == 1 && itemsOf(groupBy).getFirst() instanceof EveryColumn;
   }
 
   private List<Set<Key>> groupingSets(Query.GroupBy groupBy, List<Key> written) {
@@ -239,7 +247,7 @@ final class SelectBinder {
                   written.add(key);
                   return key;
                 })
-            .of(groupBy.items());
+            .of(itemsOf(groupBy));
     return groupBy.distinct() ? sets.stream().distinct().toList() : sets;
   }
 
@@ -258,6 +266,7 @@ final class SelectBinder {
     Map<Expr, Expr> values = exprs.aggregation.addTo(rows);
     fromOrder.forEach(key -> values.put(key.value(), new Literal.Null(key.value().type())));
     fromOrder.clear();
+    context.negations.afterGrouping(values);
     rows.node().outputs().forEach(ungrouped::remove);
     context.subqueries.settle(rows.node().outputs());
     return expr -> {
@@ -285,6 +294,7 @@ final class SelectBinder {
         outputs.columns().stream().map(column -> perGroup.apply(column.value())).toList();
     List<Symbol> symbols = rows.compute(values);
     List<Symbol> visible = symbols.stream().distinct().toList();
+    List<Symbol> negations = context.negations.computeFor(values, symbols, rows);
     context.subqueries.settle(visible);
     Map<Expr, Expr> computed = new HashMap<>();
     for (int i = 0; i < values.size(); i++) {
@@ -297,7 +307,8 @@ final class SelectBinder {
             .map(key -> key.by(Trees.replace(perGroup.apply(key.value()), computed)))
             .toList();
     if (distinct) {
-      rows.set(Trees.distinct(rows.node(), visible));
+      rows.set(context.negations.distinct(rows.node(), visible));
+      negations = context.negations.of(visible);
       if (tail != null
           && !keys.stream()
               .allMatch(key -> visible.containsAll(context.subqueries.inputsOf(key.value())))) {
@@ -313,7 +324,8 @@ final class SelectBinder {
     Node node =
         Nodes.select(
             rows.node(),
-            Stream.concat(visible.stream(), sortKeys.stream().map(SortKey::symbol))
+            Streams.concat(
+                    visible.stream(), sortKeys.stream().map(SortKey::symbol), negations.stream())
                 .distinct()
                 .toList());
     if (tail != null && (tail.offset() != null || tail.limit() != null)) {

@@ -1,8 +1,10 @@
 package dev.daybreak.sql.bind;
 
+import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.sql.bind.Keys.Key;
 import dev.daybreak.sql.scalar.Nested;
 import dev.daybreak.sql.scalar.Ordering;
@@ -42,8 +44,14 @@ final class SelectList {
   /** Those whose alias is more than their column's own name. */
   private final BitSet renamed = new BitSet();
 
+  /** The fields of structs that have no alias. In DuckDB their names hide no column. */
+  private final BitSet fields = new BitSet();
+
   /** The keys of GROUP BY that are no output columns, by shape. */
   private final Map<Integer, Key> otherKeys = new HashMap<>();
+
+  /** To Spark, two spellings of one call are one key. */
+  private final Map<Expr, Key> keysByValue = new HashMap<>();
 
   /** The same list over single rows, if this one is over the groups of several grouping sets. */
   private final @Nullable SelectList overRows;
@@ -71,6 +79,16 @@ final class SelectList {
     if (exprs.namesColumn(() -> bind(item))) {
       ofColumns.set(first, columns.size());
     }
+    fields.set(first, columns.size(), !exprs.context.spark && isField(item));
+  }
+
+  private boolean isField(Expression item) {
+    return switch (item) {
+      case Name name ->
+          Scope.EMPTY.nested(from).withFields(name, _ -> false) instanceof Expression.Member;
+      case Star star -> isOfStruct(star);
+      default -> item instanceof Expression.Member;
+    };
   }
 
   private void bind(Expression item) {
@@ -202,6 +220,13 @@ final class SelectList {
 
   /** Binds a key of GROUP BY. One that repeats an output column is that column. */
   Key key(Expression node) {
+    Key key = keyAsWritten(node);
+    return exprs.context.spark && key.value() instanceof Call && !key.isNamedByAlias()
+        ? keysByValue.computeIfAbsent(key.value(), _ -> key)
+        : key;
+  }
+
+  private Key keyAsWritten(Expression node) {
     int output = position(node);
     if (output >= 0) {
       return key(output);
@@ -247,6 +272,7 @@ final class SelectList {
     return node instanceof Name name && name.isSimple()
         ? IntStream.range(0, columns.size())
             .filter(i -> NameCase.same(columns.get(i).name(), name.last()))
+            .filter(i -> !fields.get(i) || Scope.EMPTY.nested(from).matching(name).isEmpty())
         : IntStream.empty();
   }
 
@@ -254,19 +280,32 @@ final class SelectList {
   List<Ordering> order(List<OrderItem> items) {
     List<Ordering> order = new ArrayList<>();
     for (OrderItem item : items) {
-      if (item.value() instanceof Row row && !item.descending() && !item.nullsFirst()) {
+      if (!exprs.context.spark
+          && item.value() instanceof Row row
+          && !item.descending()
+          && !item.nullsFirst()) {
         row.items().forEach(value -> order.add(new Ordering(exprs.bind(value), false, false)));
         continue;
       }
+      Expression key = orColumnNamedAll(item.value(), Nodes.concat(from, columns));
       List<Expr> values =
-          item.value() instanceof EveryColumn
+          key instanceof EveryColumn
               ? columns.stream().map(Column::value).toList()
-              : List.of(byName(item.value()));
+              : List.of(byName(key));
       values.forEach(
           value ->
               order.add(new Ordering(exprs.sortKey(value), item.descending(), item.nullsFirst())));
     }
     return order;
+  }
+
+  /** In Spark, ALL is no keyword where a column has that name. */
+  Expression orColumnNamedAll(Expression key, List<Column> among) {
+    return exprs.context.spark
+            && key instanceof EveryColumn
+            && among.stream().map(Column::name).anyMatch(NameCase.sameAs("all"))
+        ? new Name(key.at(), "all")
+        : key;
   }
 
   private Expr byName(Expression node) {
@@ -294,8 +333,7 @@ final class SelectList {
   }
 
   List<Column> expand(Star star) {
-    if (star.owner() instanceof Expression owner
-        && !(owner instanceof Name name && !isStruct(name))) {
+    if (star.owner() instanceof Expression owner && isOfStruct(star)) {
       return text.at(star, () -> NestedBinder.fields(exprs.bind(owner)));
     }
     String table = Objects.toString(star.owner(), "");
@@ -331,6 +369,10 @@ final class SelectList {
                         "column",
                         name.toString(),
                         among.stream().map(Column::name).toList())));
+  }
+
+  private boolean isOfStruct(Star star) {
+    return star.owner() instanceof Name name ? isStruct(name) : star.owner() != null;
   }
 
   /** Whether the name before a star is that of no table, and has a column's in it. */

@@ -10,6 +10,8 @@ import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
+import dev.daybreak.sql.scalar.Nested;
+import dev.daybreak.sql.scalar.spark.SparkDialect;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Expression.NamedArgument;
@@ -20,6 +22,7 @@ import dev.daybreak.sql.syntax.Origin;
 import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.SyntaxTrees;
+import dev.daybreak.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -49,8 +52,13 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
     }
   }
 
-  /** Leaves the context in the session of the script's query. */
-  static void define(Script script, Context context) {
+  /**
+   * Leaves the context in the session of the script's query, and gives the values that must be
+   * computed.
+   */
+  static List<Expr> define(Script script, Context context) {
+    List<Expr> required = new ArrayList<>();
+    boolean checks = script.defined().stream().flatMap(each -> SyntaxTrees.find(each.statement(), Invocation.class)).anyMatch(call -> call.name().matches("assert_true|raise_error"));
     Set<String> used = new HashSet<>();
     for (Script.Definition definition : script.defined()) {
       Statement.Temporary statement = definition.statement();
@@ -60,12 +68,17 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
               () ->
                   context.text.at(
                       statement, () -> context.session.with(definition, used, context)));
+      if (checks && statement instanceof Statement.Variable) {
+        context.session.variable(Names.fold(statement.name()), context).ifPresent(required::add);
+      }
       if (!(statement instanceof Statement.Variable)) {
         SyntaxTrees.find(statement, Name.class)
-            .forEach(name -> used.add(Names.fold(name.parts().getFirst())));
+            .map(name -> unqualified(Names.fold(name.toString())))
+            .forEach(name -> used.addAll(List.of(name, name.replaceFirst("\\..*", ""))));
         SyntaxTrees.find(statement, Invocation.class).forEach(call -> used.add(call.name()));
       }
     }
+    return required;
   }
 
   private Session seenBy(Script.Definition definition) {
@@ -136,7 +149,7 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
           .type;
     }
     return variable.type() == null
-        ? value(variable.value(), views, context).type()
+        ? Nested.part(value(variable.value(), views, context)).type()
         : context.dialect.type(variable.type());
   }
 
@@ -147,16 +160,33 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
     return more;
   }
 
+  private static String unqualified(String variable) {
+    return variable.replaceFirst("^(system\\.)?session\\.", "");
+  }
+
+  boolean hasVariable(String name, Context context) {
+    return variables.containsKey(name) || context.variables.containsKey(name);
+  }
+
   Optional<Expr> variable(String written, Context context) {
-    String name = written.replaceFirst("^(system\\.)?session\\.", "");
+    String name = unqualified(written);
     return variables.get(name)
             instanceof Defined(Statement.Variable variable, var type, var before, var origin)
         ? Optional.of(
-            context.cast(
-                before.within(
-                    origin, context, () -> value(variable.value(), before.views, context)),
-                Objects.requireNonNull(type)))
+            before.within(
+                origin,
+                context,
+                () -> assigned(variable, before.views, Objects.requireNonNull(type), context)))
         : Optional.ofNullable(context.variables.get(name));
+  }
+
+  /** SET VAR casts as ANSI mode does, whatever the session's mode. */
+  private static Expr assigned(
+      Statement.Variable variable, Scope scope, Type type, Context context) {
+    Expr value = value(variable.value(), scope, context);
+    return variable.declares() || !context.spark
+        ? context.cast(value, type)
+        : context.dialect.call(SparkDialect.ASSIGN, List.of(value, new Literal.Null(type)));
   }
 
   /** A stored function is defined under its qualified name. */
@@ -179,9 +209,12 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
     Scope scope = before.parameters(function.parameters(), call, exprs::bind, origin, context);
     Expr value = before.within(origin, context, () -> value(function.body(), scope, context));
     return Optional.of(
-        function.result() == null
-            ? value
-            : context.cast(value, context.dialect.type(function.result())));
+        function.result() == null ? value : asDeclared(value, function.result(), origin, context));
+  }
+
+  /** A function's arguments and results are cast under the settings of its definition. */
+  private static Expr asDeclared(Expr value, TypeName type, Origin origin, Context context) {
+    return context.within(origin, () -> context.cast(value, context.dialect.type(type)));
   }
 
   /** The call's rows, if the script defines its function. */
@@ -221,7 +254,7 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
             Streams.zip(
                     body.values().stream(),
                     columns.stream(),
-                    (value, column) -> context.cast(value, context.dialect.type(column.type())))
+                    (value, column) -> asDeclared(value, column.type(), origin, context))
                 .toList());
     return Optional.of(
         new Table(
@@ -275,7 +308,7 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
           new Column(
               call.name(),
               slot.name(),
-              context.cast(value, context.dialect.type(slot.type())),
+              asDeclared(value, slot.type(), origin, context),
               false,
               Set.of()));
     }

@@ -16,6 +16,7 @@ import dev.daybreak.plan.WindowCall;
 import dev.daybreak.sql.scalar.Arguments;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Ordering;
+import dev.daybreak.sql.scalar.spark.SparkDialect;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.GroupingItem;
@@ -96,12 +97,12 @@ record SessionWindows(Context context, Query.Block select) {
     var args = new Arguments(NAME, written);
     args.expect(2, 2);
     Type type = args.get(0).type().equals(Type.TIMESTAMP) ? Type.TIMESTAMP : Type.TIMESTAMPTZ;
-    Expr gap =
-        args.get(1).type().interval()
-            ? args.get(1)
-            : call("$interval", Literal.of(args.constantText(1)));
     Expr start = context.cast(args.get(0), type);
-    List<Symbol> span = rows.compute(List.of(start, call("+", start, gap)));
+    Expr end =
+        args.get(1).type().interval()
+            ? call("+", start, args.get(1))
+            : call(SparkDialect.ADD_WORDS, start, Literal.of(args.constantText(1)));
+    List<Symbol> span = rows.compute(List.of(start, end));
     rows.filter(call("<", span.getFirst(), span.getLast()));
     Symbol session = merged(rows, keys, span.getFirst(), span.getLast());
     return new Table(

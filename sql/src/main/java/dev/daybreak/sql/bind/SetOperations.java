@@ -18,6 +18,7 @@ import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.Query.SetOperator;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +44,14 @@ final class SetOperations {
         IntStream.range(0, width)
             .mapToObj(i -> inputs.stream().map(input -> input.columns().get(i).value()).toList())
             .toList();
-    List<List<Expr>> typed = columns.stream().map(values -> context.unify(values, true)).toList();
+    List<List<Expr>> typed =
+        new ArrayList<>(columns.stream().map(values -> context.unify(values, true)).toList());
+    List<Integer> flags =
+        IntStream.range(0, kind == SetOperator.UNION ? width : 0)
+            .filter(i -> typed.get(i).stream().anyMatch(context.negations::hasOwn))
+            .boxed()
+            .toList();
+    flags.forEach(i -> typed.add(typed.get(i).stream().map(context.negations::not).toList()));
     List<Node> nodes =
         IntStream.range(0, inputs.size())
             .mapToObj(
@@ -55,8 +63,11 @@ final class SetOperations {
         kind == SetOperator.UNION
             ? union(nodes)
             : compare(kind, all ? nodes.stream().map(this::numberDuplicates).toList() : nodes);
+    for (int i = 0; i < flags.size(); i++) {
+      context.negations.put(node.outputs().get(flags.get(i)), node.outputs().get(width + i));
+    }
     if (kind == SetOperator.UNION && !all) {
-      node = Trees.distinct(node, node.outputs());
+      node = context.negations.distinct(node, node.outputs().subList(0, width));
     }
     List<Symbol> outputs = node.outputs();
     return new Table(
@@ -71,7 +82,7 @@ final class SetOperations {
                                 : outputs.get(i)))
                 .toList(),
             List.of(),
-            synonyms(inputs, outputs))
+            context.spark ? List.of() : synonyms(inputs, outputs))
         .beside(
             Column.tablesBeside(
                 inputs.stream().flatMap(input -> input.columns().stream()).toList()));

@@ -50,6 +50,9 @@ final class Shapes {
   private final IdentityHashMap<Expression, Integer> known = new IdentityHashMap<>();
   private final Map<String, Integer> aliases = new HashMap<>();
 
+  /** Of the lambdas around the node that is being numbered. */
+  private List<String> parameters = List.of();
+
   Shapes(Context context, Scope scope) {
     this.context = context;
     this.scope = scope;
@@ -70,6 +73,12 @@ final class Shapes {
     if (shape == null) {
       shape =
           switch (node) {
+            case Name name when parameters.contains(Names.fold(name.parts().getFirst())) ->
+                number(
+                    List.of(
+                        "parameter",
+                        parameters.lastIndexOf(Names.fold(name.parts().getFirst())),
+                        name.parts().stream().skip(1).map(Names::fold).toList()));
             case Name name ->
                 scope.withFields(name, _ -> false) instanceof Member field
                     ? of(field)
@@ -92,7 +101,7 @@ final class Shapes {
                 ofParts("field " + Names.fold(member.name()), List.of(member.owner()));
             case Aliased item -> ofParts("as " + item.name(), List.of(item.value()));
             case NamedArgument item -> ofParts("as " + item.name(), List.of(item.value()));
-            case Expression.Lambda lambda -> ofParts(lambda.parameters(), List.of(lambda.body()));
+            case Expression.Lambda lambda -> ofLambda(lambda);
             case In in -> ofParts("in " + in.negated(), List.of(in.value(), in.among()));
             case Quantified test ->
                 ofParts(test.comparison() + test.all(), List.of(test.value(), test.among()));
@@ -105,6 +114,15 @@ final class Shapes {
           };
       known.put(node, shape);
     }
+    return shape;
+  }
+
+  /** A parameter goes by its place, and hides any column or alias of its name. */
+  private int ofLambda(Expression.Lambda lambda) {
+    List<String> outer = parameters;
+    parameters = Nodes.concat(outer, lambda.parameters().stream().map(Names::fold).toList());
+    int shape = ofParts("lambda " + lambda.parameters().size(), List.of(lambda.body()));
+    parameters = outer;
     return shape;
   }
 
@@ -145,7 +163,10 @@ final class Shapes {
         && of(call.args().getFirst()) > of(call.args().getLast())) {
       return ofParts("call " + other, call.args().reversed());
     }
-    if (context.spark && call.isOperator() && COMMUTE.contains(call.name())) {
+    if (context.spark
+        && call.isOperator()
+        && COMMUTE.contains(call.name())
+        && !addsIntervals(call)) {
       return number(
           List.of(
               call.name(),
@@ -154,6 +175,23 @@ final class Shapes {
     return ofParts(
         "call " + call.name(),
         call.isConnective() ? Invocation.terms(call, call.name()) : call.args());
+  }
+
+  /** From 28 February, a month and then a day lead elsewhere than a day and then a month. */
+  private boolean addsIntervals(Invocation chain) {
+    return chain.name().equals("+")
+        && Invocation.terms(chain, "+").size() > 2
+        && SyntaxTrees.find(chain, Expression.class)
+            .anyMatch(
+                part ->
+                    switch (part) {
+                      case Invocation call -> call.name().endsWith("interval");
+                      case Cast cast -> cast.type().toString().startsWith("INTERVAL");
+                      case Name name ->
+                          scope.matching(name).stream()
+                              .anyMatch(column -> column.value().type().interval());
+                      default -> false;
+                    });
   }
 
   /** DuckDB reads {@code NOT a = b} as {@code a <> b}, and so takes the two for one key. */

@@ -8,6 +8,7 @@ import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
+import dev.daybreak.plan.Lambdas;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Follows text through a bound query, to tell where each value may have come from. */
@@ -46,6 +48,24 @@ final class TextOrigins {
           AggregateFunction.MAX,
           AggregateFunction.ARG_MIN,
           AggregateFunction.ARG_MAX);
+
+  /** These give a part of their first argument. */
+  private static final Set<Function> PARTS = Set.of(Function.ELEMENT, Function.FIELD);
+
+  /** These compute no text, but take what their arguments have. */
+  private static final Set<Function> REARRANGING =
+      Sets.union(
+          PARTS,
+          Set.of(
+              Function.MAKE_NESTED,
+              Function.ARRAY_SORT,
+              Function.ARRAY_SLICE,
+              Function.ARRAY_REVERSE,
+              Function.ARRAY_DISTINCT,
+              Function.ARRAY_FLATTEN,
+              Function.FILTER,
+              Function.COALESCE,
+              Function.CASE));
 
   private final Context context;
   private final Predicate<Expr> isParameter;
@@ -100,8 +120,38 @@ final class TextOrigins {
     }
   }
 
+  /** Notes what the parameters of a call's lambda stand for. */
+  void enter(Call owner, List<Symbol> parameters) {
+    parameters.forEach(origins::remove);
+    if (Set.of(Function.LET, Function.TRANSFORM, Function.FILTER).contains(owner.function())) {
+      give(parameters.getFirst(), owner.args().getFirst());
+    }
+  }
+
   private void give(Symbol output, Expr value) {
-    origins.merge(output, of(value), (a, b) -> Set.copyOf(Sets.union(a, b)));
+    origins.merge(output, within(value), (a, b) -> Set.copyOf(Sets.union(a, b)));
+  }
+
+  /** As {@link #of}, but for a nested value those of all the texts in it. */
+  Set<Origin> within(Expr value) {
+    if (!value.type().nested()) {
+      return of(value);
+    }
+    return switch (value) {
+      case Symbol symbol -> origins.getOrDefault(symbol, Set.of(Origin.UNKNOWN));
+      case Literal.Null _ -> Set.of();
+      case Literal _ -> Set.of(Origin.STATED);
+      case Call call when REARRANGING.contains(call.function()) -> withinAll(call.args());
+      case Call _ -> Set.of(Origin.UNKNOWN);
+    };
+  }
+
+  private Set<Origin> withinAll(List<Expr> values) {
+    return values.stream()
+        .filter(value -> !Lambdas.isLambda(value))
+        .filter(value -> value.type().nested() || value.type().equals(Type.VARCHAR))
+        .flatMap(value -> within(value).stream())
+        .collect(Collectors.toSet());
   }
 
   /** Empty for a value that is always null, or fails. */
@@ -120,6 +170,7 @@ final class TextOrigins {
       case Call(var function, var args, _)
           when function == Function.COALESCE && args.getFirst() instanceof Literal.Text first ->
           first.equals(args.getLast()) ? Set.of(Origin.STATED) : of(first);
+      case Call call when PARTS.contains(call.function()) -> within(call.args().getFirst());
       case Call call -> {
         List<Expr> choices = choicesOf(call);
         Set<Origin> all = EnumSet.noneOf(Origin.class);

@@ -12,7 +12,9 @@ import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.Statement;
+import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** A query that WITH names. All its uses share its rows. */
 final class WithQuery {
@@ -22,6 +24,9 @@ final class WithQuery {
   private final Table table;
 
   private final int id;
+
+  /** The places of the columns that have {@link Negations}, which follow the keys. */
+  private final List<Integer> flags;
 
   /**
    * @param repeated whether it may be used more than once
@@ -40,7 +45,14 @@ final class WithQuery {
     this.id = id;
     Table query = FromBinder.aliased(given, "", names, context);
     List<Expr> values =
-        Nodes.concat(query.values(), query.order().stream().map(SortKey::symbol).toList());
+        Nodes.concat(
+            Nodes.concat(query.values(), query.order().stream().map(SortKey::symbol).toList()),
+            context.negations.of(query.values()));
+    this.flags =
+        IntStream.range(0, query.columns().size())
+            .filter(i -> context.negations.hasOwn(values.get(i)))
+            .boxed()
+            .toList();
     Node rows = context.project(query.node(), values);
     boolean copied = repeated && !Trees.freeSymbols(rows).isEmpty();
     this.table =
@@ -52,6 +64,7 @@ final class WithQuery {
     this.context = context;
     this.id = id;
     this.table = table;
+    this.flags = List.of();
   }
 
   static WithQuery of(Statement.View view, Scope scope, Context context) {
@@ -72,6 +85,8 @@ final class WithQuery {
             ? new Node.Shared(id, node, context.symbolsLike(node.outputs()))
             : Trees.copy(node, context);
     List<Symbol> keys = rows.outputs().subList(table.columns().size(), rows.outputs().size());
+    Iterator<Symbol> negations = keys.listIterator(table.order().size());
+    flags.forEach(place -> context.negations.put(rows.outputs().get(place), negations.next()));
     return new Table(
             rows,
             Streams.zip(

@@ -257,16 +257,20 @@ public final class Comparisons {
     return value instanceof Literal.Text ? Constants.evaluate(cast) : cast;
   }
 
-  /** Two texts that are both {@link #matchable} would be equal whenever both have a fraction. */
+  /**
+   * Two texts that are both {@link #matchable} would be equal whenever both have a fraction. Those
+   * too long for the usual places must be written alike.
+   */
   private static Expr equalAsNumbers(Type type, Expr left, Expr right) {
-    Expr asReals =
+    Type fine = Type.decimal(Type.MAX_PRECISION, TEXT_FRACTION_DIGITS);
+    Expr withPlaces =
         Exprs.test(
             Function.EQUAL,
-            Coercion.cast(Function.TRY_CAST, left, Type.DOUBLE),
-            Coercion.cast(Function.TRY_CAST, right, Type.DOUBLE));
+            Coercion.cast(Function.TRY_CAST, left, fine),
+            Coercion.cast(Function.TRY_CAST, right, fine));
     return Build.and(
         Exprs.test(Function.EQUAL, Coercion.to(type, left), Coercion.to(type, right)),
-        Build.coalesce(asReals, Exprs.TRUE));
+        Build.coalesce(withPlaces, Exprs.test(Function.EQUAL, left, right)));
   }
 
   private static Expr comparable(Type type, Expr value, boolean equality) {

@@ -121,7 +121,12 @@ final class ListFunctions {
                 args.list(0),
                 list ->
                     NestedExprs.transform(
-                        args.list(1), position -> call("list_extract", list, position))));
+                        args.list(1),
+                        position ->
+                            call(
+                                "list_extract",
+                                list,
+                                Build.onlyIf(call(">", position, ZERO), position)))));
     functions.define("list_resize,array_resize", 2, 3, ListFunctions::resize);
     functions.define(
         "list_position,list_indexof,array_position,array_indexof",
@@ -213,7 +218,12 @@ final class ListFunctions {
         "list_intersect,array_intersect",
         2,
         2,
-        args -> matched(Function.ARRAY_INTERSECT, lists(args)));
+        args -> {
+          List<Expr> lists = lists(args);
+          return matched(
+              Function.ARRAY_INTERSECT,
+              List.of(lists.getFirst(), call("coalesce", lists.getLast(), call("list_value"))));
+        });
     functions.define(
         "list_has_any,array_has_any",
         2,

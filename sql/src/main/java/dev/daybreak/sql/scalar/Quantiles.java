@@ -136,6 +136,6 @@ public final class Quantiles {
   }
 
   private static Expr rank(Expr value, boolean descending, Accumulator group) {
-    return group.rank(List.of(new Ordering(value, descending, false)));
+    return group.rank(List.of(new Ordering(NestedCoercion.sortKey(value), descending, false)));
   }
 }

@@ -1,5 +1,7 @@
 package dev.daybreak.sql.syntax;
 
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Type;
 import dev.daybreak.sql.grammar.SqlParser;
 import dev.daybreak.sql.grammar.SqlParser.ExecuteContext;
 import dev.daybreak.sql.grammar.SqlParser.ExprContext;
@@ -19,12 +21,18 @@ import org.antlr.v4.runtime.Token;
  * statement that it stands for, so all that holds of statements holds of it.
  */
 final class ExecuteImmediate {
+  private static final Map<Type, String> SUFFIXES =
+      Map.of(Type.TINYINT, "Y", Type.SMALLINT, "S", Type.INTEGER, "", Type.BIGINT, "L");
+
   private final SqlText text;
   private final Function<String, Optional<String>> variables;
+  private final Map<String, Literal> known;
   private final QueryReader queries;
   private final Terminals terminals;
 
-  private ExecuteImmediate(SqlText text, Function<String, Optional<String>> variables) {
+  private ExecuteImmediate(
+      SqlText text, Function<String, Optional<String>> variables, Map<String, Literal> known) {
+    this.known = known;
     this.text = text;
     this.variables = variables;
     this.terminals = new Terminals(text, Language.SPARK, Map.of());
@@ -35,12 +43,12 @@ final class ExecuteImmediate {
   static StatementText unwrap(
       StatementText statement,
       Map<String, String> parameters,
-      Function<String, Optional<String>> variables) {
+      Function<String, Optional<String>> variables, Map<String, Literal> known) {
     if (!isOne(statement.sql())) {
       return statement;
     }
     return new StatementText(
-        new ExecuteImmediate(statement.placed(), variables).inner(parameters),
+        new ExecuteImmediate(statement.placed(), variables, known).inner(parameters),
         statement.line(),
         statement.column());
   }
@@ -115,11 +123,20 @@ final class ExecuteImmediate {
     return filled + sql.substring(copied);
   }
 
-  /** A variable gets its full name, since the statement may have a column of the same. */
+  /**
+   * A variable gets its full name, since the statement may have a column of the same. An integer is
+   * written out, as in Spark, because a numeral has rules of its own.
+   */
   private String asValue(ExprContext rule) {
     Expression value = queries.exprs.expr(rule);
-    if (value instanceof Expression.Name) {
-      return "(system.session." + rule.getStop().getText() + ")";
+    if (value instanceof Expression.Name name) {
+      String path = Names.fold(name.toString()).replaceFirst("^(system\\.)?session\\.", "");
+      return known.get(path) instanceof Literal.Exact number
+              && SUFFIXES.get(number.type()) instanceof String suffix
+          ? "(" + number.value() + suffix + ")"
+          : "(system.session."
+              + rule.getText().replaceFirst("(?i)^(system\\.)?session\\.", "")
+              + ")";
     }
     if (SyntaxTrees.find(value, Expression.Name.class).findAny().isPresent()) {
       throw text.unsupported(value, "After USING, anything but a constant or a variable alone");

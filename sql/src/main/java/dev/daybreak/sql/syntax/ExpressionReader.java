@@ -142,12 +142,23 @@ final class ExpressionReader {
   }
 
   /** Goes on from a test that has a clear end, as in {@code x IS NULL::INT + 1}. */
-  Expression rest(Expression test, ValueRestContext rule) {
+  Expression rest(Expression test, ValueRestContext rule, boolean endsInList) {
     terminals.requireChain(rule.getChildCount(), rule);
+    List<SuffixContext> suffixes = rule.suffix();
     Expression value = test;
-    for (SuffixContext suffix : rule.suffix()) {
-      value = suffixed(test.at(), value, suffix);
+    if (endsInList && test instanceof Expression.In in) {
+      // In x IN l[1:2], the slice is the list's.
+      List<SuffixContext> parts =
+          suffixes.stream()
+              .takeWhile(
+                  suffix -> suffix instanceof SubscriptContext || suffix instanceof MemberContext)
+              .toList();
+      value =
+          new Expression.In(
+              in.at(), in.value(), suffixed(in.among().at(), in.among(), parts), in.negated());
+      suffixes = suffixes.subList(parts.size(), suffixes.size());
     }
+    value = suffixed(test.at(), value, suffixes);
     return operation(
         test.at(), value, new ArrayDeque<>(rule.operand()), new ArrayDeque<>(rule.operator()), -1);
   }
@@ -195,13 +206,20 @@ final class ExpressionReader {
   private Expression operand(OperandContext rule) {
     terminals.requireChain(rule.getChildCount(), rule);
     Expression value = primary(rule.primary());
-    for (SuffixContext suffix : rule.suffix()) {
-      value = suffixed(Position.of(rule.primary()), value, suffix);
+    List<Token> signs = rule.signs;
+    // To Spark, just the minus that stands next to a number is part of it, even before a cast.
+    if (terminals.spark()
+        && rule.primary() instanceof ConstantContext
+        && value instanceof Numeral
+        && !signs.isEmpty()
+        && signs.getLast().getType() == SqlParser.DASH) {
+      value = signed(signs.getLast(), value);
+      signs = signs.subList(0, signs.size() - 1);
     }
-    for (Token sign : rule.signs.reversed()) {
-      // To Spark, a minus before a parenthesis is no part of the number.
+    value = suffixed(Position.of(rule.primary()), value, rule.suffix());
+    for (Token sign : signs.reversed()) {
       value =
-          terminals.spark() && rule.primary() instanceof GroupValueContext
+          terminals.spark()
               ? Invocation.operator(Position.of(sign), sign.getText(), List.of(value))
               : signed(sign, value);
     }
@@ -217,6 +235,24 @@ final class ExpressionReader {
         ? new Numeral(
             Position.of(sign), written.startsWith("-") ? written.substring(1) : "-" + written)
         : Invocation.operator(Position.of(sign), sign.getText(), List.of(value));
+  }
+
+  private Expression suffixed(Position at, Expression first, List<SuffixContext> suffixes) {
+    Expression value = first;
+    for (int i = 0; i < suffixes.size(); i++) {
+      if (!terminals.spark()
+          && i > 0
+          && suffixes.get(i - 1) instanceof CastSuffixContext
+          && suffixes.get(i) instanceof SubscriptContext) {
+        throw terminals
+            .text()
+            .unsupported(
+                Position.of(suffixes.get(i)),
+                "A list type of a fixed length (for a subscript, put the cast in parentheses)");
+      }
+      value = suffixed(at, value, suffixes.get(i));
+    }
+    return value;
   }
 
   private Expression suffixed(Position at, Expression value, SuffixContext suffix) {

@@ -1,6 +1,7 @@
 package dev.daybreak.sql.syntax;
 
 import com.google.common.base.Ascii;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.sql.grammar.SqlParser;
 import java.util.List;
 import java.util.Map;
@@ -14,12 +15,12 @@ import org.antlr.v4.runtime.Token;
 public final class Identifiers {
   private Identifiers() {}
 
-  /** Takes the text of each variable that has one, by its folded name. */
+  /** Takes the text of each variable that has one, and the value of each, by its folded name. */
   public static StatementText fill(
       StatementText written,
       Map<String, String> parameters,
-      Function<String, Optional<String>> variables) {
-    StatementText statement = ExecuteImmediate.unwrap(written, parameters, variables);
+      Function<String, Optional<String>> variables, Map<String, Literal> values) {
+    StatementText statement = ExecuteImmediate.unwrap(written, parameters, variables, values);
     String sql = statement.sql();
     if (!Ascii.toLowerCase(sql).contains("identifier")) {
       return statement;

@@ -9,6 +9,8 @@ import dev.daybreak.sql.grammar.SqlParser.ItemContext;
 import dev.daybreak.sql.syntax.Expression.Text;
 import java.util.List;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the literals that start with INTERVAL. */
 final class IntervalReader {
@@ -24,13 +26,11 @@ final class IntervalReader {
     Position at = Position.of(rule);
     AmountContext written = rule.amount();
     Expression amount =
-        ExpressionReader.signed(
-            rule.sign,
-            written.group() != null
-                ? exprs.group(written.group())
-                : written.string() != null
-                    ? terminals.string(written.string())
-                    : terminals.number(written.getStart()));
+        written.group() != null
+            ? exprs.group(written.group())
+            : written.string() != null
+                ? terminals.string(written.string())
+                : terminals.number(written.getStart());
     if (rule.UNIT() == null) {
       if (!(amount instanceof Text text && text.value().matches("(?s).*[:A-Za-z].*"))) {
         requireNoBareAlias(rule);
@@ -49,6 +49,7 @@ final class IntervalReader {
     Expression sum =
         of(
             at,
+            rule.sign,
             amount,
             rule.UNIT().getText() + (rest.TO() == null ? "" : " TO " + rest.UNIT().getText()));
     for (IntervalPartContext part : rest.intervalPart()) {
@@ -58,17 +59,25 @@ final class IntervalReader {
               : terminals.number(part.NUMBER().getSymbol());
       sum =
           Invocation.operator(
-              at,
-              "+",
-              List.of(
-                  sum, of(at, ExpressionReader.signed(part.sign, more), part.UNIT().getText())));
+              at, "+", List.of(sum, of(at, part.sign, more, part.UNIT().getText())));
     }
     return sum;
   }
 
-  private static Expression of(Position at, Expression amount, String unit) {
+  private static Expression of(Position at, @Nullable Token sign, Expression amount, String unit) {
+    Expression signed =
+        sign != null && amount instanceof Text text
+            ? withSign(sign, text)
+            : ExpressionReader.signed(sign, amount);
     return Invocation.function(
-        at, Operators.INTERVAL_FUNCTION, List.of(amount, new Text(at, unit)));
+        at, Operators.INTERVAL_FUNCTION, List.of(signed, new Text(at, unit)));
+  }
+
+  /** A text such as '2:30' is no number, so it takes the sign in. */
+  private static Text withSign(Token sign, Text amount) {
+    String written = amount.value().strip();
+    boolean negative = written.startsWith("-") != (sign.getType() == SqlParser.DASH);
+    return new Text(amount.at(), (negative ? "-" : "") + written.replaceFirst("^[-+]", ""));
   }
 
   /** In {@code INTERVAL 2 hrs} the word would be an alias, and the amount would count seconds. */

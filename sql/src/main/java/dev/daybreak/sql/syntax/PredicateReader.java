@@ -57,7 +57,7 @@ final class PredicateReader {
       value = apply(Position.of(rule), value, test);
       exprs.openTests--;
       if (test.children.getLast() instanceof ValueRestContext rest) {
-        value = exprs.rest(value, rest);
+        value = exprs.rest(value, rest, test instanceof InContext in && in.group() == null);
       }
     }
     for (NegationContext negation : negations.reversed()) {

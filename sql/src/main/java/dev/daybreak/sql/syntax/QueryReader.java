@@ -282,12 +282,28 @@ final class QueryReader {
             .map(
                 row ->
                     row.literal() == null
-                        ? exprs.all(row.exprs())
+                        ? columnsOf(exprs.all(row.exprs()))
                         : List.of(
                             ExpressionReader.signed(
                                 row.DASH() == null ? null : row.getStart(),
                                 terminals.literal(row.literal()))))
             .toList());
+  }
+
+  /** In Spark a row is a struct, so one that is written as a struct has its fields for columns. */
+  private List<Expression> columnsOf(List<Expression> row) {
+    if (!terminals.spark() || row.size() > 1) {
+      return row;
+    }
+    List<Expression> fields =
+        row.getFirst() instanceof Invocation call
+                && call.name().equals("struct")
+                && !call.args().isEmpty()
+            ? call.args()
+            : Row.itemsOf(row.getFirst());
+    return fields.stream()
+        .map(field -> field instanceof Aliased named ? named.value() : field)
+        .toList();
   }
 
   List<Expression> items(ItemsContext rule) {

@@ -16,7 +16,11 @@ public sealed interface Source extends Syntax {
   /** A source under an alias, with new names for its first columns. */
   record Renamed(Position at, Source source, Name alias, List<Name> columns) implements Source {}
 
-  /** Joins lean to the left, commas included, although a comma binds less tightly. */
+  /**
+   * Joins lean to the left, commas included, although a comma binds less tightly.
+   *
+   * @param seesLeft whether the right side may use the columns before it
+   */
   record Join(
       Position at,
       JoinType type,
@@ -24,6 +28,7 @@ public sealed interface Source extends Syntax {
       Source right,
       boolean natural,
       boolean asOf,
+      boolean seesLeft,
       @Nullable Expression on,
       List<Name> using)
       implements Source {}

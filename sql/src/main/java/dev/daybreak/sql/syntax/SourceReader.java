@@ -64,15 +64,21 @@ final class SourceReader {
     if (rule.NATURAL() != null && (rule.ON() != null || rule.USING() != null)) {
       throw text.malformed(at, "A NATURAL JOIN takes no ON or USING.");
     }
-    return new Source.Join(
-        at,
-        type,
-        left,
-        relation(rule.relation()),
-        rule.NATURAL() != null,
-        asOf,
-        exprs.optional(rule.expr()),
-        terminals.names(rule.names()));
+    RelationContext right = rule.relation();
+    // Spark's PIVOT and UNPIVOT take all that is joined so far.
+    boolean reshapesAll = terminals.spark() && rule.ON() == null && rule.USING() == null;
+    Source joined =
+        new Source.Join(
+            at,
+            type,
+            left,
+            reshapesAll ? unreshaped(right) : relation(right),
+            rule.NATURAL() != null,
+            asOf,
+            !terminals.spark() || (right.table() != null && right.table().LATERAL() != null),
+            exprs.optional(rule.expr()),
+            terminals.names(rule.names()));
+    return reshapesAll ? reshaped(joined, reshapings(right)) : joined;
   }
 
   /** The last word that names a type decides, as in LEFT SEMI. */
@@ -114,6 +120,7 @@ final class SourceReader {
         rows,
         false,
         false,
+        true,
         new Truth(at, true),
         List.of());
   }
@@ -126,8 +133,16 @@ final class SourceReader {
   }
 
   Source relation(RelationContext rule) {
+    return reshaped(unreshaped(rule), reshapings(rule));
+  }
+
+  private static List<ReshapingContext> reshapings(RelationContext rule) {
+    return rule.table() == null ? rule.reshaping() : rule.table().reshaping();
+  }
+
+  private Source unreshaped(RelationContext rule) {
     if (rule.table() != null) {
-      return table(rule.table());
+      return aliased(unaliased(rule.table()), rule.table().tableAlias());
     }
     Query.Values values = queries.values(Position.of(rule), rule.row());
     // DuckDB needs an alias here, so without one the form is Spark's.
@@ -135,7 +150,7 @@ final class SourceReader {
         terminals.spark() || rule.tableAlias() == null
             ? numberedFromOne(values)
             : new Source.Derived(values.at(), values);
-    return reshaped(aliased(rows, rule.tableAlias()), rule.reshaping());
+    return aliased(rows, rule.tableAlias());
   }
 
   /** Under Spark's names: col1, col2 and so on. */

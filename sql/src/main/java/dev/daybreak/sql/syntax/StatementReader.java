@@ -88,9 +88,7 @@ final class StatementReader {
               view.REPLACE() != null,
               view.viewColumn().stream().map(column -> terminals.name(column.name())).toList(),
               queries.query(view.query()));
-      case CacheContext cache when cache.query() != null ->
-          new Statement.View(
-              at, name(cache.target()), false, List.of(), queries.query(cache.query()));
+      case CacheContext cache when cache.query() != null -> cached(cache);
       case CacheContext _, UncacheContext _, RefreshContext _ -> new Statement.Tuning(at);
       case DropContext drop
           when drop.VIEW() != null && drop.target().getStart().equals(drop.target().getStop()) ->
@@ -184,17 +182,29 @@ final class StatementReader {
     }
   }
 
+  /** Spark would run the query now. Here it is only named, so a check in it would be lost. */
+  private Statement cached(CacheContext rule) {
+    Position at = Position.of(rule);
+    Query query = queries.query(rule.query());
+    return rule.LAZY() == null
+            && SyntaxTrees.find(query, Invocation.class)
+                .anyMatch(call -> call.name().equals("assert_true"))
+        ? new Statement.Command(at, "assert_true in CACHE TABLE (check in a SELECT or a SET VAR)")
+        : new Statement.View(at, name(rule.target()), false, List.of(), query);
+  }
+
   private Statement several(SetVariableContext rule) {
     terminals.require(Language.SPARK, rule, "SET VARIABLE of several names");
     Position at = Position.of(rule);
     if (rule.assignments() != null) {
-      // As in Spark, a later value sees the earlier ones.
+      // As in Spark, a later value sees the earlier ones, but for those that are bare names.
       List<Name> names = rule.assignments().path().stream().map(terminals::path).toList();
       List<Expression> values =
           Streams.<Name, Expression, Expression>zip(
                   names.stream(),
                   rule.assignments().expr().stream().map(queries.exprs::expr),
-                  (name, value) -> new Expression.Aliased(at, value, name))
+                  (name, value) ->
+                      value instanceof Name ? value : new Expression.Aliased(at, value, name))
               .toList();
       return new Statement.SetVariables(at, names, Query.selecting(at, values, null));
     }

@@ -27,6 +27,10 @@ final class ConversionFunctions {
         "any",
         c -> c.session().cast(Function.CAST, c.get(0), SparkTypes.named(c.name())));
     functions.define(
+        SparkDialect.ASSIGN,
+        "any any",
+        c -> new SparkDialect(true, c.session().zone()).cast(Function.CAST, c.get(0), c.type(1)));
+    functions.define(
         "to_number,try_to_number",
         "string string",
         c ->

@@ -19,7 +19,6 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Literals;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -79,12 +78,7 @@ final class DateFunctions {
         "window_time",
         "any",
         c -> c.call("-", c.session().field(c.get(0), "end"), Literal.of(Type.INTERVAL, 1)));
-    functions.define(
-        "current_timezone",
-        "",
-        c ->
-            Literal.of(
-                c.session().zone().equals(ZoneOffset.UTC) ? "UTC" : c.session().zone().getId()));
+    functions.define("current_timezone", "", c -> Literal.of(c.session().zone().getId()));
     defineMakers(functions);
     defineEpochs(functions);
   }
@@ -146,10 +140,7 @@ final class DateFunctions {
         "unix_timestamp,to_unix_timestamp",
         "any string?",
         c -> {
-          Expr time =
-              c.type(0).equals(Type.TIMESTAMP)
-                  ? c.get(0)
-                  : c.call("to_timestamp", c.get(0), c.or(1, USUAL_PATTERN));
+          Expr time = c.call("to_timestamp", c.get(0), c.or(1, USUAL_PATTERN));
           return c.call("div", TimeArithmetic.micros(time), Build.bigint(Civil.MICROS_PER_SECOND));
         });
     functions.define(
@@ -240,21 +231,32 @@ final class DateFunctions {
   }
 
   private static Expr truncate(SparkCall c, DatePart unit, Expr instant) {
-    if (unit.ofCalendar()) {
+    if (unit.compareTo(DatePart.DAY) < 0
+        || (unit == DatePart.DAY && c.session().zone().getRules().isFixedOffset())) {
       return c.session().fromLocal(INSTANT, truncated(unit, c.session().local(instant)));
     }
-    // An hour that the clocks repeat keeps its offset.
     return Lambdas.let(
         instant,
         time ->
             Lambdas.let(
                 c.session().local(time),
-                local ->
-                    Call.of(
-                        Function.SUBTRACT,
-                        INSTANT,
-                        time,
-                        Call.of(Function.SUBTRACT, Type.INTERVAL, local, truncated(unit, local)))));
+                local -> atOwnOffset(c, time, local, truncated(unit, local))));
+  }
+
+  /** The instant at which the clocks show the start: at the time's offset, if they ever do so. */
+  private static Expr atOwnOffset(SparkCall c, Expr time, Expr local, Expr start) {
+    Expr moved =
+        Call.of(
+            Function.SUBTRACT,
+            INSTANT,
+            time,
+            Call.of(Function.SUBTRACT, Type.INTERVAL, local, start));
+    return c.session().zone().getRules().isFixedOffset()
+        ? moved
+        : Build.ifElse(
+            c.call("=", c.session().local(moved), start),
+            moved,
+            c.session().fromLocal(INSTANT, start));
   }
 
   private static Expr make(SparkCall c, Type type, Expr zone) {
@@ -278,7 +280,13 @@ final class DateFunctions {
   private static Expr parse(SparkCall c, Type type) {
     boolean counts = c.size() == 1 && type.zoned() && SparkTypes.isNumber(c.type(0));
     Expr value = c.type(0).moment() || counts ? c.get(0) : c.to(Type.VARCHAR, c.get(0));
-    if (c.size() == 1 || c.type(0).moment()) {
+    if (c.size() == 2 && c.type(0).moment()) {
+      // Spark ignores the format, and takes a timestamp's microseconds as they are.
+      Expr time = c.type(0).equals(Type.DATE) ? c.to(INSTANT, value) : SparkTypes.adopt(value);
+      return c.to(
+          type, Call.of(Function.REINTERPRET, type.equals(Type.DATE) ? INSTANT : type, time));
+    }
+    if (c.size() == 1) {
       return new SparkCasts(c.strict() ? SparkCasts.Mode.ANSI : SparkCasts.Mode.TRY, c.session())
           .cast(value, type);
     }

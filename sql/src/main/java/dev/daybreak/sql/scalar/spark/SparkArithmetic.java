@@ -12,6 +12,7 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Functions;
+import dev.daybreak.sql.scalar.Intervals;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.BinaryOperator;
@@ -81,9 +82,20 @@ record SparkArithmetic(SparkCasts.Mode mode, SparkDialect session) {
                     Lambdas.let(
                         c.call("%", c.get(0), divisor),
                         rest -> {
+                          if (rest.type().heldAsDecimal()) {
+                            // A sum's own type may have fewer places.
+                            return Build.ifElse(
+                                Build.and(c.call("<", rest, ZERO), c.call(">", divisor, ZERO)),
+                                SparkCall.kernel(
+                                    c.ansi(),
+                                    "add",
+                                    rest.type(),
+                                    rest,
+                                    divisor.type().exact() ? divisor : c.to(rest.type(), divisor)),
+                                rest);
+                          }
                           var wrapping = new SparkArithmetic(SparkCasts.Mode.LEGACY, c.session());
-                          Expr same =
-                              rest.type().heldAsDecimal() ? divisor : c.to(rest.type(), divisor);
+                          Expr same = c.to(rest.type(), divisor);
                           return Build.ifElse(
                               c.call("<", rest, ZERO),
                               c.to(
@@ -99,13 +111,23 @@ record SparkArithmetic(SparkCasts.Mode mode, SparkDialect session) {
 
   private static Expr apply(Function operator, SparkCall c) {
     if (c.all().stream().anyMatch(arg -> arg.type().moment() || arg.type().interval())) {
-      return TimeArithmetic.apply(operator, c);
+      return c.name().startsWith("try_")
+          ? triedOnTimes(operator, c)
+          : TimeArithmetic.apply(operator, c);
     }
     SparkCasts.Mode mode =
         c.name().startsWith("try_")
             ? SparkCasts.Mode.TRY
             : c.ansi() ? SparkCasts.Mode.ANSI : SparkCasts.Mode.LEGACY;
     return new SparkArithmetic(mode, c.session()).apply(operator, c.get(0), c.get(1));
+  }
+
+  /** Spark tries the whole of such a call, with its operands, in ANSI mode. */
+  private static Expr triedOnTimes(Function operator, SparkCall c) {
+    Expr result =
+        TimeArithmetic.apply(
+            operator, new SparkCall(new SparkDialect(true, c.session().zone()), c.args()));
+    return Intervals.hasMonths(result) ? result : Call.of(Function.TRY, result.type(), result);
   }
 
   private Expr apply(Function operator, Expr left, Expr right) {
@@ -143,6 +165,21 @@ record SparkArithmetic(SparkCasts.Mode mode, SparkDialect session) {
 
   private Expr ofOneType(Function operator, Expr left, Expr right) {
     Type type = left.type();
+    if (operator == Function.INTEGER_DIVIDE && mode == SparkCasts.Mode.LEGACY) {
+      // The least BIGINT wraps round.
+      return dividing(
+          left,
+          right,
+          (a, divisor) ->
+              Lambdas.let(
+                  a,
+                  divisor,
+                  (x, y) ->
+                      Build.ifElse(
+                          session.call("=", y, Build.bigint(-1)),
+                          wrappedNegation(x),
+                          Call.of(operator, type, x, y))));
+    }
     if (operator == Function.DIVIDE
         || operator == Function.MODULO
         || operator == Function.INTEGER_DIVIDE) {

@@ -34,12 +34,23 @@ import org.jspecify.annotations.Nullable;
  * @param lastKeyWins whether a map takes the last value of a repeated key, where it would fail
  */
 public record SparkDialect(boolean ansi, ZoneId zone, boolean lastKeyWins) implements Dialect {
+  /** The function that casts a value to another's type, as SET VAR does. */
+  public static final String ASSIGN = "cast for a variable";
+
+  /** The function that adds words such as '1 day 24 hours' to a timestamp. */
+  public static final String ADD_WORDS = "add words";
+
   public SparkDialect(boolean ansi, ZoneId zone) {
     this(ansi, zone, false);
   }
 
+  /** A zone keeps its name, which a pattern may print. The default has none. */
   public SparkDialect {
-    zone = zone.normalized();
+    zone = zone.equals(ZoneOffset.UTC) ? ZoneId.of("UTC") : zone;
+  }
+
+  boolean isUtc() {
+    return zone.normalized().equals(ZoneOffset.UTC);
   }
 
   @Override
@@ -172,17 +183,17 @@ public record SparkDialect(boolean ansi, ZoneId zone, boolean lastKeyWins) imple
   /** A timestamp of either kind as the session's clocks show it. */
   Expr local(Expr time) {
     Expr micros = Coercion.to(Type.TIMESTAMP, time);
-    return !time.type().zoned() || zone.equals(ZoneOffset.UTC)
+    return !time.type().zoned() || isUtc()
         ? micros
-        : Lambdas.let(micros, utc -> TimeZones.fromUtc(utc, zone.getId()));
+        : Lambdas.let(micros, utc -> TimeZones.fromUtc(utc, zone.normalized().getId()));
   }
 
   /** The timestamp of this type at which the session's clocks show a time. */
   Expr fromLocal(Type type, Expr time) {
     return Coercion.to(
         type,
-        !type.zoned() || zone.equals(ZoneOffset.UTC)
+        !type.zoned() || isUtc()
             ? time
-            : Lambdas.let(time, local -> TimeZones.toUtc(local, zone.getId())));
+            : Lambdas.let(time, local -> TimeZones.toUtc(local, zone.normalized().getId())));
   }
 }

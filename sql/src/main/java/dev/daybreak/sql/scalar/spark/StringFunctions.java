@@ -92,9 +92,17 @@ final class StringFunctions {
                 c.or(4, new Literal.Null(TEXT))));
     functions.define(
         "elt",
-        "int string string*",
-        c ->
-            c.call("list_extract", NestedExprs.array(TEXT, c.from(1)), c.call("-", c.get(0), ONE)));
+        "int bytes bytes*",
+        c -> {
+          Type type =
+              c.from(1).stream().allMatch(value -> value.type().equals(Type.BINARY))
+                  ? Type.BINARY
+                  : TEXT;
+          return c.call(
+              "list_extract",
+              NestedExprs.array(type, c.from(1).stream().map(value -> c.to(type, value)).toList()),
+              c.call("-", c.get(0), ONE));
+        });
     functions.define(
         "format_number",
         "number any",

@@ -74,13 +74,13 @@ final class StructureFunctions {
     functions.define("str_to_map", "string string? string?", StructureFunctions::fromText);
   }
 
-  /** Of a map and a key. */
+  /** Of a map and a key. A subscript casts the key, where element_at widens the map's keys. */
   static Expr value(SparkCall c) {
     Type map = c.type(0);
     Type key =
-        (SparkTypes.isNumber(map.key()) && SparkTypes.isNumber(c.type(1)))
+        (c.name().endsWith("element_at") && !map.key().string() && !c.type(1).string())
                 || map.key().equals(Type.UNTYPED)
-            ? SparkTypes.wider(map.key(), c.type(1), c.ansi())
+            ? SparkTypes.wider(map.key(), SparkTypes.namedAs(map.key(), c.type(1)), c.ansi())
             : map.key();
     return Call.of(
         Function.MAP_VALUE,

@@ -23,7 +23,6 @@ import dev.daybreak.sql.scalar.Arithmetic;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Functions;
 import dev.daybreak.sql.scalar.Intervals;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -106,6 +105,7 @@ final class TimeArithmetic {
                   c.session().local(c.get(2)));
           return quarters ? c.call("div", count, Build.bigint(3)) : count;
         });
+    functions.define(SparkDialect.ADD_WORDS, "timestamp string", TimeArithmetic::plusWords);
     functions.define("cast to years", "integer", c -> amount(c, 0, "year"));
     functions.define("cast to months", "integer", c -> amount(c, 0, "month"));
     functions.define(
@@ -247,7 +247,7 @@ final class TimeArithmetic {
   }
 
   private static Expr shifted(SparkDialect session, Expr time, Expr interval) {
-    if (!time.type().zoned() || session.zone().equals(ZoneOffset.UTC)) {
+    if (!time.type().zoned() || session.isUtc()) {
       return Arithmetic.add(time, interval);
     }
     return Lambdas.let(
@@ -330,6 +330,25 @@ final class TimeArithmetic {
             Function.REINTERPRET,
             IntervalFields.namedIn(words).map(IntervalFields::type).orElse(interval.type()),
             interval);
+  }
+
+  /** Months and days are the calendar's, and hours elapse, however many they are. */
+  private static Expr plusWords(SparkCall c) {
+    Expr parts = kernel(true, "calendar interval", Type.array(Type.BIGINT), c.get(1));
+    Expr moved =
+        kernel(
+            true,
+            "add months and days",
+            c.type(0),
+            c.get(0),
+            NestedExprs.element(parts, Build.bigint(0)),
+            NestedExprs.element(parts, Build.bigint(1)),
+            c.type(0).zoned() ? c.session().zoneName() : Literal.of("Z"));
+    return Call.of(
+        Function.ADD,
+        c.type(0),
+        moved,
+        Call.of(Function.REINTERPRET, Type.INTERVAL, NestedExprs.element(parts, Build.bigint(2))));
   }
 
   /** The cast of a text such as '3 days' to INTERVAL. Other text gives null, even in ANSI mode. */
