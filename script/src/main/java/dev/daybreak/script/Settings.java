@@ -93,7 +93,7 @@ final class Settings {
     return environment.language() == Language.SPARK
         ? Identifiers.fill(
             written.filled(session.settings(), environment.parameters()),
-environment.parameters(),
+            environment.parameters(),
             name -> Variables.textOf(session, name),
             session.variables())
         : written;

@@ -3,6 +3,7 @@ package dev.daybreak.sql.bind;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
@@ -10,6 +11,7 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Select;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Dialect;
 import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.syntax.Expression;
@@ -39,7 +41,7 @@ public final class QueryBinder {
 
   /** Binds the query that a job runs. */
   static Select bindStatement(Script script, Context context) {
-    Session.define(script, context);
+    List<Expr> checks = Session.define(script, context);
     Query query = script.query();
     return context.text.at(
         query,
@@ -48,6 +50,9 @@ public final class QueryBinder {
           SparkColumnNames.requireKnown(table.names(), context);
           Relation rows = new Relation(context, table.node());
           List<Symbol> columns = rows.compute(table.values());
+          if (!checks.isEmpty()) {
+            rows.set(afterChecks(rows.node(), checks, context));
+          }
           Trees.charge(rows.node(), context);
           requireClosed(rows.node());
           List<SortKey> order = hasOrderBy(query) ? table.order() : List.of();
@@ -65,6 +70,20 @@ public final class QueryBinder {
                   context.ids.next());
           return context.lateColumns.withScans(select, context);
         });
+  }
+
+  /**
+   * Adds a branch that computes the values and gives no row. So they fail a query of no rows too.
+   */
+  private static Node afterChecks(Node rows, List<Expr> values, Context context) {
+    Relation checks = new Relation(context, FromBinder.ONE_ROW);
+    checks.filter(
+        Exprs.connect(
+            Function.OR, values.stream().map(value -> Build.isNull(Build.isNull(value))).toList()));
+    List<Expr> nulls =
+        rows.outputs().stream().<Expr>map(column -> new Literal.Null(column.type())).toList();
+    return new Node.Union(
+        List.of(Trees.copy(rows, context), context.project(checks.node(), nulls)), rows.outputs());
   }
 
   /** The planner would take a value that no operator gives for one that it may drop. */

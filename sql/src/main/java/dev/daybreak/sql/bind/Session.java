@@ -58,7 +58,10 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
    */
   static List<Expr> define(Script script, Context context) {
     List<Expr> required = new ArrayList<>();
-    boolean checks = script.defined().stream().flatMap(each -> SyntaxTrees.find(each.statement(), Invocation.class)).anyMatch(call -> call.name().matches("assert_true|raise_error"));
+    boolean checks =
+        script.defined().stream()
+            .flatMap(each -> SyntaxTrees.find(each.statement(), Invocation.class))
+            .anyMatch(call -> call.name().matches("assert_true|raise_error"));
     Set<String> used = new HashSet<>();
     for (Script.Definition definition : script.defined()) {
       Statement.Temporary statement = definition.statement();

@@ -43,7 +43,8 @@ final class ExecuteImmediate {
   static StatementText unwrap(
       StatementText statement,
       Map<String, String> parameters,
-      Function<String, Optional<String>> variables, Map<String, Literal> known) {
+      Function<String, Optional<String>> variables,
+      Map<String, Literal> known) {
     if (!isOne(statement.sql())) {
       return statement;
     }

@@ -19,7 +19,8 @@ public final class Identifiers {
   public static StatementText fill(
       StatementText written,
       Map<String, String> parameters,
-      Function<String, Optional<String>> variables, Map<String, Literal> values) {
+      Function<String, Optional<String>> variables,
+      Map<String, Literal> values) {
     StatementText statement = ExecuteImmediate.unwrap(written, parameters, variables, values);
     String sql = statement.sql();
     if (!Ascii.toLowerCase(sql).contains("identifier")) {
