@@ -71,19 +71,12 @@ class SmallHeapTest {
     }
     Path log = outputs.resolve("log");
     Process child =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                HEAP,
-                "-XX:+UseSerialGC",
-                "-XX:+ExitOnOutOfMemoryError",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Child.class.getName(),
-                table.toString(),
-                outputs.toString())
-            .redirectErrorStream(true)
-            .redirectOutput(log.toFile())
-            .start();
+        ChildJvm.start(
+            List.of(HEAP, "-XX:+UseSerialGC", "-XX:+ExitOnOutOfMemoryError"),
+            Child.class,
+            log,
+            table,
+            outputs);
     try {
       int exit = child.waitFor();
       assertThat(exit).as(Files.readString(log)).isZero();

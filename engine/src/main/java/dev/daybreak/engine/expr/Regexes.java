@@ -1,6 +1,7 @@
 package dev.daybreak.engine.expr;
 
 import dev.daybreak.engine.memory.Effort;
+import dev.daybreak.engine.memory.LongCalls;
 import dev.daybreak.engine.nested.NestedWriter;
 import dev.daybreak.engine.text.TextWriter;
 import dev.daybreak.plan.Call;

@@ -29,6 +29,9 @@ final class SparkCalls implements Args {
   private static final int MOST_REMEMBERED = 128;
   private static final int MOST_REMEMBERED_CHARS = 64;
 
+  /** What is made of each character can take a hundred bytes. */
+  private static final int MOST_COMPILED_CHARS = 1 << 17;
+
   private final Map<Map.Entry<Integer, String>, Object> remembered = new HashMap<>();
   private final Call call;
   private final SparkKernels.Body body;
@@ -75,6 +78,11 @@ final class SparkCalls implements Args {
         throw failure(e);
       }
       out.setNull();
+    } catch (StackOverflowError _) {
+      throw new JobException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "An argument of %s is nested too deeply, or repeats a group too often in one text. Write (a|b)* as [ab]*."
+              .formatted(row.text(0)));
     }
   }
 
@@ -201,6 +209,12 @@ final class SparkCalls implements Args {
   /** A column of zones or patterns has few values, in any order. */
   private Object compile(int arg, java.util.function.Function<String, ?> compiler) {
     String text = text(arg);
+    if (text.length() > MOST_COMPILED_CHARS) {
+      throw new JobException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A pattern, format or path of %s can have %d characters."
+              .formatted(row.text(0), MOST_COMPILED_CHARS));
+    }
     if (text.length() > MOST_REMEMBERED_CHARS) {
       return compiler.apply(text);
     }

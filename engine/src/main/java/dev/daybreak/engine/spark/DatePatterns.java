@@ -25,10 +25,17 @@ public final class DatePatterns {
   private static final Pattern REFUSED = Pattern.compile("[YWwuecABnNp]+|[GMLEQq]{5,}|y{7,}");
   private static final Pattern ONLY_PRINTED = Pattern.compile("[EFQq]+");
 
+  private static final int MAX_CHARS = 1000;
+
   private DatePatterns() {}
 
   /** A bad pattern fails the job even where a bad value gives null. */
   public static DateTimeFormatter compile(String pattern, boolean parses) {
+    if (pattern.length() > MAX_CHARS) {
+      throw new JobException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A pattern of times can have %d characters.".formatted(MAX_CHARS));
+    }
     var builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
     List<String> tokens = TOKEN.matcher(pattern).results().map(MatchResult::group).toList();
     boolean hasEra = tokens.stream().anyMatch(token -> token.startsWith("G"));

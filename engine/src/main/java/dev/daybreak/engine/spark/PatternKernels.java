@@ -1,19 +1,12 @@
 package dev.daybreak.engine.spark;
 
-import dev.daybreak.engine.memory.Effort;
-import dev.daybreak.plan.ErrorCode;
-import dev.daybreak.plan.JobException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Spark's regular expressions, which are Java's. They may look around and refer back, so their time
- * has no bound, but a search can be interrupted at any character that it reads.
- */
+/** Spark's functions of regular expressions. */
 final class PatternKernels {
   /** About what a string costs beside its characters. */
   private static final int BYTES_PER_PART = 8;
@@ -22,34 +15,6 @@ final class PatternKernels {
 
   private interface Search {
     @Nullable Object apply(Args args, String text, Matcher matcher);
-  }
-
-  /** A text that counts each read as work. */
-  private record Counted(String text, Effort effort) implements CharSequence {
-    @Override
-    public int length() {
-      return text.length();
-    }
-
-    @Override
-    public char charAt(int index) {
-      effort.spend(1);
-      return text.charAt(index);
-    }
-
-    @Override
-    public CharSequence subSequence(int start, int end) {
-      return text.substring(start, end);
-    }
-
-    @Override
-    public String toString() {
-      return text;
-    }
-  }
-
-  static CharSequence interruptible(String text) {
-    return new Counted(text, new Effort());
   }
 
   static void define(SparkKernels kernels) {
@@ -69,25 +34,16 @@ final class PatternKernels {
   }
 
   private static void define(SparkKernels kernels, String name, Search search) {
-    kernels.defineWithState(
+    kernels.define(
         name,
-        () -> {
-          Effort effort = new Effort();
-          return args -> {
-            String text = args.text(0);
-            try {
-              return search.apply(
-                  args,
-                  text,
-                  args.compiled(1, pattern -> Pattern.compile(pattern).matcher(""))
-                      .reset(new Counted(text, effort)));
-            } catch (StackOverflowError _) {
-              throw new JobException(
-                  ErrorCode.LIMIT_EXCEEDED,
-                  "This regular expression repeats a group too often in one text. Write (a|b)* as [ab]*.");
-            }
-          };
+        args -> {
+          String text = args.text(0);
+          return search.apply(args, text, patternOf(args).on(text));
         });
+  }
+
+  private static JavaPattern patternOf(Args args) {
+    return args.compiled(1, JavaPattern::new);
   }
 
   private static String group(Args args, Matcher matcher) {
@@ -114,11 +70,11 @@ final class PatternKernels {
     }
     String replacement = args.text(2);
     StringBuilder out = new StringBuilder();
-    for (matcher.region(text.offsetByCodePoints(0, args.integer(3) - 1), matcher.regionEnd());
-        matcher.find();
-        args.requireRoom(out.length())) {
+    matcher.region(text.offsetByCodePoints(0, args.integer(3) - 1), matcher.regionEnd());
+    JavaPattern pattern = patternOf(args);
+    while (matcher.find()) {
       try {
-        matcher.appendReplacement(out, replacement);
+        pattern.appendReplacement(out, replacement, args::requireRoom);
       } catch (IndexOutOfBoundsException _) {
         throw new Rejected("the pattern has no such group");
       }

@@ -1,12 +1,14 @@
 package dev.daybreak.engine.spark;
 
+import dev.daybreak.engine.memory.Effort;
 import dev.daybreak.engine.nested.NestedReader;
 import dev.daybreak.plan.Type;
+import java.io.StringWriter;
 import java.text.BreakIterator;
 import java.util.ArrayList;
+import java.util.Formatter;
 import java.util.List;
 import java.util.Locale;
-import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,11 @@ final class TextKernels {
   private static final String SOUNDS = "01230127022455012623017202";
 
   private static final Pattern WIDE_FIELD = Pattern.compile("%[^a-zA-Z%]{0,20}?\\d{6}");
+
+  /** Each word becomes a string, and each sentence a list. */
+  private static final int SENTENCE_BYTES_PER_BYTE = 8;
+
+  private static final int SHORT_CHARS = 32;
 
   private TextKernels() {}
 
@@ -43,12 +50,14 @@ final class TextKernels {
   }
 
   private static String capitalised(Args args) {
-    StringJoiner words = new StringJoiner(" ");
-    for (String word : args.text(0).toLowerCase(Locale.ROOT).split(" ", -1)) {
-      words.add(
-          word.isEmpty()
-              ? word
-              : asTitle(word.codePointAt(0)) + word.substring(word.offsetByCodePoints(0, 1)));
+    String text = args.text(0).toLowerCase(Locale.ROOT);
+    var words = new StringBuilder(text.length());
+    for (int at = 0; at < text.length(); at = text.offsetByCodePoints(at, 1)) {
+      if (at == 0 || text.charAt(at - 1) == ' ') {
+        words.append(asTitle(text.codePointAt(at)));
+      } else {
+        words.appendCodePoint(text.codePointAt(at));
+      }
     }
     return words.toString();
   }
@@ -64,6 +73,7 @@ final class TextKernels {
 
   /** Of a text, a language and a country. Each sentence is a list of its words. */
   private static List<List<String>> sentences(Args args) {
+    args.requireRoom((long) SENTENCE_BYTES_PER_BYTE * args.span(0).length());
     Locale locale = Locale.of(args.text(1), args.text(2));
     BreakIterator words = BreakIterator.getWordInstance(locale);
     return pieces(args.text(0), BreakIterator.getSentenceInstance(locale)).stream()
@@ -92,9 +102,10 @@ final class TextKernels {
     if (delimiter.isEmpty() || count == 0) {
       return "";
     }
+    var effort = new Effort();
     int at = count > 0 ? -1 : text.length();
     for (long left = Math.abs(count); left > 0; left--) {
-      at = count > 0 ? text.indexOf(delimiter, at + 1) : text.lastIndexOf(delimiter, at - 1);
+      at = find(text, delimiter, at + Long.signum(count), Long.signum(count), effort);
       if (at < 0) {
         return text;
       }
@@ -111,8 +122,22 @@ final class TextKernels {
     if (args.whole(2) > text.codePointCount(0, text.length())) {
       return 0;
     }
-    int at = text.indexOf(sought, text.offsetByCodePoints(0, args.integer(2) - 1));
+    int at = find(text, sought, text.offsetByCodePoints(0, args.integer(2) - 1), 1, new Effort());
     return at < 0 ? 0 : text.codePointCount(0, at) + 1;
+  }
+
+  /** Searches forwards or backwards, by a step of 1 or -1. The JDK's search cannot be stopped. */
+  private static int find(String text, String sought, int from, int step, Effort effort) {
+    if (sought.length() <= SHORT_CHARS) {
+      return step > 0 ? text.indexOf(sought, from) : text.lastIndexOf(sought, from);
+    }
+    for (int at = from; at >= 0 && at < text.length(); at += step) {
+      effort.spend(sought.length());
+      if (text.startsWith(sought, at)) {
+        return at;
+      }
+    }
+    return -1;
   }
 
   private static boolean passesLuhn(String digits) {
@@ -198,6 +223,20 @@ final class TextKernels {
                 default -> values.readLeaf(type, reader);
               });
     }
-    return String.format(Locale.US, format, fields.toArray());
+    var out =
+        new StringWriter() {
+          @Override
+          public void write(int letter) {
+            args.requireRoom(getBuffer().length() + 1L);
+            super.write(letter);
+          }
+
+          @Override
+          public void write(String text) {
+            args.requireRoom((long) getBuffer().length() + text.length());
+            super.write(text);
+          }
+        };
+    return new Formatter(out, Locale.US).format(format, fields.toArray()).toString();
   }
 }

@@ -4,14 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLDecoder;
 import java.net.URLEncoder;
-import java.util.Optional;
 import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Spark's functions of the text of URLs. */
 final class Urls {
+  private record Key(@Nullable Span word, JavaPattern pattern) {
+    static Key of(String key) {
+      return new Key(
+          key.matches("\\w+") ? Span.of(key + "=") : null,
+          new JavaPattern("(&|^)" + key + "=([^&]*)"));
+    }
+  }
+
   private Urls() {}
 
   static void define(SparkKernels kernels) {
@@ -38,17 +44,14 @@ final class Urls {
 
   /** Spark takes the key for a pattern, so a dot in it matches any character. */
   private static @Nullable Object parameter(Span query, Args args) {
-    Optional<Span> word =
-        args.compiled(2, key -> Optional.of(Span.of(key + "=")).filter(_ -> key.matches("\\w+")));
-    if (word.isEmpty()) {
-      Matcher found =
-          Pattern.compile("(&|^)" + args.text(2) + "=([^&]*)")
-              .matcher(PatternKernels.interruptible(query.toString()));
+    Key key = args.compiled(2, Key::of);
+    if (!(key.word instanceof Span word)) {
+      Matcher found = key.pattern.on(query.toString());
       return found.find() ? found.group(2) : null;
     }
     for (int at = 0; at < query.length(); at = query.find('&', at) + 1) {
-      if (query.hasAt(at, word.get())) {
-        return query.cut(at + word.get().length(), query.find('&', at));
+      if (query.hasAt(at, word)) {
+        return query.cut(at + word.length(), query.find('&', at));
       }
     }
     return null;

@@ -1,5 +1,6 @@
 package dev.daybreak.engine.spark;
 
+import dev.daybreak.engine.memory.LongCalls;
 import dev.daybreak.plan.Type;
 import java.io.IOException;
 import java.io.StringReader;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import javax.xml.XMLConstants;
+import javax.xml.namespace.QName;
 import javax.xml.parsers.DocumentBuilder;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.parsers.ParserConfigurationException;
@@ -36,7 +38,34 @@ final class XmlPaths implements SparkKernels.Body {
   private final DocumentBuilder parser;
   private final XPath paths;
 
-  private record Path(XPathExpression general, Optional<PlainXmlPath> plain) {}
+  private final class Path {
+    private final String text;
+    private final XPathExpression general;
+    private final Optional<PlainXmlPath> plain;
+    private final double mostUncheckedChars;
+    private @Nullable StoppableXmlPath stoppable;
+
+    Path(String text) {
+      this.text = text;
+      general = compile(text);
+      plain = PlainXmlPath.of(text);
+      mostUncheckedChars = StoppableXmlPath.neededAboveChars(text);
+    }
+
+    Search searchOf(String xml) {
+      if (xml.length() <= mostUncheckedChars) {
+        return general::evaluate;
+      }
+      if (stoppable == null) {
+        stoppable = stoppable(text);
+      }
+      return stoppable::evaluate;
+    }
+  }
+
+  private interface Search {
+    Object evaluate(Document document, QName type) throws XPathExpressionException;
+  }
 
   XmlPaths() {
     try {
@@ -47,9 +76,7 @@ final class XmlPaths implements SparkKernels.Body {
       documents.setFeature("http://apache.org/xml/features/dom/defer-node-expansion", false);
       parser = documents.newDocumentBuilder();
       parser.setErrorHandler(new DefaultHandler());
-      XPathFactory factory = XPathFactory.newDefaultInstance();
-      factory.setFeature(XMLConstants.FEATURE_SECURE_PROCESSING, true);
-      paths = factory.newXPath();
+      paths = factory().newXPath();
     } catch (ParserConfigurationException | XPathFactoryConfigurationException e) {
       throw new IllegalStateException("The JDK's own parser has these features", e);
     }
@@ -62,21 +89,22 @@ final class XmlPaths implements SparkKernels.Body {
       return null;
     }
     args.requireRoom((long) BYTES_PER_CHAR * xml.length());
-    try {
-      Path path = args.compiled(1, text -> new Path(compile(text), PlainXmlPath.of(text)));
-      Type type = args.resultType();
-      if (type.bytes()
-          && path.plain.orElse(null) instanceof PlainXmlPath plain
-          && plain.find(xml) instanceof List<String> texts) {
-        // In a list, Spark gives null for an element.
-        return type.string()
-            ? (texts.isEmpty() ? "" : texts.getFirst())
-            : plain.takesElements() ? Arrays.asList(new String[texts.size()]) : texts;
-      }
-      return evaluate(path.general, parse(args), type);
-    } catch (XPathExpressionException e) {
-      throw new Rejected(String.valueOf(e.getMessage()));
+    Path path = args.compiled(1, Path::new);
+    Type type = args.resultType();
+    if (type.bytes()
+        && path.plain.orElse(null) instanceof PlainXmlPath plain
+        && plain.find(xml) instanceof List<String> texts) {
+      // In a list, Spark gives null for an element.
+      return type.string()
+          ? (texts.isEmpty() ? "" : texts.getFirst())
+          : plain.takesElements() ? Arrays.asList(new String[texts.size()]) : texts;
     }
+    Search search = path.searchOf(xml);
+    Document document = parse(args);
+    return StoppableXmlPath.hasLongSteps(xml)
+        ? LongCalls.await(
+            (long) BYTES_PER_CHAR * xml.length(), () -> evaluate(search, document, type))
+        : evaluate(search, document, type);
   }
 
   /** The document in a call's first argument. */
@@ -90,21 +118,38 @@ final class XmlPaths implements SparkKernels.Body {
     }
   }
 
-  private static Object evaluate(XPathExpression path, Document document, Type type)
-      throws XPathExpressionException {
-    if (type.nested()) {
-      NodeList nodes = (NodeList) path.evaluate(document, XPathConstants.NODESET);
-      List<@Nullable String> values = new ArrayList<>();
-      for (int i = 0; i < nodes.getLength(); i++) {
-        values.add(Objects.requireNonNull(nodes.item(i)).getNodeValue());
+  private static Object evaluate(Search path, Document document, Type type) {
+    try {
+      if (type.nested()) {
+        NodeList nodes = (NodeList) path.evaluate(document, XPathConstants.NODESET);
+        List<@Nullable String> values = new ArrayList<>();
+        for (int i = 0; i < nodes.getLength(); i++) {
+          values.add(Objects.requireNonNull(nodes.item(i)).getNodeValue());
+        }
+        return values;
       }
-      return values;
+      return path.evaluate(
+          document,
+          type.string()
+              ? XPathConstants.STRING
+              : type.floating() ? XPathConstants.NUMBER : XPathConstants.BOOLEAN);
+    } catch (XPathExpressionException e) {
+      throw new Rejected(String.valueOf(e.getMessage()));
     }
-    return path.evaluate(
-        document,
-        type.string()
-            ? XPathConstants.STRING
-            : type.floating() ? XPathConstants.NUMBER : XPathConstants.BOOLEAN);
+  }
+
+  private static XPathFactory factory() throws XPathFactoryConfigurationException {
+    XPathFactory factory = XPathFactory.newDefaultInstance();
+    factory.setFeature(XMLConstants.FEATURE_SECURE_PROCESSING, true);
+    return factory;
+  }
+
+  private static StoppableXmlPath stoppable(String path) {
+    try {
+      return new StoppableXmlPath(path, factory());
+    } catch (XPathExpressionException | XPathFactoryConfigurationException _) {
+      throw new Rejected("the path is malformed");
+    }
   }
 
   private XPathExpression compile(String path) {

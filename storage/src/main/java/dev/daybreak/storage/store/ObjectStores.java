@@ -90,8 +90,11 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
     return given.endsWith("/") && WILDCARD.matcher(given).find() ? path + "/" : path.toString();
   }
 
-  /** Refuses a URL that has lost a slash, as tools for paths make it, and would pass for a path. */
+  /** Refuses what would pass for a path and is none, such as a URL that has lost a slash. */
   public static void requireNoMistakenUrl(String url) {
+    if (url.indexOf(0) >= 0) {
+      throw new JobException(ErrorCode.INVALID_ARGUMENT, "No path can have the character NUL.");
+    }
     if (isLocal(url) && SCHEME.matcher(url).lookingAt()) {
       throw new JobException(
           ErrorCode.INVALID_ARGUMENT,

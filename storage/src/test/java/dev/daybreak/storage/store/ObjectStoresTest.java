@@ -2,6 +2,7 @@ package dev.daybreak.storage.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.collect.Iterables;
@@ -264,5 +265,10 @@ class ObjectStoresTest {
             .toList();
     assertThat(winners).hasSize(1);
     assertThat(store.head(url).orElseThrow().owner()).isEqualTo("job-" + winners.getFirst());
+  }
+
+  @Test
+  void aPathWithNulIsRefused() {
+    assertThatThrownBy(() -> ObjectStores.absolute("/a\0b")).hasMessageContaining("character NUL");
   }
 }

@@ -1,12 +1,9 @@
-package dev.daybreak.engine.expr;
+package dev.daybreak.engine.memory;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.daybreak.engine.memory.Effort;
-import dev.daybreak.engine.memory.MemoryPool;
-import dev.daybreak.engine.memory.TaskContext;
 import java.nio.file.Path;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
