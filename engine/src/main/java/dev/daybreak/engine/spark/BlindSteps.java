@@ -16,7 +16,7 @@ final class BlindSteps {
           | (?<open> \\( (?:\\?(?:>|<\\w++>|[a-zA-Z-]*+:))? )
           | (?<repeat> [?*+] | \\{(?<least>\\d++)[^}]*+} ) [?+]?
           | (?<empty> [$^] | \\\\(?:b\\{g}|[AbBGzZ]|[1-9]\\d*+|k<\\w++>) )
-          | \\\\Q.*?(?:\\\\E|\\z) | \\\\[pPNx]\\{[^}]*+} | \\\\c?. | \\[\\^?]? | .
+          | \\\\Q.*?(?:\\\\E|\\z) | \\\\[pPNx]\\{[^}]*+} | \\\\c?. | (?<class> \\[\\^?]? ) | .
           """);
 
   private static final Pattern FREE_SPACING = Pattern.compile("\\(\\?[a-zA-Z]*x");
@@ -71,9 +71,9 @@ final class BlindSteps {
     Ways ways = atom(entered);
     for (; is("repeat"); advance()) {
       double least =
-          is("least")
-              ? Double.parseDouble(token.group("least"))
-              : token.group("repeat").equals("+") ? 1 : 0;
+          token.group("least") instanceof String count
+              ? Double.parseDouble(count)
+              : "+".equals(token.group("repeat")) ? 1 : 0;
       // An empty turn ends a loop, but only once it has had its least turns.
       most *= ways.through > 0 ? Math.max(1, least) : 1;
       double through = least == 0 ? ways.through + 1 : Math.pow(ways.through, least);
@@ -97,7 +97,7 @@ final class BlindSteps {
     boolean empty = is("empty") || is("flags");
     int classes = 0;
     do {
-      classes += token.group().startsWith("[") ? 1 : isAt("]") ? -1 : 0;
+      classes += is("class") ? 1 : isAt("]") ? -1 : 0;
       advance();
     } while (more && classes > 0);
     return empty ? new Ways(1, entered) : new Ways(0, 1);
@@ -114,7 +114,7 @@ final class BlindSteps {
   }
 
   private boolean isAt(String text) {
-    return more && token.group().equals(text);
+    return more && text.equals(token.group());
   }
 
   private boolean take(String text) {
