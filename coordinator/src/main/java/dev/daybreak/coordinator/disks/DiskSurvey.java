@@ -24,6 +24,7 @@ final class DiskSurvey {
   private final HeldDisks held;
   private final Set<Path> lookedBeside = new HashSet<>();
   private final List<Reach> reaches = new ArrayList<>();
+  private final List<Path> searched = new ArrayList<>();
   private final List<Use> uses = new ArrayList<>();
 
   DiskSurvey(AllowedFolders allowed, HeldDisks held) {
@@ -70,6 +71,11 @@ final class DiskSurvey {
     }
   }
 
+  /** A folder in which a glob names nothing today, but may tomorrow. */
+  void searches(Path folder) {
+    searched.add(folder);
+  }
+
   void uses(Path place, Path named) {
     uses.add(new Use(place, named));
   }
@@ -100,6 +106,14 @@ final class DiskSurvey {
         notes.add(mountPoint);
       }
     }
+    searched.stream()
+        .filter(
+            folder ->
+                mounts.has(folder)
+                    && !held.has(folder)
+                    && reaches.stream()
+                        .anyMatch(reach -> !reach.start().equals(folder) && reach.enters(folder)))
+        .forEach(notes::add);
   }
 
   /** Fails for a noted disk that is neither marked nor mounted. */

@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The unmarked mount points that jobs have used, in {@code state}. Only {@code /} allows such a
- * use, but releases up to 0.3.0 noted all disks here.
+ * The unmarked mount points that jobs have used or globs have searched, in {@code state}. Only
+ * {@code /} allows such a use, but releases up to 0.3.0 noted all disks here.
  *
  * <p>Invariant: a note only ever refuses a place, so a wrong one loses nothing.
  */

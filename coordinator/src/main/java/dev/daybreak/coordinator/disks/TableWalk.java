@@ -83,6 +83,8 @@ final class TableWalk {
     }
     if (isPartOfTable) {
       survey.uses(folder.real(), table.start());
+    } else {
+      survey.searches(folder.real());
     }
   }
 

@@ -394,4 +394,15 @@ class SharedDisksTest {
     assertThat(new MountNotes(ObjectStores.fromEnvironment(), state).find(_ -> true).orElse(null))
         .isEqualTo(mountPoint);
   }
+
+  @Test
+  void aDiskThatAGlobFoundEmptyIsMissedOnceItIsGone() throws IOException {
+    allowEverything();
+    Path disk = mount("sales/new");
+    Files.delete(disk.resolve("a.csv"));
+    read(lake + "/sales/*/*.csv");
+    unmount(disk);
+    assertMissed(disk, () -> read(lake + "/sales/*/*.csv"));
+    read(lake + "/sales/old*/*.csv");
+  }
 }

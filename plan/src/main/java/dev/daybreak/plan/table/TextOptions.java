@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param dateOrder how to read a date such as 01/02/2026
  * @param decimalMark a point or a comma; the other may then group thousands
  * @param emptyRows what a CSV record of only delimiters is
+ * @param mayBeEmpty whether a path with nothing at it is a table of no rows, in any format
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record TextOptions(
@@ -28,7 +29,8 @@ public record TextOptions(
     @JsonFormat(with = JsonFormat.Feature.ACCEPT_SINGLE_VALUE_AS_ARRAY) List<String> nullText,
     @Nullable DateOrder dateOrder,
     @Nullable String decimalMark,
-    @Nullable EmptyRows emptyRows) {
+    @Nullable EmptyRows emptyRows,
+    @Nullable Boolean mayBeEmpty) {
   public static final TextOptions NONE =
       new TextOptions(null, null, null, null, List.of(), null, null, null);
 
@@ -50,9 +52,29 @@ public record TextOptions(
     nullText = Objects.requireNonNullElse(nullText, List.of());
   }
 
+  public TextOptions(
+      @Nullable Boolean header,
+      @Nullable String delimiter,
+      @Nullable String quote,
+      @Nullable String escape,
+      List<String> nullText,
+      @Nullable DateOrder dateOrder,
+      @Nullable String decimalMark,
+      @Nullable EmptyRows emptyRows) {
+    this(header, delimiter, quote, escape, nullText, dateOrder, decimalMark, emptyRows, null);
+  }
+
   public TextOptions withEscape(String character) {
     return new TextOptions(
-        header, delimiter, quote, character, nullText, dateOrder, decimalMark, emptyRows);
+        header,
+        delimiter,
+        quote,
+        character,
+        nullText,
+        dateOrder,
+        decimalMark,
+        emptyRows,
+        mayBeEmpty);
   }
 
   /** Refuses options by which no file could be read. */

@@ -32,8 +32,9 @@ import org.jspecify.annotations.Nullable;
  * The files that a table's URL names, sorted, without those that are hidden or have no bytes.
  *
  * @param root what every file's URL starts with; only folders after it give partition columns
+ * @param missing whether nothing shows that the table was delivered, not even without rows
  */
-record Listing(String root, List<PinnedFile> files) {
+record Listing(String root, List<PinnedFile> files, boolean missing) {
   static final int MAX_FILES = 1_000_000;
 
   /** Parts in formats that always have some bytes. Hive and Trino give theirs no extension. */
@@ -82,7 +83,7 @@ record Listing(String root, List<PinnedFile> files) {
     if (all.isEmpty()
         && single.isEmpty()
         && ObjectStores.isLocal(root)
-        && !spec.columns().isEmpty()) {
+        && Boolean.TRUE.equals(spec.options().mayBeEmpty())) {
       Mounts.requireDiskOf(Path.of(root), allowed);
     }
     int from = root.length();
@@ -108,7 +109,15 @@ record Listing(String root, List<PinnedFile> files) {
         named.stream()
             .filter(file -> file.size() > 0)
             .map(file -> new PinnedFile(file.url(), file.size(), file.etag()))
-            .toList());
+            .toList(),
+        named.isEmpty() && !(root.equals(folder) && isDeliveredEmpty(folder, all)));
+  }
+
+  /** Other hidden files than a writer's mark of success may be of a write that has not ended. */
+  private static boolean isDeliveredEmpty(String folder, List<ObjectInfo> hidden) {
+    return hidden.isEmpty()
+        ? ObjectStores.isLocal(folder) && Files.isDirectory(Path.of(folder))
+        : hidden.stream().anyMatch(file -> file.url().equals(folder + "_SUCCESS"));
   }
 
   /** A file may be open to the pool though its folder is not. */

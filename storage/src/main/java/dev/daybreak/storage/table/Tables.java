@@ -166,12 +166,13 @@ public final class Tables {
     Listing listing = earlier == null ? found : new Listing(found.root(), earlier.files());
     listing.files().forEach(Tables::requireSpellable);
     listing.files().forEach(beforeReading);
-    if (listing.files().isEmpty() && spec.columns().isEmpty()) {
+    if ((listing.missing() && !Boolean.TRUE.equals(spec.options().mayBeEmpty()))
+        || (listing.files().isEmpty() && spec.columns().isEmpty())) {
       throw new JobException(
           ErrorCode.TABLE_NOT_FOUND,
           """
           There is no file with data at %s. Check the path; or, if the table may be empty, \
-          declare its columns.%s"""
+          declare its columns and the option may_be_empty=true.%s"""
               .formatted(spec.url(), catalogHint(spec.url())));
     }
     return BackgroundReads.await(

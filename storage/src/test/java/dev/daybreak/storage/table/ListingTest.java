@@ -9,6 +9,7 @@ import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.storage.MemoryStore;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectStores;
@@ -36,8 +37,13 @@ class ListingTest {
     }
   }
 
-  private static TableSpec declared(String url) {
-    return new TableSpec(url, null, List.of(new Field("n", Type.BIGINT)), List.of());
+  private static TableSpec mayBeEmpty(String url) {
+    return new TableSpec(
+        url,
+        null,
+        List.of(new Field("n", Type.BIGINT)),
+        List.of(),
+        new TextOptions(null, null, null, null, List.of(), null, null, null, true));
   }
 
   private List<String> files(String url) {
@@ -129,13 +135,13 @@ class ListingTest {
     try (var local = ObjectStores.fromEnvironment()) {
       var tables = new Tables(local);
       for (String missing : List.of("/scans", "/scans/*.csv", "/lake/scans/day=1")) {
-        assertThatThrownBy(() -> tables.pin(declared(mountPoint + missing)))
+        assertThatThrownBy(() -> tables.pin(mayBeEmpty(mountPoint + missing)))
             .hasMessageContaining("mounted");
       }
       Files.createDirectory(mountPoint.resolve("day=1"));
       Files.writeString(Files.createDirectory(mountPoint.resolve("day=0")).resolve("a.csv"), "n");
       for (String empty : List.of("/day=1", "/day=1/*.csv", "/day=2", "/day=2/*.csv")) {
-        assertThat(tables.pin(declared(mountPoint + empty)).files()).isEmpty();
+        assertThat(tables.pin(mayBeEmpty(mountPoint + empty)).files()).isEmpty();
       }
     }
   }
@@ -147,7 +153,7 @@ class ListingTest {
       var _ = local.createUpload(mountPoint.toRealPath() + "/reports/one.csv", "job");
       Files.createDirectories(mountPoint.resolve("table/data/job"));
       for (String missing : List.of("/scans", "/reports/old", "/table/data/month=02/day=01")) {
-        assertThatThrownBy(() -> new Tables(local).pin(declared(mountPoint + missing)))
+        assertThatThrownBy(() -> new Tables(local).pin(mayBeEmpty(mountPoint + missing)))
             .hasMessageContaining("mounted");
       }
     }
@@ -160,9 +166,9 @@ class ListingTest {
     Files.createSymbolicLink(table.resolve("month=03"), table.resolve("away"));
     try (var local = ObjectStores.fromEnvironment()) {
       var tables = new Tables(local);
-      TableSpec first = declared(table + "/month=02/day=01");
+      TableSpec first = mayBeEmpty(table + "/month=02/day=01");
       assertThat(tables.pin(first).files()).isEmpty();
-      assertThatThrownBy(() -> tables.pin(declared(table + "/month=03/day=01")))
+      assertThatThrownBy(() -> tables.pin(mayBeEmpty(table + "/month=03/day=01")))
           .hasMessageContaining("mounted");
       assertThatThrownBy(() -> tables.pin(first, url -> url.startsWith(table + "/month=02")))
           .as("what lies outside the shared folder")
@@ -176,7 +182,7 @@ class ListingTest {
     Files.writeString(Files.createDirectory(lake.resolve("scans 2")).resolve("a.csv"), "n\n1\n");
     try (var local = ObjectStores.fromEnvironment()) {
       for (String rest : List.of("", "/", "/*.csv")) {
-        assertThat(new Tables(local).pin(declared(lake + "/scans [2026]" + rest)).files())
+        assertThat(new Tables(local).pin(mayBeEmpty(lake + "/scans [2026]" + rest)).files())
             .isEmpty();
       }
     }
