@@ -14,4 +14,5 @@ Only the disk at a table's start was noted, and only one that gave a file needed
 
 ## Fix
 
-Each unmarked mount point that a glob searches is noted too. A disk that no job ever saw mounted still needs its marker.
+Each unmarked disk that a glob searches and finds empty is noted too. Noting every searched disk was tried first, and brought back
+[the glob that needs an unrelated disk](glob-needs-unrelated-disk.md). So a disk that held only other files whenever a job looked, or that no job saw mounted, still needs its marker.

@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator.disks;
 
+import dev.daybreak.storage.table.Mounts;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.storage.store.StoreException;
@@ -71,7 +72,7 @@ final class DiskSurvey {
     }
   }
 
-  /** A folder in which a glob names nothing today, but may tomorrow. */
+  /** A folder in which a glob names nothing today. If it is an empty disk, it may tomorrow. */
   void searches(Path folder) {
     searched.add(folder);
   }
@@ -111,6 +112,7 @@ final class DiskSurvey {
             folder ->
                 mounts.has(folder)
                     && !held.has(folder)
+                    && !Mounts.hasFile(folder)
                     && reaches.stream()
                         .anyMatch(reach -> !reach.start().equals(folder) && reach.enters(folder)))
         .forEach(notes::add);
