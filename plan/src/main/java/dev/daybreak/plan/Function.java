@@ -51,6 +51,8 @@ public enum Function {
   LEAST,
   /** (T, T...) T, skipping nulls. */
   GREATEST,
+  /** (Real or nested) the same, with 0.0 for each -0.0, so that equal values have equal bits. */
+  ONE_ZERO,
 
   // Casts.
 

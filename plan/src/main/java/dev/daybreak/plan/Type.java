@@ -32,7 +32,7 @@ public record Type(Kind kind, int precision, int scale, Variant variant, List<Fi
     DECIMAL,
     /** As {@link #DOUBLE}, always rounded to a value that a float can hold. */
     FLOAT,
-    /** A long with the double's bits. A column holds only the canonical NaN, and never -0.0. */
+    /** A long with the double's bits. A column holds only the canonical NaN. */
     DOUBLE,
     /** A long: days since 1970-01-01. */
     DATE,
@@ -289,6 +289,11 @@ public record Type(Kind kind, int precision, int scale, Variant variant, List<Fi
 
   public boolean floating() {
     return kind == Kind.FLOAT || kind == Kind.DOUBLE;
+  }
+
+  /** Whether it is floating or has such a part, so that equal values may differ in a zero's sign. */
+  public boolean hasTwoZeros() {
+    return floating() || children.stream().anyMatch(child -> child.type().hasTwoZeros());
   }
 
   /** Whether values are held as strings of bytes, and not as numbers. */

@@ -1,5 +1,6 @@
 package dev.daybreak.planner;
 
+import dev.daybreak.planner.rewrite.ZeroKeys;
 import dev.daybreak.plan.Ids;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
@@ -39,14 +40,14 @@ import java.util.stream.Stream;
 public final class Optimizer {
   private Optimizer() {}
 
-  public static Select optimize(Select select, Map<String, PinnedTable> tables) {
+  public static Select optimize(Select bound, Map<String, PinnedTable> tables) {
+    Select select = ZeroKeys.apply(SharedQueries.hoist(bound.root()), bound);
     Ids ids = new Ids(select.nextId());
     List<Symbol> needed =
         Stream.concat(select.columns().stream(), select.order().stream().map(SortKey::symbol))
             .distinct()
             .toList();
-    Node node = SharedQueries.hoist(select.root());
-    node = Nodes.rewrite(node, each -> RollUps.rewrite(each, ids));
+    Node node = Nodes.rewrite(select.root(), each -> RollUps.rewrite(each, ids));
     node = Pushdown.apply(node);
     node = Nodes.rewrite(node, RankFilters::rewrite);
     node = Nodes.rewrite(node, WindowMerging::rewrite);

@@ -47,7 +47,16 @@ class SparkScriptsTest {
 
   @TestFactory
   Stream<DynamicTest> eachScriptGivesSparksAnswer() throws IOException {
-    List<String> all = ExpectedRows.lines("spark/scripts.txt").toList();
+    return scriptsOf("spark/scripts.txt");
+  }
+
+  @TestFactory
+  Stream<DynamicTest> zerosHaveSparksSigns() throws IOException {
+    return scriptsOf("spark/zeros.txt");
+  }
+
+  private Stream<DynamicTest> scriptsOf(String file) throws IOException {
+    List<String> all = ExpectedRows.lines(file).toList();
     String given =
         all.stream()
             .filter(line -> line.startsWith(GIVEN))
@@ -84,8 +93,7 @@ class SparkScriptsTest {
         output.toString(),
         ObjectStores.fromEnvironment(),
         TestTable.options().withEnvironment(ENVIRONMENT));
-    KnownIssue.shows(
-        "stored-negative-zero", "0\\.0", () -> assertThat(output).hasContent("v\n-0.0"));
+    assertThat(output).hasContent("v\n-0.0");
   }
 
   @Test

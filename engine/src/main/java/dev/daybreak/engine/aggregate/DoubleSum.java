@@ -71,7 +71,7 @@ final class DoubleSum implements Accumulator {
   public Column results(int fromGroup, int count) {
     long[] values = scratch.values(count);
     for (int i = 0; i < count; i++) {
-      values[i] = Reals.bits(sums.round(fromGroup + i));
+      values[i] = Reals.bits(sums.round(fromGroup + i) + 0.0);
     }
     return new LongColumn(values, scratch.unseen(seen, fromGroup, count));
   }

@@ -205,7 +205,7 @@ final class Moments implements Accumulator {
     boolean[] nulls = scratch.nulls(count);
     for (int i = 0; i < count; i++) {
       nulls[i] = counts[fromGroup + i] < (sample ? 2 : 1);
-      values[i] = nulls[i] ? 0 : Reals.bits(result(fromGroup + i));
+      values[i] = nulls[i] ? 0 : Reals.bits(result(fromGroup + i) + 0.0);
     }
     return new LongColumn(values, nulls);
   }

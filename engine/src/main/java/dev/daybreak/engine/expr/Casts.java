@@ -74,7 +74,9 @@ final class Casts {
       return parse();
     }
     if (to.kind() == Kind.BOOLEAN && (isExact(from) || from.floating())) {
-      return new RowWise(call, (row, out) -> out.set(row.exact(0).signum() != 0));
+      return new RowWise(
+          call,
+          (row, out) -> out.set(from.floating() ? row.real(0) != 0 : row.exact(0).signum() != 0));
     }
     if (isExact(from) && (isExact(to) || to.floating())) {
       return to.floating() ? exactToReal() : rescale();

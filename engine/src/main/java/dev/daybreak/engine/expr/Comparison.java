@@ -1,5 +1,6 @@
 package dev.daybreak.engine.expr;
 
+import dev.daybreak.engine.nested.NestedReader;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Gatherer;
 import dev.daybreak.engine.column.Int128;
@@ -43,6 +44,8 @@ final class Comparison implements Kernel {
       strings(leftFlattener.flatten(left, rows), rightFlattener.flatten(right, rows), out, rows);
     } else if (!(left instanceof LongColumn a && right instanceof LongColumn b)) {
       wide(left, right, out, rows);
+    } else if (equality && type.floating()) {
+      equalReals(a.values(), b.values(), out, rows, negate);
     } else if (equality) {
       equal(a.values(), b.values(), out, rows, negate);
     } else if (type.floating()) {
@@ -75,7 +78,14 @@ final class Comparison implements Kernel {
 
   private static void lessReals(long[] left, long[] right, long[] out, int rows, long negate) {
     for (int row = 0; row < rows; row++) {
-      out[row] = ValueOrder.less(Reals.ordered(left[row]), Reals.ordered(right[row])) ^ negate;
+      long a = Reals.ordered(Reals.oneZero(left[row]));
+      out[row] = ValueOrder.less(a, Reals.ordered(Reals.oneZero(right[row]))) ^ negate;
+    }
+  }
+
+  private static void equalReals(long[] left, long[] right, long[] out, int rows, long negate) {
+    for (int row = 0; row < rows; row++) {
+      out[row] = (Reals.oneZero(left[row]) == Reals.oneZero(right[row]) ? 1 : 0) ^ negate;
     }
   }
 
@@ -92,6 +102,7 @@ final class Comparison implements Kernel {
   }
 
   private void strings(StringColumn left, StringColumn right, long[] out, int rows) {
+    boolean twoZeros = type.hasTwoZeros();
     byte[] a = left.bytes();
     byte[] b = right.bytes();
     for (int row = 0; row < rows; row++) {
@@ -99,10 +110,16 @@ final class Comparison implements Kernel {
       int aTo = aFrom + left.lengths()[row];
       int bFrom = right.starts()[row];
       int bTo = bFrom + right.lengths()[row];
-      boolean holds =
-          equality
-              ? Arrays.equals(a, aFrom, aTo, b, bFrom, bTo)
-              : Arrays.compareUnsigned(a, aFrom, aTo, b, bFrom, bTo) < 0;
+      boolean holds;
+      if (twoZeros) {
+        int order = NestedReader.compare(a, aFrom, aTo, b, bFrom, bTo);
+        holds = equality ? order == 0 : order < 0;
+      } else {
+        holds =
+            equality
+                ? Arrays.equals(a, aFrom, aTo, b, bFrom, bTo)
+                : Arrays.compareUnsigned(a, aFrom, aTo, b, bFrom, bTo) < 0;
+      }
       out[row] = (holds ? 1 : 0) ^ negate;
     }
   }

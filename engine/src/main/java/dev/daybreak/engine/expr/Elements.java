@@ -6,10 +6,9 @@ import dev.daybreak.engine.nested.NestedReader;
 import dev.daybreak.engine.nested.NestedWriter;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
-import java.util.Arrays;
 import java.util.function.IntBinaryOperator;
 
-/** The elements of one array, by position and in order. Equal elements have equal bytes. */
+/** The elements of one array, by position and in order. */
 final class Elements {
   /** Each takes 12 bytes here, which no pool counts. */
   static final int MAX_ELEMENTS = Result.MAX_TEXT_BYTES / 4;
@@ -61,7 +60,7 @@ final class Elements {
   }
 
   int compare(int position, Elements others, int other) {
-    return Arrays.compareUnsigned(
+    return NestedReader.compare(
         bytes,
         starts[position],
         starts[position + 1],

@@ -1,5 +1,7 @@
 package dev.daybreak.engine.expr;
 
+import dev.daybreak.plan.Zeros;
+import dev.daybreak.plan.Exprs;
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.DictionaryColumn;
@@ -21,6 +23,7 @@ final class InList implements Kernel {
   private static final int MAX_BITS_PER_MEMBER = 512;
 
   private final Column list;
+  private final Kernel zeros;
   private final int size;
   private final boolean hasNull;
   private final LongResult result = new LongResult();
@@ -30,7 +33,11 @@ final class InList implements Kernel {
 
   private InList(Call call) {
     List<Literal> all =
-        IntStream.range(1, call.args().size()).mapToObj(i -> Constants.argument(call, i)).toList();
+        IntStream.range(1, call.args().size())
+            .mapToObj(i -> Zeros.asOne(Constants.argument(call, i)))
+            .map(member -> member instanceof Literal plain ? plain : Constants.evaluate(member))
+            .toList();
+    zeros = OneZero.kernel(call.args().getFirst().type());
     List<Literal> sorted =
         all.stream().filter(v -> !(v instanceof Literal.Null)).sorted(Constants::compare).toList();
     size = sorted.size();
@@ -62,7 +69,8 @@ final class InList implements Kernel {
   @Override
   public Column apply(Column[] args, int rows) {
     long[] found = result.values(rows);
-    Column input = args[0] instanceof DictionaryColumn ? flattener.flatten(args[0], rows) : args[0];
+    Column sought = zeros.apply(new Column[] {args[0]}, rows);
+    Column input = sought instanceof DictionaryColumn ? flattener.flatten(sought, rows) : sought;
     if (input instanceof LongColumn longs && list instanceof LongColumn members && size > 0) {
       findLongs(longs.values(), members.values(), found, rows);
     } else {

@@ -40,6 +40,7 @@ final class Kernels {
       case EQUAL, NOT_EQUAL, LESS, LESS_EQUAL, GREATER, GREATER_EQUAL, NOT_DISTINCT ->
           new Comparison(call.function(), call.args().getFirst().type());
       case LEAST, GREATEST -> new Extreme(call);
+      case ONE_ZERO -> OneZero.kernel(call.type());
       case CAST, TRY_CAST -> Casts.kernel(call);
       case REINTERPRET -> (args, _) -> args[0];
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, INTEGER_DIVIDE, MODULO, NEGATE, ABS, SIGN ->

@@ -137,8 +137,8 @@ final class NestedFunctions {
   private boolean passesSought(NestedReader parts) {
     int from = parts.position();
     parts.skip();
-    return Arrays.equals(
-        parts.bytes(), from, parts.position(), sought.buffer().bytes(), 0, sought.buffer().size());
+    return NestedReader.compare(
+        parts.bytes(), from, parts.position(), sought.buffer().bytes(), 0, sought.buffer().size()) == 0;
   }
 
   private static void slice(Row row, NestedWriter out) {
@@ -225,6 +225,7 @@ final class NestedFunctions {
   private static void keyWithNullsLast(Row row, TextWriter out) {
     int start = out.size();
     row.text(0).writeTo(out);
+    row.nested(0).at(out.bytes(), start).clearSignsOfZeros(out.size());
     row.nested(0).at(out.bytes(), start).sortNullsLast(out.size());
   }
 }

@@ -6,7 +6,7 @@ import dev.daybreak.engine.nested.NestedWriter;
 import dev.daybreak.plan.Call;
 import java.util.function.IntPredicate;
 
-/** The kernels that reorder an array's elements, or sort them to find those that are equal. */
+/** The kernels that reorder an array's elements, or sort them to find those that are equal. The zero of a set, or of a map's key, is 0.0. */
 final class SortingFunctions {
   private final Elements items = new Elements();
   private final Elements others = new Elements();
@@ -60,7 +60,9 @@ final class SortingFunctions {
     items.of(row.nested(0)).sort();
     for (int i = 0; i < items.size(); i++) {
       if (items.find(items, i) == i && keeps.test(i)) {
+        int start = out.buffer().size();
         items.write(i, out);
+        reader.at(out.buffer().bytes(), start).clearSignsOfZeros(out.buffer().size());
       }
     }
   }
@@ -88,7 +90,11 @@ final class SortingFunctions {
     }
     for (int i = 0; i < size; i++) {
       if (chosen[i] >= 0) {
+        int key = out.buffer().size() + 1;
         items.write(chosen[i], out);
+        reader.at(out.buffer().bytes(), key).skip();
+        int end = reader.position();
+        reader.at(out.buffer().bytes(), key).clearSignsOfZeros(end);
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.daybreak.engine.join;
 
+import dev.daybreak.plan.Zeros;
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.expr.Projection;
 import dev.daybreak.engine.sort.Abbreviator;
@@ -60,7 +61,7 @@ record Inequality(Expr left, Expr right, boolean rightIsGreater) {
     private final Abbreviator abbreviator;
 
     private Words(Expr expr, Node side, boolean descending, boolean nullsFirst) {
-      value = new Projection(List.of(expr), side.outputs());
+      value = new Projection(List.of(Zeros.asOne(expr)), side.outputs());
       Symbol column = new Symbol(0, "value", expr.type());
       abbreviator =
           new Abbreviator(

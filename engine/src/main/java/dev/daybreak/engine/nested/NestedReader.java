@@ -1,5 +1,6 @@
 package dev.daybreak.engine.nested;
 
+import java.util.Arrays;
 import dev.daybreak.engine.column.Bytes;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.DictionaryColumn;
@@ -141,6 +142,47 @@ public final class NestedReader {
         default -> skip();
       }
     }
+  }
+
+  /** Rewrites each -0.0 from here to a position as 0.0. */
+  public void clearSignsOfZeros(int end) {
+    while (at < end) {
+      switch (bytes[at]) {
+        case Tags.OPEN, Tags.END -> at++;
+        case Tags.STRING -> skipString(end);
+        case Tags.REAL -> {
+          if (readReal() == 0) {
+            Arrays.fill(bytes, at - Long.BYTES, at, (byte) 0);
+            bytes[at - Long.BYTES] = Byte.MIN_VALUE;
+          }
+        }
+        default -> skip();
+      }
+    }
+  }
+
+  /** SQL's order of two whole parts, which is that of their bytes unless two zeros meet. */
+  public static int compare(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo) {
+    int at = Arrays.mismatch(a, aFrom, aTo, b, bFrom, bTo);
+    if (at < 0 || at == Math.min(aTo - aFrom, bTo - bFrom)) {
+      return (aTo - aFrom) - (bTo - bFrom);
+    }
+    return at > 0 && a[aFrom + at - 1] == Tags.REAL && a[aFrom + at] == ~b[bFrom + at]
+        ? Arrays.compareUnsigned(withOneZero(a, aFrom, aTo), withOneZero(b, bFrom, bTo))
+        : Byte.compareUnsigned(a[aFrom + at], b[bFrom + at]);
+  }
+
+  private static byte[] withOneZero(byte[] encoded, int from, int to) {
+    byte[] copy = Arrays.copyOfRange(encoded, from, to);
+    new NestedReader().at(copy, 0).clearSignsOfZeros(to - from);
+    return copy;
+  }
+
+  /** For a string that may be the last thing written. */
+  private void skipString(int end) {
+    do {
+      at = Tags.findZero(bytes, at, end) + 1;
+    } while (at < end && isEscape());
   }
 
   private void skipString() {

@@ -76,7 +76,10 @@ public final class RangeFinder {
       for (int i = 0; i < Math.max(left.size(), right.size()); i++) {
         Literal a = valueAt(left, keys, i);
         Literal b = valueAt(right, keys, i);
-        int order = Constants.compare(a, b);
+        int order =
+            a instanceof Literal.Real x && b instanceof Literal.Real y
+                ? Double.compare(x.value(), y.value()) // As rows are sorted: -0.0 is before 0.0.
+                : Constants.compare(a, b);
         if (order != 0) {
           boolean anyNull = a instanceof Literal.Null || b instanceof Literal.Null;
           return (anyNull ? keys.get(i).nullsFirst() : keys.get(i).descending()) ? -order : order;

@@ -51,8 +51,8 @@ final class Hashes implements SparkKernels.Body {
     return switch (type.kind()) {
       case BOOLEAN -> ofNumber((boolean) value ? 1 : 0, Integer.BYTES, seed);
       case TINYINT, SMALLINT, INTEGER, DATE -> ofNumber((long) value, Integer.BYTES, seed);
-      case FLOAT -> ofNumber(Float.floatToIntBits((float) value), Integer.BYTES, seed);
-      case DOUBLE -> ofNumber(Double.doubleToLongBits((double) value), Long.BYTES, seed);
+      case FLOAT -> ofNumber(Float.floatToIntBits((float) value + 0f), Integer.BYTES, seed);
+      case DOUBLE -> ofNumber(Double.doubleToLongBits((double) value + 0.0), Long.BYTES, seed);
       case VARCHAR, BINARY -> ofBytes((byte[]) value, ((byte[]) value).length, seed);
       case DECIMAL, HUGEINT -> {
         BigInteger digits = ((BigDecimal) value).unscaledValue();

@@ -13,11 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The kernels of {@link dev.daybreak.plan.Function#SPARK}, by the names that stored plans have. */
 public final class SparkKernels {
-  /** Before a kernel's name, it makes the job fail if the result holds -0.0. */
-  public static final String NO_NEGATIVE_ZERO = "without -0.0: ";
-
-  public static final String NEGATIVE_ZERO_SHOWS =
-      "Spark computes -0.0 here, and its sign may show in the answer. Daybreak has only one zero. Add 0 to the value, which makes it 0.0 in both.";
+  /** Plans of 0.4.0 may have this before a kernel's name. */
+  private static final String OLD_PREFIX = "without -0.0: ";
 
   private static final SparkKernels ALL = new SparkKernels();
 
@@ -60,26 +57,11 @@ public final class SparkKernels {
 
   /** A body for one thread. */
   public static Body named(String name) {
-    Body body = Objects.requireNonNull(ALL.bodies.get(plainName(name)), name).get();
-    return !name.startsWith(NO_NEGATIVE_ZERO)
-        ? body
-        : args -> {
-          Object result = body.apply(args);
-          if (holdsNegativeZero(result)) {
-            throw new JobException(ErrorCode.NOT_SUPPORTED, NEGATIVE_ZERO_SHOWS);
-          }
-          return result;
-        };
+    return Objects.requireNonNull(ALL.bodies.get(plainName(name)), name).get();
   }
 
   public static String plainName(String name) {
-    return name.replace(NO_NEGATIVE_ZERO, "");
-  }
-
-  private static boolean holdsNegativeZero(@Nullable Object value) {
-    return value instanceof List<?> parts
-        ? parts.stream().anyMatch(SparkKernels::holdsNegativeZero)
-        : value instanceof Number number && Double.compare(number.doubleValue(), -0.0) == 0;
+    return name.replace(OLD_PREFIX, "");
   }
 
   /** Whether the body also runs for a row in which an argument is null. */

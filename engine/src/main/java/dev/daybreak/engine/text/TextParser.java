@@ -200,6 +200,7 @@ public final class TextParser {
       // Both numbers are held exactly, so the one division rounds correctly.
       long divisor = Int128.powerOfTen(fractionDigits);
       real = single ? (float) digits / (float) divisor : (double) digits / (double) divisor;
+      real = digits == 0 && bytes[from] == '-' ? -0.0 : real;
     } else {
       String text = numberText(bytes, from, to);
       switch (text) {

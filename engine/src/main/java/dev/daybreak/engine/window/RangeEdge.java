@@ -71,7 +71,7 @@ final class RangeEdge implements Frames.Edge {
     if (real) {
       double value = Reals.value(Int128.low(keys, row)) + realDistance;
       boolean single = key.symbol().type().equals(Type.FLOAT);
-      target.set(Reals.ordered(Reals.bits(single ? (float) value : value)));
+      target.set(Reals.ordered(Reals.bits((single ? (float) value : value) + 0.0)));
     } else if (!target.set(keys, row).add(distance)) {
       target.set(distance.signum() < 0 ? Long.MIN_VALUE : Long.MAX_VALUE, 0);
     }

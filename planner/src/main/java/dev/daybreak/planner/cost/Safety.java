@@ -27,7 +27,7 @@ public final class Safety {
     return call.args().stream().allMatch(arg -> cannotFail(arg, rows))
         && switch (call.function()) {
           case AND, OR, NOT, IS_NULL, IS_NOT_NULL, CASE, COALESCE, IN, NOT_DISTINCT, DIVIDE -> true;
-          case EQUAL, NOT_EQUAL, LESS, LESS_EQUAL, GREATER, GREATER_EQUAL -> true;
+          case EQUAL, NOT_EQUAL, LESS, LESS_EQUAL, GREATER, GREATER_EQUAL, ONE_ZERO -> true;
           case ADD, SUBTRACT, MULTIPLY -> call.type().floating() || fits(call, rows);
           case CAST -> isWidening(call.args().getFirst().type(), call.type()) || fits(call, rows);
           default -> false;

@@ -190,7 +190,7 @@ class ScalarKernelsTest {
 
   /** Daybreak has one zero and one NaN. */
   private static String canonical(String value) {
-    return "-0.0".equals(value) || "-nan".equals(value) ? value.substring(1) : value;
+    return "-nan".equals(value) ? value.substring(1) : value;
   }
 
   /** StrictMath and the C library may round the last digit differently. */

@@ -1,5 +1,6 @@
 package dev.daybreak.sql.bind;
 
+import dev.daybreak.plan.Zeros;
 import dev.daybreak.plan.AggregateCall;
 import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.Call;
@@ -79,13 +80,24 @@ final class Aggregation {
     return result;
   }
 
+  /** The planner cannot see the zeros in a value that is collected as bytes. */
+  private static Expr encodedKey(Expr value) {
+    if (!(value instanceof Call call) || !value.type().equals(Type.BINARY)) {
+      return value;
+    }
+    UnaryOperator<Expr> change =
+        call.function() == Function.ENCODED ? Zeros::asOne : Aggregation::encodedKey;
+    return new Call(call.function(), call.args().stream().map(change).toList(), call.type());
+  }
+
   Accumulator accumulator(boolean distinct) {
     return new Accumulator() {
       @Override
       public Expr aggregate(AggregateFunction function, List<Expr> args) {
         boolean matters =
             distinct && function != AggregateFunction.MIN && function != AggregateFunction.MAX;
-        Request request = new Request(function, args, matters);
+        Request request =
+            new Request(function, matters ? args.stream().map(Aggregation::encodedKey).toList() : args, matters);
         Symbol result =
             results.computeIfAbsent(
                 request,

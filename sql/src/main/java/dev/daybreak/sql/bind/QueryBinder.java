@@ -61,7 +61,7 @@ public final class QueryBinder {
                   NumberParameters.compareAsNumbers(rows.node(), order, context));
           var select =
               new Select(
-                  context.spark ? NegativeZeros.guard(root) : root,
+                  root,
                   columns,
                   context.spark
                       ? Names.distinctBesideOwn(table.names())
@@ -234,9 +234,7 @@ public final class QueryBinder {
             .mapToObj(i -> context.ids.symbol("col" + i, typed.get(i).getFirst().type()))
             .toList();
     List<String> names = columns.stream().map(Symbol::name).toList();
-    if (rows.stream().anyMatch(row -> !Exprs.symbols(row).isEmpty())
-        || (context.spark
-            && typed.stream().flatMap(List::stream).anyMatch(NegativeZeros::mayBeIn))) {
+    if (rows.stream().anyMatch(row -> !Exprs.symbols(row).isEmpty())) {
       return Table.of(
           new Node.Union(typedRows.stream().map(this::computedRow).toList(), columns), names);
     }

@@ -70,9 +70,8 @@ final class DuckDbDialect implements Dialect {
 
   @Override
   public Expr number(String text) {
-    // Adding zero takes the sign from -0e0.
     return text.contains("e") || text.contains("E")
-        ? Build.real(Double.parseDouble(text) + 0.0)
+        ? Build.real(Double.parseDouble(text))
         : Literals.exact(new BigDecimal(text));
   }
 

@@ -164,7 +164,7 @@ final class IcebergTypes {
       case Boolean truth -> Literal.of(truth);
       case BigDecimal decimal ->
           new Literal.Exact(type, decimal.setScale(type.scale()).unscaledValue());
-      case Number real when type.floating() -> new Literal.Real(type, real.doubleValue() + 0.0);
+      case Number real when type.floating() -> new Literal.Real(type, real.doubleValue());
       case Number whole -> Literal.of(type, whole.longValue());
       case ByteBuffer bytes ->
           new Literal.Text(type, ISO_8859_1.decode(bytes.duplicate()).toString());

@@ -94,7 +94,7 @@ final class NumberBuffer implements ValueBuffer {
     // Readers disagree on where NaN sorts, so a chunk that has one gets no bounds.
     if (min <= max) {
       statistics.setMin_value(bytesOf(bitsOf(min == 0 ? -0.0 : min)));
-      statistics.setMax_value(bytesOf(bitsOf(max)));
+      statistics.setMax_value(bytesOf(bitsOf(max + 0.0)));
     }
   }
 
