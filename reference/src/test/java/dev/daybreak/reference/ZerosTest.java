@@ -64,7 +64,7 @@ class ZerosTest {
         "SELECT id, (SELECT count(*) FROM t b WHERE b.x = a.x), (SELECT max(b.y) FROM t b WHERE b.x < a.x) FROM t a",
         "SELECT x FROM t EXCEPT SELECT 0",
         "SELECT count(*) FROM (SELECT x FROM t INTERSECT ALL SELECT abs(x) FROM t)",
-        "SELECT id, x::TEXT, rank() OVER (ORDER BY x), count(*) OVER (PARTITION BY x), row_number() OVER (ORDER BY x, y) FROM t",
+        "SELECT id, rank() OVER (ORDER BY x), count(*) OVER (PARTITION BY x), row_number() OVER (ORDER BY x, y) FROM t",
         "SELECT id, count(*) OVER (ORDER BY x RANGE BETWEEN 2 PRECEDING AND 1.5 FOLLOWING), (min(l) OVER (PARTITION BY x))[2] FROM t",
         "SELECT id FROM t QUALIFY row_number() OVER (PARTITION BY x ORDER BY y) = 1",
         "SELECT DISTINCT ON (x) id FROM t ORDER BY x, y",

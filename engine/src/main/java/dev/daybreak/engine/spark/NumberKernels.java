@@ -30,7 +30,7 @@ final class NumberKernels {
             "acosh",
             x -> area(x, -1),
             "asinh",
-            x -> Math.copySign(area(Math.abs(x), 1), x),
+            x -> Math.copySign(area(Math.abs(x), 1), x + 0.0),
             "atanh",
             x -> 0.5 * (StrictMath.log1p(x) - StrictMath.log1p(-x)),
             "signum",

@@ -1,5 +1,6 @@
 package dev.daybreak.sql.scalar.spark;
 
+import dev.daybreak.plan.Zeros;
 import static dev.daybreak.sql.scalar.spark.SparkCall.ZERO;
 import static dev.daybreak.sql.scalar.spark.SparkCall.kernel;
 
@@ -59,7 +60,7 @@ final class MathFunctions {
     functions.define("sign", "double", c -> c.call("signum", c.get(0)));
     functions.define("hypot,power", "double double", c -> c.own(false, Type.DOUBLE));
     functions.define("pow", "double double", c -> c.call("power", c.get(0), c.get(1)));
-    functions.define("atan2", "double double", c -> c.plain(Function.ATAN2, Type.DOUBLE));
+    functions.define("atan2", "double double", c -> Call.of(Function.ATAN2, Type.DOUBLE, Zeros.asOne(c.get(0)), Zeros.asOne(c.get(1))));
     functions.define("pi", "", _ -> Build.real(Math.PI));
     functions.define("e", "", _ -> Build.real(Math.E));
     functions.define(
