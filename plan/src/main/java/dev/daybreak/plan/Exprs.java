@@ -138,6 +138,7 @@ public final class Exprs {
                 GREATER,
                 GREATER_EQUAL,
                 NOT,
+                ONE_ZERO,
                 CAST,
                 LIKE,
                 ADD,

@@ -291,7 +291,9 @@ public record Type(Kind kind, int precision, int scale, Variant variant, List<Fi
     return kind == Kind.FLOAT || kind == Kind.DOUBLE;
   }
 
-  /** Whether it is floating or has such a part, so that equal values may differ in a zero's sign. */
+  /**
+   * Whether it is floating or has such a part, so that equal values may differ in a zero's sign.
+   */
   public boolean hasTwoZeros() {
     return floating() || children.stream().anyMatch(child -> child.type().hasTwoZeros());
   }

@@ -1,6 +1,5 @@
 package dev.daybreak.planner;
 
-import dev.daybreak.planner.rewrite.ZeroKeys;
 import dev.daybreak.plan.Ids;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
@@ -27,6 +26,7 @@ import dev.daybreak.planner.rewrite.TopKeys;
 import dev.daybreak.planner.rewrite.UnreadSides;
 import dev.daybreak.planner.rewrite.UnusedJoins;
 import dev.daybreak.planner.rewrite.WindowMerging;
+import dev.daybreak.planner.rewrite.ZeroKeys;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;

@@ -28,7 +28,8 @@ class ZerosTest {
           COPY (SELECT range AS id, ['0.0', '-0.0', '-1.5', '2', '-0.0', NULL, '0.0'][1 + range %% 7]::DOUBLE AS x,
                        x::FLOAT AS f, (range * 37 %% 601)::DOUBLE AS y, [x, y %% 3] AS l, {a: x, b: id %% 2} AS s
                 FROM range(600)) TO %s (DICTIONARY_SIZE_LIMIT 0)"""
-              .formatted(DuckDb.quote(Files.createDirectory(tables.resolve("t")).resolve("a.parquet"))));
+              .formatted(
+                  DuckDb.quote(Files.createDirectory(tables.resolve("t")).resolve("a.parquet"))));
     }
     warehouse = new Warehouse(tables, scratch, 1);
   }
@@ -88,7 +89,10 @@ class ZerosTest {
       assertThat(
               table.expected(
                   "SELECT x, l::TEXT FROM %s WHERE id = 1"
-                      .formatted(DuckDb.quote(Path.of(table.liveFiles().getFirst().location().replace("file:", ""))))))
+                      .formatted(
+                          DuckDb.quote(
+                              Path.of(
+                                  table.liveFiles().getFirst().location().replace("file:", ""))))))
           .containsExactly("-0.0,[-0.0]");
     }
   }

@@ -1,9 +1,9 @@
 package dev.daybreak.coordinator.disks;
 
-import dev.daybreak.storage.table.Mounts;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.storage.table.Mounts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,5 @@
 package dev.daybreak.engine.expr;
 
-import dev.daybreak.engine.nested.NestedReader;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Gatherer;
 import dev.daybreak.engine.column.Int128;
@@ -8,6 +7,7 @@ import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.engine.column.Reals;
 import dev.daybreak.engine.column.StringColumn;
 import dev.daybreak.engine.column.ValueOrder;
+import dev.daybreak.engine.nested.NestedReader;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Type;
 import java.util.Arrays;

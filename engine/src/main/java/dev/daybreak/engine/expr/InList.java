@@ -1,7 +1,5 @@
 package dev.daybreak.engine.expr;
 
-import dev.daybreak.plan.Zeros;
-import dev.daybreak.plan.Exprs;
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.DictionaryColumn;
@@ -10,6 +8,7 @@ import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.engine.column.ValueOrder;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Zeros;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -5,7 +5,6 @@ import dev.daybreak.engine.nested.NestedWriter;
 import dev.daybreak.engine.text.TextWriter;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.NestedExprs;
-import java.util.Arrays;
 
 /** The kernels that make nested values and take them apart, in one pass over their bytes. */
 final class NestedFunctions {
@@ -138,7 +137,13 @@ final class NestedFunctions {
     int from = parts.position();
     parts.skip();
     return NestedReader.compare(
-        parts.bytes(), from, parts.position(), sought.buffer().bytes(), 0, sought.buffer().size()) == 0;
+            parts.bytes(),
+            from,
+            parts.position(),
+            sought.buffer().bytes(),
+            0,
+            sought.buffer().size())
+        == 0;
   }
 
   private static void slice(Row row, NestedWriter out) {

@@ -30,7 +30,8 @@ final class RealFunctions {
       case CEIL -> total(Math::ceil);
       case ROUND -> toDigits(call, RealFunctions::round);
       case TRUNCATE -> toDigits(call, x -> x < 0 ? Math.ceil(x) : Math.floor(x));
-      case SIGN -> new LongResult().unary(x -> Double.isNaN(value(x)) ? 0 : (long) Math.signum(value(x)));
+      case SIGN ->
+          new LongResult().unary(x -> Double.isNaN(value(x)) ? 0 : (long) Math.signum(value(x)));
       case IS_NAN -> test(Double::isNaN);
       case IS_INFINITE -> test(Double::isInfinite);
       case IS_FINITE -> test(Double::isFinite);

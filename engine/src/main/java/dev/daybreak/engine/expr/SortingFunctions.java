@@ -6,7 +6,10 @@ import dev.daybreak.engine.nested.NestedWriter;
 import dev.daybreak.plan.Call;
 import java.util.function.IntPredicate;
 
-/** The kernels that reorder an array's elements, or sort them to find those that are equal. The zero of a set, or of a map's key, is 0.0. */
+/**
+ * The kernels that reorder an array's elements, or sort them to find those that are equal. The zero
+ * of a set, or of a map's key, is 0.0.
+ */
 final class SortingFunctions {
   private final Elements items = new Elements();
   private final Elements others = new Elements();

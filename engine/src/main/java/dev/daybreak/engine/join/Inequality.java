@@ -1,6 +1,5 @@
 package dev.daybreak.engine.join;
 
-import dev.daybreak.plan.Zeros;
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.expr.Projection;
 import dev.daybreak.engine.sort.Abbreviator;
@@ -13,6 +12,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Zeros;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package dev.daybreak.engine.nested;
 
-import java.util.Arrays;
 import dev.daybreak.engine.column.Bytes;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.DictionaryColumn;
@@ -8,6 +7,7 @@ import dev.daybreak.engine.column.Int128;
 import dev.daybreak.engine.column.Reals;
 import dev.daybreak.engine.column.StringColumn;
 import dev.daybreak.engine.text.TextWriter;
+import java.util.Arrays;
 
 /**
  * A movable cursor over the parts of a nested value. This sums an array:

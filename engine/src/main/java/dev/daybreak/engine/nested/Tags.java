@@ -7,8 +7,8 @@ import dev.daybreak.engine.column.Bytes;
  * one without its type. {@code [7, NULL]} is OPEN, ZERO + 1, 7, NULL, END.
  *
  * <p>Invariant: a value has one encoding, and unsigned bytes order two values of a type element by
- * element, with nulls first, a prefix before what it begins, and -0.0 before 0.0. The encoding is in runs and in the
- * constants of stored plans, but never in a table.
+ * element, with nulls first, a prefix before what it begins, and -0.0 before 0.0. The encoding is
+ * in runs and in the constants of stored plans, but never in a table.
  */
 final class Tags {
   /** Ends an array or a struct, and also a string. */

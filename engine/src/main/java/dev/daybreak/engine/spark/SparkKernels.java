@@ -1,10 +1,7 @@
 package dev.daybreak.engine.spark;
 
-import dev.daybreak.plan.ErrorCode;
-import dev.daybreak.plan.JobException;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;

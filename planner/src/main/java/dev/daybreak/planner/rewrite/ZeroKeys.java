@@ -1,6 +1,5 @@
 package dev.daybreak.planner.rewrite;
 
-import dev.daybreak.plan.Zeros;
 import dev.daybreak.plan.AggregateCall;
 import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.Call;
@@ -13,6 +12,7 @@ import dev.daybreak.plan.Select;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.WindowCall;
+import dev.daybreak.plan.Zeros;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,8 +38,7 @@ public final class ZeroKeys {
   /** The query over a root in which shared queries have been hoisted. */
   public static Select apply(Node hoisted, Select select) {
     Ids ids = new Ids(select.nextId());
-    Node root =
-        Nodes.rewrite(hoisted, node -> new ZeroKeys(ids).rewrite(node));
+    Node root = Nodes.rewrite(hoisted, node -> new ZeroKeys(ids).rewrite(node));
     var keys = new ZeroKeys(ids);
     List<SortKey> order = keys.order(select.order());
     return new Select(keys.addTo(root), select.columns(), select.names(), order, ids.next());
@@ -62,7 +61,10 @@ public final class ZeroKeys {
                   n.outputs());
           case Node.Aggregate n ->
               new Node.Aggregate(
-                  n.input(), keys(n.keys()), n.calls().stream().map(this::call).toList(), n.partial());
+                  n.input(),
+                  keys(n.keys()),
+                  n.calls().stream().map(this::call).toList(),
+                  n.partial());
           case Node.Window n ->
               new Node.Window(
                   n.input(),
@@ -176,7 +178,8 @@ public final class ZeroKeys {
                   Exprs.equates(function)
                       && args.stream().noneMatch(arg -> Exprs.symbols(arg).isEmpty());
               return (Expr)
-                  new Call(function, mayJoin ? args.stream().map(Zeros::asOne).toList() : args, type);
+                  new Call(
+                      function, mayJoin ? args.stream().map(Zeros::asOne).toList() : args, type);
             })
         .toList();
   }

@@ -1,6 +1,5 @@
 package dev.daybreak.sql.bind;
 
-import dev.daybreak.plan.Zeros;
 import dev.daybreak.plan.AggregateCall;
 import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.Call;
@@ -14,6 +13,7 @@ import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.WindowFunction;
+import dev.daybreak.plan.Zeros;
 import dev.daybreak.sql.scalar.Accumulator;
 import dev.daybreak.sql.scalar.Arithmetic;
 import dev.daybreak.sql.scalar.Build;
@@ -97,7 +97,10 @@ final class Aggregation {
         boolean matters =
             distinct && function != AggregateFunction.MIN && function != AggregateFunction.MAX;
         Request request =
-            new Request(function, matters ? args.stream().map(Aggregation::encodedKey).toList() : args, matters);
+            new Request(
+                function,
+                matters ? args.stream().map(Aggregation::encodedKey).toList() : args,
+                matters);
         Symbol result =
             results.computeIfAbsent(
                 request,

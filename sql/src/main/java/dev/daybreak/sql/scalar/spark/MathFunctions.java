@@ -1,6 +1,5 @@
 package dev.daybreak.sql.scalar.spark;
 
-import dev.daybreak.plan.Zeros;
 import static dev.daybreak.sql.scalar.spark.SparkCall.ZERO;
 import static dev.daybreak.sql.scalar.spark.SparkCall.kernel;
 
@@ -11,6 +10,7 @@ import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Lambdas;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.Zeros;
 import dev.daybreak.sql.scalar.Arithmetic;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.syntax.Names;
@@ -60,7 +60,10 @@ final class MathFunctions {
     functions.define("sign", "double", c -> c.call("signum", c.get(0)));
     functions.define("hypot,power", "double double", c -> c.own(false, Type.DOUBLE));
     functions.define("pow", "double double", c -> c.call("power", c.get(0), c.get(1)));
-    functions.define("atan2", "double double", c -> Call.of(Function.ATAN2, Type.DOUBLE, Zeros.asOne(c.get(0)), Zeros.asOne(c.get(1))));
+    functions.define(
+        "atan2",
+        "double double",
+        c -> Call.of(Function.ATAN2, Type.DOUBLE, Zeros.asOne(c.get(0)), Zeros.asOne(c.get(1))));
     functions.define("pi", "", _ -> Build.real(Math.PI));
     functions.define("e", "", _ -> Build.real(Math.E));
     functions.define(

@@ -1,6 +1,5 @@
 package dev.daybreak.sql.scalar.spark;
 
-import dev.daybreak.plan.Zeros;
 import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.Call;
@@ -12,6 +11,7 @@ import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.Zeros;
 import dev.daybreak.sql.scalar.Accumulator;
 import dev.daybreak.sql.scalar.Aggregates;
 import dev.daybreak.sql.scalar.Arguments;
@@ -312,7 +312,10 @@ final class SparkAggregates {
    */
   private static Expr atExtreme(SparkCall c, Rows rows) {
     SparkTypes.requireOrder(c.type(1));
-    Expr key = c.type(1).nested() ? Call.of(Function.REINTERPRET, Type.BINARY, Zeros.asOne(c.get(1))) : c.get(1);
+    Expr key =
+        c.type(1).nested()
+            ? Call.of(Function.REINTERPRET, Type.BINARY, Zeros.asOne(c.get(1)))
+            : c.get(1);
     return NestedExprs.field(rows.shared(c.name(), SparkCall.packed(List.of(c.get(0))), key), 0);
   }
 

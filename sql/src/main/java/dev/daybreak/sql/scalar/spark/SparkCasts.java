@@ -246,7 +246,7 @@ record SparkCasts(Mode mode, SparkDialect session) {
     }
     if (from.equals(Type.DOUBLE) && to.equals(Type.FLOAT)) {
       // Arithmetic rounds to its type, and overflows to infinity as Spark's cast does.
-      return Call.of(Function.ADD, to, value, Build.real(0));
+      return Call.of(Function.ADD, to, value, Build.real(-0.0));
     }
     // One division rounds correctly only if a double holds the digits.
     return from.heldAsDecimal() && to.floating() && (from.precision() > 15 || to.equals(Type.FLOAT))
