@@ -163,7 +163,11 @@ public final class Tables {
     } catch (StoreException e) {
       throw e.asJobException();
     }
-    Listing listing = earlier == null ? found : new Listing(found.root(), earlier.files());
+    Listing listing =
+        earlier == null
+            ? found
+            : new Listing(
+                found.root(), earlier.files(), found.missing() && earlier.files().isEmpty());
     listing.files().forEach(Tables::requireSpellable);
     listing.files().forEach(beforeReading);
     if ((listing.missing() && !Boolean.TRUE.equals(spec.options().mayBeEmpty()))
