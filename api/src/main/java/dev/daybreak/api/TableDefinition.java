@@ -1,5 +1,6 @@
 package dev.daybreak.api;
 
+import dev.daybreak.plan.table.IcebergUrl;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Type;
@@ -34,6 +35,12 @@ public record TableDefinition(
 
   public static TableDefinition of(String path) {
     return new TableDefinition(path, null, Map.of(), Map.of());
+  }
+
+  /** See {@link TableSpec#forSpark}. */
+  public TableDefinition forSpark() {
+    TextOptions declared = options == null ? TextOptions.NONE : options;
+    return IcebergUrl.is(path) ? this : new TableDefinition(path, format, columns, partitionColumns, declared.forSpark());
   }
 
   /** The table as the planner takes it, given a reader of SQL type names. */

@@ -303,6 +303,8 @@ public enum Function {
   MAKE_MAP,
   /** (STRUCT, literal Int position from 0) the field. */
   FIELD,
+  /** (STRUCT) the same. It tells a scan that a field which its sample lacked would matter. */
+  ALL_FIELDS,
   /** (T[], Int) T: the element at a position from 0, or back from -1. Null past either end. */
   ELEMENT,
   /** (MAP(K, V), K) V, or null if the key is absent. */

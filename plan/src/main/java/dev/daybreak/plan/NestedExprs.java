@@ -47,6 +47,11 @@ public final class NestedExprs {
         Function.FIELD, struct.type().child(position), struct, Literal.of(Type.INTEGER, position));
   }
 
+  /** The struct, for a use such as a star that depends on which fields it has. */
+  public static Expr whole(Expr struct) {
+    return Call.of(Function.ALL_FIELDS, struct.type(), struct);
+  }
+
   /** The position that a call of FIELD takes. */
   public static int fieldPosition(Call field) {
     return ((Literal.Exact) field.args().getLast()).value().intValue();

@@ -72,7 +72,9 @@ public record Type(Kind kind, int precision, int scale, Variant variant, List<Fi
     MINUTES(9),
     MINUTES_TO_SECONDS(10),
     SECONDS(11),
-    UNTYPED(1);
+    UNTYPED(1),
+    /** A scan's struct whose fields are only used by name, so that files may have others. */
+    NAMED_FIELDS(1);
 
     private final int code;
 
@@ -199,6 +201,7 @@ public record Type(Kind kind, int precision, int scale, Variant variant, List<Fi
         switch (type.kind) {
           case TIMESTAMP -> type.precision % 2 == 1 ? Variant.ZONED : Variant.PLAIN;
           case INTEGER -> type.precision == 1 ? Variant.UNTYPED : Variant.PLAIN;
+          case STRUCT -> type.precision == 1 ? Variant.NAMED_FIELDS : Variant.PLAIN;
           case INTERVAL ->
               EnumSet.range(Variant.DAYS_AND_TIME, Variant.SECONDS).stream()
                   .filter(each -> each.code == type.precision)
@@ -338,6 +341,17 @@ public record Type(Kind kind, int precision, int scale, Variant variant, List<Fi
         IntStream.range(0, types.size())
             .mapToObj(i -> new Field(children.get(i).name(), types.get(i)))
             .toList());
+  }
+
+  /** This struct, for a scan whose query uses its fields only by name. */
+  public Type inPart() {
+    return new Type(kind, precision, scale, Variant.NAMED_FIELDS, children);
+  }
+
+  /** Whether a scan may pass over fields that this struct lacks. Older plans did not mark it. */
+  public boolean readInPart() {
+    return variant == Variant.NAMED_FIELDS
+        || children.stream().anyMatch(field -> field.type().equals(UNTYPED));
   }
 
   /** Whether a value may need more than 64 bits. */

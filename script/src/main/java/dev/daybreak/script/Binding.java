@@ -172,7 +172,7 @@ public final class Binding {
       wanted.put(
           name,
           given.contains(AsOf.without(name))
-              ? given(name)
+              ? environment.reading(given(name))
               : TableSpec.of(IcebergUrl.inCatalog(name)));
     }
     pinned.putAll(resources.pin(wanted));

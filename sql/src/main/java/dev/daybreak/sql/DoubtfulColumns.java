@@ -1,5 +1,9 @@
 package dev.daybreak.sql;
 
+import dev.daybreak.plan.AggregateCall;
+import dev.daybreak.plan.NestedExprs;
+import dev.daybreak.plan.Lambdas;
+import static dev.daybreak.plan.table.Doubt.Extent.NESTING;
 import static dev.daybreak.plan.table.Doubt.Extent.NULLS;
 import static dev.daybreak.plan.table.Doubt.Extent.ORDER;
 import static dev.daybreak.plan.table.Doubt.Extent.READING;
@@ -37,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Follows each column that has a {@link Doubt} through a query, and refuses the query where its
  * answer depends on whether the column is text. Text that is made of it keeps the doubt about its
- * order, and a value of any other type ends the doubt: the query has then said how to read it.
+ * order, and a list or a struct keeps those of its texts. A value of any other type ends the doubt: the query has then said how to read it.
  */
 final class DoubtfulColumns {
   /** A constant like this would equal the value that was meant, but not the file's spelling. */
@@ -57,13 +61,17 @@ final class DoubtfulColumns {
           Function.LEAST,
           Function.GREATEST);
 
+  private static final Set<Function> SETS =
+      Set.of(Function.ARRAY_DISTINCT, Function.ARRAY_INTERSECT, Function.ARRAY_EXCEPT);
+
   private final Map<String, TableSchema> tables;
-  private final Map<Symbol, Doubt> doubts = new HashMap<>();
+  /** Of columns, and of the parameters of lambdas. */
+  private final Map<Expr, DoubtTree> doubts = new HashMap<>();
 
   /** Text that the query itself makes, and that spells a date with its year first. */
   private final Set<Symbol> dates = new HashSet<>();
 
-  private final Spellings spellings = new Spellings(this::isDate);
+  private final Spellings spellings = new Spellings(this::isDate, part -> treeOf(part).own());
   private final Set<Node> visited = Collections.newSetFromMap(new IdentityHashMap<>());
 
   private DoubtfulColumns(Map<String, TableSchema> tables) {
@@ -87,7 +95,7 @@ final class DoubtfulColumns {
     switch (node) {
       case Node.Scan scan -> {
         Map<String, Doubt> known = Objects.requireNonNull(tables.get(scan.table())).text().doubts();
-        scan.columns().forEach(column -> give(column, known.get(column.name())));
+        scan.columns().forEach(column -> give(column, DoubtTree.ofColumn(column.name(), column.type(), known)));
         scan.columns().forEach(column -> spellings.scan(column, known.get(column.name())));
         scan.filters().forEach(this::doubtOf);
       }
@@ -96,8 +104,11 @@ final class DoubtfulColumns {
       case Node.Project project -> flow(project.exprs(), project.outputs());
       case Node.Expand expand -> expand.projections().forEach(row -> flow(row, expand.outputs()));
       case Node.Unnest unnest -> {
-        if (doubtOf(unnest.text()) instanceof Doubt doubt) {
-          give(unnest.part(), new Doubt(ORDER, doubt.reason()));
+        if (unnest.text().type().nested()) {
+          give(unnest.part(), treeOf(unnest.text()).part(0));
+          spellings.scan(unnest.part(), treeOf(unnest.part()).own());
+        } else if (doubtOf(unnest.text()) instanceof Doubt doubt && doubt.extent() != NESTING) {
+          give(unnest.part(), DoubtTree.of(new Doubt(ORDER, doubt.reason())));
         }
       }
       case Node.Union union -> union.inputs().forEach(in -> flow(in.outputs(), union.outputs()));
@@ -114,16 +125,17 @@ final class DoubtfulColumns {
         join.residual().forEach(this::doubtOf);
       }
       case Node.Aggregate aggregate -> {
-        use(aggregate.keys(), NULLS);
+        groupedBy(aggregate.keys());
+        aggregate.calls().stream().filter(AggregateCall::distinct).forEach(call -> groupedBy(call.args()));
         aggregate.calls().forEach(call -> aggregate(call.function(), call.args(), call.output()));
       }
       case Node.Window window -> {
-        use(window.partition(), NULLS);
+        groupedBy(window.partition());
         sortedBy(window.order());
         window.calls().forEach(this::window);
       }
       case Node.TopPerGroup top -> {
-        use(top.partition(), NULLS);
+        groupedBy(top.partition());
         sortedBy(top.order());
       }
       default -> {}
@@ -134,58 +146,148 @@ final class DoubtfulColumns {
     if (call.aggregate() != null) {
       aggregate(call.aggregate(), call.args(), call.output());
     } else {
-      use(call.ignoreNulls() ? call.args() : List.of(), NULLS);
-      call.args().forEach(arg -> give(call.output(), doubtOf(arg)));
+      testedForNull(call.ignoreNulls() ? call.args() : List.of());
+      call.args().forEach(arg -> give(call.output(), treeOf(arg)));
       call.args().forEach(arg -> spellings.flow(arg, call.output()));
     }
   }
 
   private void aggregate(AggregateFunction function, List<? extends Expr> args, Symbol output) {
-    use(args, NULLS);
+    testedForNull(args);
     switch (function) {
       case MIN, MAX -> {
         use(args, ORDER);
+        give(output, treeOf(args.getFirst()));
         spellings.flow(args.getFirst(), output);
       }
       case ARG_MIN, ARG_MAX -> {
         use(args.subList(1, 2), ORDER);
-        give(output, doubtOf(args.getFirst()));
+        give(output, treeOf(args.getFirst()));
         spellings.flow(args.getFirst(), output);
       }
-      case STRING_AGG, STRING_AGG_DESC ->
-          use(args.size() > 2 ? args.subList(2, args.size()) : args, ORDER);
+      case STRING_AGG, STRING_AGG_DESC -> {
+        use(args.size() > 2 ? args.subList(2, args.size()) : args, ORDER);
+        if (args.getFirst().type().equals(Type.BINARY)) {
+          give(output, treeOf(args.getFirst()));
+        }
+      }
       default -> {}
     }
   }
 
   private @Nullable Doubt doubtOf(Expr expr) {
-    return switch (expr) {
-      case Symbol symbol -> doubts.get(symbol);
-      case Literal _ -> null;
-      case Call call -> doubtOf(call);
-    };
+    return treeOf(expr).greatest();
   }
 
-  private @Nullable Doubt doubtOf(Call call) {
+  private DoubtTree treeOf(Expr expr) {
+    if (!(expr instanceof Call call) || call.function() == Function.VARIABLE) {
+      return doubts.getOrDefault(expr, DoubtTree.NONE);
+    }
     if (EQUALITIES.contains(call.function()) || ORDERS.contains(call.function())) {
       spellings.compare(call.args(), ORDERS.contains(call.function()));
     }
-    Doubt doubt = null;
-    for (Expr arg : call.args()) {
-      doubt = greater(doubt, doubtOf(arg));
+    if (!call.args().isEmpty() && Lambdas.isLambda(call.args().getLast())) {
+      return throughLambda(call);
+    }
+    List<DoubtTree> args = call.args().stream().map(this::treeOf).toList();
+    Doubt ofTexts = null;
+    DoubtTree ofNested = DoubtTree.NONE;
+    for (int i = 0; i < args.size(); i++) {
+      Expr arg = call.args().get(i);
+      if (arg.type().equals(Type.VARCHAR)) {
+        ofTexts = DoubtTree.greater(ofTexts, args.get(i).greatest());
+      } else {
+        ofNested = ofNested.and(args.get(i));
+      }
       if (EQUALITIES.contains(call.function())
-          && arg instanceof Call(var function, var args, var type)
+          && arg instanceof Call(var function, var inner, var type)
           && function == Function.CAST
           && type.floating()
-          && args.getFirst() instanceof Symbol text) {
-        refuse(doubts.get(text), READING);
+          && inner.getFirst() instanceof Symbol text) {
+        refuse(doubtOf(text), READING);
       }
     }
-    if (doubt == null || onlyTidies(call)) {
-      return doubt;
+    Doubt any = DoubtTree.greater(ofTexts, ofNested.greatest());
+    if (EQUALITIES.contains(call.function()) || call.function() == Function.ARRAY_POSITION) {
+      equality(call.args(), any);
+    } else if (ORDERS.contains(call.function()) || sortsNested(call)) {
+      refuse(any, ORDER);
+    } else if (SETS.contains(call.function())) {
+      refuse(any, NULLS);
+    }
+    return switch (call.function()) {
+      case FIELD -> ofNested.part(NestedExprs.fieldPosition(call));
+      case ELEMENT, ARRAY_FLATTEN -> ofNested.part(0);
+      case MAP_VALUE -> args.getFirst().part(0).part(1);
+      case ARRAY_ZIP -> DoubtTree.holding(args.stream().map(arg -> arg.part(0)).toList()).inArray();
+      case ENCODED -> args.getFirst().inArray();
+      case MAKE_NESTED ->
+          call.type().kind() == Type.Kind.STRUCT
+              ? DoubtTree.holding(args)
+              : args.stream().reduce(DoubtTree.NONE, DoubtTree::and).inArray();
+      case ARRAY_JOIN -> madeOf(call, any);
+      default ->
+          ofTexts != null
+              ? ofText(call, ofTexts).and(call.type().nested() ? ofNested : DoubtTree.NONE)
+              : call.type().nested() || call.type().equals(Type.BINARY) ? ofNested : DoubtTree.NONE;
+    };
+  }
+
+  private static boolean sortsNested(Call call) {
+    return call.function() == Function.ARRAY_SORT
+        || call.function() == Function.NULLS_LAST_KEY
+        || (call.function() == Function.REINTERPRET
+            && call.type().equals(Type.BINARY)
+            && call.args().getFirst().type().nested());
+  }
+
+  /** A lambda's parameters have the doubts of what they stand for. */
+  private DoubtTree throughLambda(Call call) {
+    DoubtTree first = treeOf(call.args().getFirst());
+    DoubtTree element = first.part(0);
+    Call lambda = (Call) call.args().getLast();
+    return switch (call.function()) {
+      case LET -> apply(lambda, first);
+      case TRANSFORM -> apply(lambda, element, DoubtTree.NONE).inArray();
+      case REDUCE -> {
+        DoubtTree initial = treeOf(call.args().get(1));
+        DoubtTree later = initial.and(apply(lambda, initial, element));
+        yield later.equals(initial) ? later : later.and(apply(lambda, later, element));
+      }
+      default -> {
+        var _ =
+            apply(lambda, element, call.function() == Function.FILTER ? DoubtTree.NONE : element);
+        yield first;
+      }
+    };
+  }
+
+  private DoubtTree apply(Call lambda, DoubtTree... values) {
+    Map<Expr, DoubtTree> outer = new HashMap<>();
+    for (int i = 0; i < lambda.args().size() - 1; i++) {
+      Expr variable = lambda.args().get(i);
+      outer.put(variable, treeOf(variable));
+      doubts.put(variable, values[i]);
+    }
+    DoubtTree result = treeOf(lambda.args().getLast());
+    doubts.putAll(outer);
+    return result;
+  }
+
+  /** Judges a call that takes doubtful text. */
+  private DoubtTree ofText(Call call, Doubt doubt) {
+    if (onlyTidies(call)) {
+      return doubt.extent() == NESTING ? DoubtTree.NONE : DoubtTree.of(doubt);
     }
     switch (call.function()) {
       case IS_NULL, IS_NOT_NULL, COALESCE -> refuse(doubt, NULLS);
+      case LENGTH, CONTAINS -> refuse(doubt, NESTING);
+      case SUBSTRING -> {
+        // As a subscript is bound. A slice takes the length.
+        if (call.args().size() == 3 && call.args().getLast().equals(Literal.of(Type.BIGINT, 1))) {
+          refuse(doubt, NESTING);
+        }
+      }
       case CAST -> {
         if (isOfAComparison(call)) {
           refuse(doubt, READING);
@@ -193,18 +295,21 @@ final class DoubtfulColumns {
       }
       case CASE -> {
         if (call.type().equals(Type.VARCHAR) && !testsDoubtfulText(call)) {
-          return doubt;
+          return DoubtTree.of(doubt);
         }
       }
-      default -> {
-        if (EQUALITIES.contains(call.function())) {
-          equality(call.args(), doubt);
-        } else if (ORDERS.contains(call.function())) {
-          refuse(doubt, ORDER);
-        }
-      }
+      default -> {}
     }
-    return call.type().equals(Type.VARCHAR) ? new Doubt(ORDER, doubt.reason()) : null;
+    return madeOf(call, doubt);
+  }
+
+  /** Text that is made of doubtful text may be out of order too, unless that was JSON. */
+  private static DoubtTree madeOf(Call call, @Nullable Doubt doubt) {
+    if (doubt == null || doubt.extent() != NESTING) {
+      return doubt == null ? DoubtTree.NONE : DoubtTree.throughout(call.type(), new Doubt(ORDER, doubt.reason()));
+    }
+    boolean picks = call.function() == Function.CASE || call.function() == Function.COALESCE;
+    return picks ? DoubtTree.throughout(call.type(), doubt) : DoubtTree.NONE;
   }
 
   /** After such a call a stand-in for null is still one, and a date has the shape that it had. */
@@ -241,9 +346,9 @@ final class DoubtfulColumns {
   }
 
   private boolean readsDoubtfulText(Expr expr) {
-    return expr instanceof Call call
+    return expr instanceof Call call && !Spellings.isPart(call)
         ? call.args().stream().anyMatch(this::readsDoubtfulText)
-        : expr instanceof Symbol symbol && doubts.containsKey(symbol);
+        : doubtOf(expr) != null;
   }
 
   private boolean isDate(Expr expr) {
@@ -281,7 +386,7 @@ final class DoubtfulColumns {
 
   private void flow(List<? extends Expr> sources, List<Symbol> outputs) {
     for (int i = 0; i < outputs.size(); i++) {
-      give(outputs.get(i), doubtOf(sources.get(i)));
+      give(outputs.get(i), treeOf(sources.get(i)));
       spellings.flow(sources.get(i), outputs.get(i));
       if (isDate(sources.get(i)) && !readsDoubtfulText(sources.get(i))) {
         dates.add(outputs.get(i));
@@ -289,9 +394,9 @@ final class DoubtfulColumns {
     }
   }
 
-  private void give(Symbol symbol, @Nullable Doubt doubt) {
-    if (doubt != null && mayBeNoText(doubt) && symbol.type().equals(Type.VARCHAR)) {
-      doubts.merge(symbol, doubt, DoubtfulColumns::greater);
+  private void give(Symbol symbol, DoubtTree tree) {
+    if (symbol.type().bytes()) {
+      doubts.merge(symbol, tree, DoubtTree::and);
     }
   }
 
@@ -300,20 +405,29 @@ final class DoubtfulColumns {
     return doubt.extent().compareTo(ORDER) >= 0;
   }
 
-  private static @Nullable Doubt greater(@Nullable Doubt a, @Nullable Doubt b) {
-    return a == null || (b != null && b.extent().compareTo(a.extent()) > 0) ? b : a;
+  private void groupedBy(List<Symbol> keys) {
+    for (Symbol key : keys) {
+      refuse(doubtOf(key), NULLS);
+      refuse(doubtOf(key), NESTING);
+    }
+  }
+
+  /** A list is no null, whatever its elements are. */
+  private void testedForNull(List<? extends Expr> values) {
+    values.forEach(value -> refuse(treeOf(value).own(), NULLS));
   }
 
   private void sortedBy(List<SortKey> order) {
     use(order.stream().map(SortKey::symbol).toList(), ORDER);
   }
 
+  /** Values that are collected as bytes are ordered only to fix an order that SQL leaves open. */
   private void use(List<? extends Expr> exprs, Doubt.Extent needed) {
-    exprs.forEach(expr -> refuse(doubtOf(expr), needed));
+    exprs.stream().filter(expr -> !expr.type().equals(Type.BINARY)).forEach(expr -> refuse(doubtOf(expr), needed));
   }
 
   private static void refuse(@Nullable Doubt doubt, Doubt.Extent needed) {
-    if (doubt != null && doubt.extent().compareTo(needed) >= 0) {
+    if (doubt != null && doubt.covers(needed)) {
       throw new JobException(ErrorCode.TYPE_MISMATCH, doubt.reason());
     }
   }

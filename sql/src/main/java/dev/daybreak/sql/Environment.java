@@ -1,5 +1,6 @@
 package dev.daybreak.sql;
 
+import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.Script;
 import java.time.Instant;
@@ -27,5 +28,10 @@ public record Environment(
   /** Reads the text of a job that has an output. */
   public Script parse(String sql) {
     return Script.parse(sql, language, zone, parameters);
+  }
+
+  /** The table as this dialect reads its files. */
+  public TableSpec reading(TableSpec table) {
+    return language == Language.SPARK ? table.forSpark() : table;
   }
 }

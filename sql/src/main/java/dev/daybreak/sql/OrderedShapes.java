@@ -28,7 +28,8 @@ public final class OrderedShapes {
               text.assumed()
                   .needed(
                       column -> dependsOn(Doubt.Extent.ORDER, select, tables, name, column),
-                      column -> dependsOn(Doubt.Extent.NULLS, select, tables, name, column));
+                      column -> dependsOn(Doubt.Extent.NULLS, select, tables, name, column),
+ column -> dependsOn(Doubt.Extent.NESTING, select, tables, name, column));
           if (!needed.equals(text.assumed())) {
             marked.put(name, table.with(table.schema().withText(text.assuming(needed))));
           }

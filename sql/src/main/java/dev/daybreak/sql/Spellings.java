@@ -68,8 +68,20 @@ final class Spellings {
   private final Map<Symbol, Set<Spelling>> spellings = new HashMap<>();
   private final Predicate<Expr> isIsoDate;
 
-  Spellings(Predicate<Expr> isIsoDate) {
+  private final Parts parts;
+
+  /** Gives the doubt about a text that is taken from a nested value. */
+  interface Parts {
+    @Nullable Doubt doubtOf(Call part);
+  }
+
+  Spellings(Predicate<Expr> isIsoDate, Parts parts) {
     this.isIsoDate = isIsoDate;
+    this.parts = parts;
+  }
+
+  static boolean isPart(Call call) {
+    return call.function() == Function.FIELD || call.function() == Function.ELEMENT || call.function() == Function.VARIABLE;
   }
 
   void scan(Symbol column, @Nullable Doubt doubt) {
@@ -108,6 +120,10 @@ final class Spellings {
       case Symbol symbol -> spellings.getOrDefault(symbol, Set.of());
       case Literal.Text text when MAY_BE_MOMENT.matcher(text.value()).matches() ->
           Set.of(new Spelling(text.value().replaceAll("\\d", "9"), null));
+      case Call call when isPart(call) ->
+          parts.doubtOf(call) instanceof Doubt doubt && doubt.shape() instanceof String shape
+              ? Set.of(new Spelling(shape, doubt.reason()))
+              : Set.of();
       case Call call when CHOICES.contains(call.function()) -> {
         Set<Spelling> all = new LinkedHashSet<>();
         call.args().forEach(arg -> all.addAll(of(arg)));
@@ -121,18 +137,18 @@ final class Spellings {
 
   /** Cuts a column's shape as the call cuts its values. A single field is mere digits. */
   private Set<Spelling> partsOf(Call cut) {
-    Set<Spelling> parts = new LinkedHashSet<>();
+    Set<Spelling> cuts = new LinkedHashSet<>();
     for (Spelling text : of(cut.args().getFirst())) {
       List<Expr> args = new ArrayList<>(cut.args());
       args.set(0, Literal.of(text.shape));
       if (text.reason != null
           && Constants.fold(new Call(cut.function(), args, cut.type())) instanceof Literal.Text part
           && part.value().matches("9+[^9]9.*")) {
-        parts.add(
+        cuts.add(
             new Spelling(
                 part.value(), text.reason, Objects.requireNonNullElse(text.whole, text.shape)));
       }
     }
-    return parts;
+    return cuts;
   }
 }

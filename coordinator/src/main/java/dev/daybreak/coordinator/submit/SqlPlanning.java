@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator.submit;
 
+import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.Grants;
@@ -101,8 +102,12 @@ public final class SqlPlanning implements Planning {
       // It may read the table that it replaces, which must then be looked at first.
       var _ = Async.join(table);
     }
+    Map<String, TableDefinition> inputs =
+        Language.named(job.dialect()) == Language.SPARK
+            ? Maps.transformValues(job.tables(), TableDefinition::forSpark)
+            : job.tables();
     Map<String, PinnedTable> pinned =
-        pinning.pin(team, job.tables(), grants, earlier == null ? Map.of() : earlier.tables());
+        pinning.pin(team, inputs, grants, earlier == null ? Map.of() : earlier.tables());
     var target =
         new QueryTarget(
             OutputFormat.of(job.output()),

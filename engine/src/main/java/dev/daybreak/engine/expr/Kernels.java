@@ -42,7 +42,7 @@ final class Kernels {
       case LEAST, GREATEST -> new Extreme(call);
       case ONE_ZERO -> OneZero.kernel(call.type());
       case CAST, TRY_CAST -> Casts.kernel(call);
-      case REINTERPRET -> (args, _) -> args[0];
+      case REINTERPRET, ALL_FIELDS -> (args, _) -> args[0];
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, INTEGER_DIVIDE, MODULO, NEGATE, ABS, SIGN ->
           call.args().getFirst().type().floating()
               ? RealFunctions.kernel(call)

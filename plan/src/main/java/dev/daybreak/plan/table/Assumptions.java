@@ -1,5 +1,7 @@
 package dev.daybreak.plan.table;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Objects;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,18 +17,24 @@ import org.jspecify.annotations.Nullable;
  * @param withoutStandIns the text columns of numbers or dates that had no N/A or the like
  * @param thousandsLike the columns that read 1.200 as 1.2 only because no comma was decimal
  * @param otherCommas beside those, by column, how many decimal commas its sample outweighs
+ * @param notNested the columns that are text only because their samples had no value
  */
 public record Assumptions(
     Map<String, String> shapes,
     List<String> onlyStrings,
     List<String> withoutStandIns,
     List<String> thousandsLike,
-    Map<String, Integer> otherCommas) {
+    Map<String, Integer> otherCommas,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> notNested) {
   public static final Assumptions NONE =
-      new Assumptions(Map.of(), List.of(), List.of(), List.of(), Map.of());
+      new Assumptions(Map.of(), List.of(), List.of(), List.of(), Map.of(), List.of());
 
-  /** Those that matter to a query which orders some columns, and minds the nulls of some. */
-  public Assumptions needed(Predicate<String> ordered, Predicate<String> mindsNulls) {
+  public Assumptions {
+    notNested = Objects.requireNonNullElse(notNested, List.of());
+  }
+
+  /** Those that matter to a query which orders some columns, minds the nulls of some, and would take some otherwise if they were nested. */
+  public Assumptions needed(Predicate<String> ordered, Predicate<String> mindsNulls, Predicate<String> mindsNesting) {
     Map<String, String> kept = new TreeMap<>(shapes);
     kept.keySet().removeIf(ordered.negate());
     return new Assumptions(
@@ -34,7 +42,8 @@ public record Assumptions(
         onlyStrings.stream().filter(ordered).toList(),
         withoutStandIns.stream().filter(mindsNulls).toList(),
         thousandsLike,
-        otherCommas);
+        otherCommas,
+        notNested.stream().filter(mindsNesting).toList());
   }
 
   /** Tells Jackson which value to leave out. */

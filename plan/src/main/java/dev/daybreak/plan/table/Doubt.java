@@ -32,7 +32,16 @@ public record Doubt(
     /** Which values are equal. */
     VALUES,
     /** Which number a value is, although a cast would take it for one. */
-    READING
+    READING,
+    /** Whether JSON text is a list or a struct. Of the others, this includes only its order. */
+    NESTING
+  }
+
+  /** Whether a use that depends on this is in doubt. */
+  public boolean covers(Extent needed) {
+    return extent == Extent.NESTING
+        ? needed == Extent.ORDER || needed == Extent.NESTING
+        : extent.compareTo(needed) >= 0;
   }
 
   /** Whether it is about the column's type, and not its presence. */

@@ -16,6 +16,11 @@ public record TableSpec(
     this(url, format, columns, partitionColumns, TextOptions.NONE);
   }
 
+  /** The table as a job in Spark's dialect reads it. */
+  public TableSpec forSpark() {
+    return IcebergUrl.is(url) ? this : new TableSpec(url, format, columns, partitionColumns, options.forSpark());
+  }
+
   public static TableSpec of(String url) {
     return new TableSpec(url, null, List.of(), List.of());
   }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param decimalMark a point or a comma; the other may then group thousands
  * @param emptyRows what a CSV record of only delimiters is
  * @param mayBeEmpty whether a path with nothing at it is a table of no rows, in any format
+ * @param spark set by a job in Spark's dialect, whose files are read as Spark reads them
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record TextOptions(
@@ -30,7 +31,8 @@ public record TextOptions(
     @Nullable DateOrder dateOrder,
     @Nullable String decimalMark,
     @Nullable EmptyRows emptyRows,
-    @Nullable Boolean mayBeEmpty) {
+    @Nullable Boolean mayBeEmpty,
+    @Nullable Boolean spark) {
   public static final TextOptions NONE =
       new TextOptions(null, null, null, null, List.of(), null, null, null);
 
@@ -61,7 +63,7 @@ public record TextOptions(
       @Nullable DateOrder dateOrder,
       @Nullable String decimalMark,
       @Nullable EmptyRows emptyRows) {
-    this(header, delimiter, quote, escape, nullText, dateOrder, decimalMark, emptyRows, null);
+    this(header, delimiter, quote, escape, nullText, dateOrder, decimalMark, emptyRows, null, null);
   }
 
   public TextOptions withEscape(String character) {
@@ -74,7 +76,17 @@ public record TextOptions(
         dateOrder,
         decimalMark,
         emptyRows,
-        mayBeEmpty);
+        mayBeEmpty,
+        spark);
+  }
+
+  public TextOptions forSpark() {
+    return new TextOptions(
+        header, delimiter, quote, escape, nullText, dateOrder, decimalMark, emptyRows, mayBeEmpty, true);
+  }
+
+  public boolean readBySpark() {
+    return Boolean.TRUE.equals(spark);
   }
 
   /** Refuses options by which no file could be read. */

@@ -3,6 +3,7 @@ package dev.daybreak.plan.table;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.daybreak.plan.Field;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param headerDoubt why a query must name a column, to show that the first line is a header
  * @param refusesEmptyEnd whether the answer depends on what the empty rows at a CSV file's end are
  * @param refusesOnlyEmpty whether it does so in a file that has no other rows
+ * @param irregular the paths within inferred JSON values that take any value, as its text
  */
 public record TextSchema(
     TextOptions options,
@@ -32,7 +34,8 @@ public record TextSchema(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
         boolean refusesEmptyEnd,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        boolean refusesOnlyEmpty) {
+        boolean refusesOnlyEmpty,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> irregular) {
   public static final TextSchema PLAIN =
       new TextSchema(
           TextOptions.NONE,
@@ -43,12 +46,24 @@ public record TextSchema(
           Assumptions.NONE,
           null,
           false,
-          false);
+          false,
+          List.of());
 
   public TextSchema {
     dateSeparators = Objects.requireNonNullElse(dateSeparators, Map.of());
     versionLike = Objects.requireNonNullElse(versionLike, List.of());
     assumed = Objects.requireNonNullElse(assumed, Assumptions.NONE);
+    irregular = Objects.requireNonNullElse(irregular, List.of());
+  }
+
+  /** The path of a part of a nested column, as in {@code stops.element.hub}. */
+  public static String pathOf(String parent, Field child) {
+    return parent + "." + child.name();
+  }
+
+  /** The name under which the leaf at a path has what a column has, such as a doubt. */
+  public static String leafName(String path) {
+    return "\0" + path;
   }
 
   public TextSchema withDoubts(Map<String, Doubt> others) {
@@ -61,7 +76,7 @@ public record TextSchema(
         assumed,
         headerDoubt,
         refusesEmptyEnd,
-        refusesOnlyEmpty);
+        refusesOnlyEmpty, irregular);
   }
 
   public TextSchema assuming(Assumptions others) {
@@ -74,7 +89,7 @@ public record TextSchema(
         others,
         headerDoubt,
         refusesEmptyEnd,
-        refusesOnlyEmpty);
+        refusesOnlyEmpty, irregular);
   }
 
   public TextSchema refusingEmptyEnd() {
@@ -86,8 +101,7 @@ public record TextSchema(
         versionLike,
         assumed,
         headerDoubt,
-        true,
-        false);
+true, false, irregular);
   }
 
   public TextSchema refusingOnlyEmpty() {
@@ -99,8 +113,7 @@ public record TextSchema(
         versionLike,
         assumed,
         headerDoubt,
-        false,
-        true);
+false, true, irregular);
   }
 
   /** Tells Jackson which value to leave out. */

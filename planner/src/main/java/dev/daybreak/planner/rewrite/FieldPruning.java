@@ -84,6 +84,8 @@ public final class FieldPruning {
     switch (call.function()) {
       case IS_NULL, IS_NOT_NULL, ARRAY_LENGTH -> need(first, only(first.type(), -1, part));
       case FIELD -> need(first, only(first.type(), NestedExprs.fieldPosition(call), part));
+      case ALL_FIELDS ->
+          need(first, mapChildren(first.type(), i -> both(only(first.type().child(i), -1, part), part.nested() ? part.child(i) : part)));
       case ELEMENT -> {
         needElements(first, part);
         needWhole(rest);
@@ -143,13 +145,18 @@ public final class FieldPruning {
 
   /** A type of which no child is needed, but for this part of one. */
   private static Type only(Type type, int child, Type part) {
-    return mapChildren(type, i -> i == child ? part : Type.UNTYPED);
+    return marked(mapChildren(type, i -> i == child ? part : Type.UNTYPED), true);
   }
 
   private static Type both(Type a, Type b) {
     return a.equals(Type.UNTYPED)
         ? b
-        : b.equals(Type.UNTYPED) ? a : mapChildren(a, i -> both(a.child(i), b.child(i)));
+        : b.equals(Type.UNTYPED) ? a : marked(mapChildren(a, i -> both(a.child(i), b.child(i))), a.readInPart() && b.readInPart());
+  }
+
+  /** A struct that is used whole fails a scan that meets a field which the sample lacked. */
+  private static Type marked(Type type, boolean inPart) {
+    return inPart && type.kind() == Type.Kind.STRUCT ? type.inPart() : type;
   }
 
   private static Type mapChildren(Type type, IntFunction<Type> child) {
@@ -175,7 +182,7 @@ public final class FieldPruning {
   private static Type readable(Type type, Type part) {
     boolean hasLeaf =
         part.children().stream().anyMatch(child -> !child.type().equals(Type.UNTYPED));
-    return mapChildren(
+    Type narrowed = mapChildren(
         type,
         i -> {
           Type needed =
@@ -186,5 +193,6 @@ public final class FieldPruning {
               ? needed
               : readable(type.child(i), needed);
         });
+    return marked(narrowed, !narrowed.readInPart() && (!part.nested() || part.readInPart()));
   }
 }

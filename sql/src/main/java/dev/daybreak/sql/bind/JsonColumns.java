@@ -1,5 +1,11 @@
 package dev.daybreak.sql.bind;
 
+import dev.daybreak.plan.table.Doubt;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import com.google.common.collect.Sets;
+import java.util.Objects;
+import java.util.LinkedHashSet;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Field;
@@ -20,9 +26,11 @@ import java.util.TreeSet;
 import java.util.function.ToIntFunction;
 
 /**
- * Decides which nested columns that were inferred from JSON a query reads as their text. {@code p
- * ->> 'n'} must give the {@code 1} that the file has. Made into a struct and printed again, that
- * could be {@code 1.0}. A column that is used in both ways is left to {@link JsonTexts}.
+ * Decides how a query reads the nested columns that were inferred from JSON. They stay nested, and
+ * where one is printed, as by {@code p ->> 'n'}, {@link JsonTexts} gives the file's own text.
+ *
+ * <p>A column is text only if the query cannot otherwise run, as with {@code tags LIKE '%a%'}. A use
+ * that has another meaning for a nested value, such as {@code len(tags)}, is then refused.
  */
 public final class JsonColumns {
   /** Checks the query against tables. */
@@ -30,7 +38,7 @@ public final class JsonColumns {
     Select compile(Map<String, TableSchema> tables);
   }
 
-  private static final long REFUSED = Long.MAX_VALUE;
+  private record Column(String table, String name) {}
 
   private final Map<String, TableSchema> tables;
   private final Set<String> inferredFromJson;
@@ -49,37 +57,70 @@ public final class JsonColumns {
     this.compiler = compiler;
   }
 
-  /** The tables, in which a column is text if the query would otherwise fail, or print it. */
+  /** The tables, with the hidden texts and the columns of text that the query needs. */
   public Map<String, TableSchema> asUsed() {
-    Set<String> all = new TreeSet<>();
+    Set<Column> all = new LinkedHashSet<>();
     tables.forEach(
         (name, table) ->
             table.columns().stream()
                 .filter(column -> inferredFromJson.contains(name) && column.type().nested())
-                .forEach(column -> all.add(column.name())));
-    long asNested = all.isEmpty() ? 0 : printings(Set.of());
-    if (asNested == 0) {
-      return tables;
+                .forEach(column -> all.add(new Column(name, column.name()))));
+    List<Set<Column>> choices = new ArrayList<>(List.of(Set.of(), all));
+    all.forEach(column -> choices.add(Set.of(column)));
+    all.forEach(column -> choices.add(Sets.difference(all, Set.of(column))));
+    Set<Column> text =
+        all.isEmpty()
+            ? all
+            : choices.stream().distinct().filter(this::runs).findFirst().orElse(Set.of());
+    for (Column column : List.copyOf(text)) {
+      Set<Column> fewer = Sets.difference(text, Set.of(column)).immutableCopy();
+      text = runs(fewer) ? fewer : text;
     }
-    long asText = printings(all);
-    Set<String> text = asText < asNested ? all : Set.of();
-    long least = Math.min(asText, asNested);
-    for (String column : all) {
-      Set<String> other = new HashSet<>(text);
-      boolean wasText = other.remove(column);
-      if (!wasText) {
-        other.add(column);
-      }
-      long printings = printings(other);
-      if (printings < least || (wasText && printings == least)) {
-        text = other;
-        least = printings;
-      }
-    }
-    return least == 0 || least == REFUSED ? with(text) : withHiddenTexts(with(text));
+    return all.isEmpty() ? tables : withDoubts(prepared(text), text);
   }
 
-  /** For a query that still prints a nested value, since it also looks into it. */
+  private boolean runs(Set<Column> text) {
+    try {
+      return misfits.applyAsInt(compiler.compile(prepared(text))) == 0;
+    } catch (SqlException _) {
+      return false;
+    } catch (JobException e) {
+      if (e.code() == ErrorCode.NOT_SUPPORTED) {
+        return false; // A value is printed where its text is no longer known.
+      }
+      throw e;
+    }
+  }
+
+  private Map<String, TableSchema> prepared(Set<Column> text) {
+    Map<String, TableSchema> used = new TreeMap<>(tables);
+    used.replaceAll(
+        (name, table) ->
+            table.withColumns(
+                table.columns().stream()
+                    .map(
+                        column ->
+                            text.contains(new Column(name, column.name()))
+                                ? new Field(column.name(), Type.VARCHAR)
+                                : column)
+                    .toList()));
+    try {
+      return Nodes.find(compiler.compile(used).root(), Node.class).stream()
+              .flatMap(node -> Trees.exprs(node).stream())
+              .anyMatch(JsonColumns::prints)
+          ? withHiddenTexts(used)
+          : used;
+    } catch (SqlException _) {
+      return used;
+    }
+  }
+
+  private static boolean prints(Expr expr) {
+    return expr instanceof Call call
+        && (JsonTexts.printedBy(call) != null || call.args().stream().anyMatch(JsonColumns::prints));
+  }
+
+  /** For a query that prints a nested value. */
   private Map<String, TableSchema> withHiddenTexts(Map<String, TableSchema> used) {
     Map<String, TableSchema> changed = new TreeMap<>(used);
     for (String name : inferredFromJson) {
@@ -99,43 +140,20 @@ public final class JsonColumns {
     return changed;
   }
 
-  /** How often the query prints a nested value, if these columns are text. */
-  private long printings(Set<String> text) {
-    try {
-      Select select = compiler.compile(with(text));
-      return misfits.applyAsInt(select) > 0
-          ? REFUSED
-          : Nodes.find(select.root(), Node.class).stream()
-              .flatMap(node -> Trees.exprs(node).stream())
-              .mapToLong(JsonColumns::printingsIn)
-              .sum();
-    } catch (SqlException _) {
-      return REFUSED;
-    }
-  }
-
-  private static long printingsIn(Expr expr) {
-    if (!(expr instanceof Call call)) {
-      return 0;
-    }
-    boolean prints = JsonTexts.printedBy(call) != null;
-    return (prints ? 1 : 0) + call.args().stream().mapToLong(JsonColumns::printingsIn).sum();
-  }
-
-  private Map<String, TableSchema> with(Set<String> text) {
-    Map<String, TableSchema> changed = new TreeMap<>(tables);
-    for (String name : inferredFromJson) {
-      changed.computeIfPresent(
-          name,
-          (_, table) ->
-              table.withColumns(
-                  table.columns().stream()
-                      .map(
-                          column ->
-                              column.type().nested() && text.contains(column.name())
-                                  ? new Field(column.name(), Type.VARCHAR)
-                                  : column)
-                      .toList()));
+  private static Map<String, TableSchema> withDoubts(Map<String, TableSchema> used, Set<Column> text) {
+    Map<String, TableSchema> changed = new TreeMap<>(used);
+    for (Column column : text) {
+      TableSchema table = Objects.requireNonNull(changed.get(column.table()));
+      Map<String, Doubt> doubts = new TreeMap<>(table.text().doubts());
+      doubts.put(
+          column.name(),
+          new Doubt(
+              Doubt.Extent.NESTING,
+              """
+              The JSON column "%s" is used as text, and also where a nested value would give another \
+              answer. Cast it to VARCHAR wherever its text is meant, before any grouping, or declare its type."""
+                  .formatted(column.name())));
+      changed.put(column.table(), table.withText(table.text().withDoubts(doubts)));
     }
     return changed;
   }

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class JsonTexts {
   /** The calls that give one of their arguments, or a part of one, unchanged. */
   private static final Set<Function> PICKING =
-      Set.of(Function.FIELD, Function.ELEMENT, Function.CASE, Function.COALESCE, Function.LET);
+      Set.of(Function.FIELD, Function.ALL_FIELDS, Function.ELEMENT, Function.CASE, Function.COALESCE, Function.LET);
 
   private final Map<String, TableSchema> tables;
   private final Ids ids;
@@ -273,6 +273,7 @@ public final class JsonTexts {
           partOf(
               first,
               Literal.of(first.type().children().get(NestedExprs.fieldPosition(call)).name()));
+      case ALL_FIELDS -> textOf(first);
       case ELEMENT -> partOf(first, args.getLast());
       case LET ->
           first.type().nested() ? null : textOf(Lambdas.apply(args.getLast(), List.of(first)));

@@ -1,5 +1,12 @@
 package dev.daybreak.sql.bind;
 
+import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.plan.NestedExprs;
+import dev.daybreak.plan.Call;
+import java.util.Objects;
+import java.util.IdentityHashMap;
+import java.util.HashSet;
+import java.util.Map;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
 import dev.daybreak.plan.AggregateCall;
@@ -27,6 +34,7 @@ final class LateColumns {
   private final SetMultimap<String, String> namesByTable =
       TreeMultimap.create(Comparator.naturalOrder(), NameCase.ORDER);
   private final Set<String> readWhole = new TreeSet<>();
+  private final Set<Type> starredTypes = new HashSet<>();
 
   /**
    * Notes a name that was taken for something else.
@@ -38,6 +46,31 @@ final class LateColumns {
     readWhole.addAll(outside ? tables : Set.of());
   }
 
+  /** Notes a struct of which a star takes all fields, and returns it. */
+  Expr starred(Expr struct) {
+    starredTypes.add(struct.type());
+    return struct;
+  }
+
+  /** Marks the starred structs. That waits until now, since a GROUP BY may name their fields. */
+  private Node withStars(Node node, Map<Node, Node> done) {
+    if (!done.containsKey(node)) {
+      done.put(node, Trees.mapExprs(Nodes.mapInputs(node, in -> withStars(in, done)), this::withStars));
+    }
+    return Objects.requireNonNull(done.get(node));
+  }
+
+  private Expr withStars(Expr expr) {
+    if (!(expr instanceof Call call)) {
+      return expr;
+    }
+    List<Expr> args = new ArrayList<>(call.args().stream().map(this::withStars).toList());
+    if (call.function() == Function.FIELD && starredTypes.contains(args.getFirst().type())) {
+      args.set(0, NestedExprs.whole(args.getFirst()));
+    }
+    return new Call(call.function(), List.copyOf(args), call.type());
+  }
+
   SetMultimap<String, String> namesByTable() {
     return namesByTable;
   }
@@ -46,7 +79,11 @@ final class LateColumns {
    * Only a scan can meet such a column, and a join reads nothing beside an empty side. So the
    * table's rows are also counted, in a branch that adds no row.
    */
-  Select withScans(Select select, Context context) {
+  Select withScans(Select bound, Context context) {
+    Select select =
+        starredTypes.isEmpty() || context.tables.values().stream().allMatch(table -> table.origin() == TableSchema.Origin.DECLARED)
+            ? bound
+            : new Select(withStars(bound.root(), new IdentityHashMap<>()), bound.columns(), bound.names(), bound.order(), bound.nextId());
     if (readWhole.isEmpty()) {
       return select;
     }

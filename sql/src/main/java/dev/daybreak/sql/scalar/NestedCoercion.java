@@ -70,7 +70,7 @@ public final class NestedCoercion {
       }
       if (!sources.equals(IntStream.range(0, from.children().size()).boxed().toList())) {
         return NestedExprs.rebuild(
-            value,
+            sources.contains(-1) ? NestedExprs.whole(value) : value,
             type,
             (struct, i) ->
                 sources.get(i) < 0

@@ -76,7 +76,7 @@ final class Assembler {
     }
     if (!scan.inferred()
         || type.kind() != Type.Kind.STRUCT
-        || type.children().stream().anyMatch(field -> field.type().equals(Type.UNTYPED))) {
+        || type.readInPart()) {
       return null;
     }
     Set<String> known =

@@ -38,8 +38,11 @@ final class ColumnEvidence {
   /** A value that a DOUBLE would round, and its file. */
   private @Nullable String beyondDouble;
 
-  ColumnEvidence(String name) {
+  private final boolean spark;
+
+  ColumnEvidence(String name, boolean spark) {
     this.name = name;
+    this.spark = spark;
     units = new ColumnUnits(name);
   }
 
@@ -108,7 +111,12 @@ final class ColumnEvidence {
 
   /** Its values in text files; null if it is in none, or if Parquet shows it to hold strings. */
   @Nullable TextValues text() {
-    return textFrom.isEmpty() || types.containsKey(Type.VARCHAR) ? null : text;
+    return textFrom.isEmpty() || types.containsKey(Type.VARCHAR) || isSparksString() ? null : text;
+  }
+
+  /** Spark takes no string of JSON for a date or a time. */
+  private boolean isSparksString() {
+    return spark && types.isEmpty() && text.areQuotedMoments();
   }
 
   /** Makes the column unusable, whatever its type. The first reason is kept. */
@@ -154,7 +162,15 @@ final class ColumnEvidence {
   }
 
   private Inferred ofText() {
-    return text.sawValue() ? new Inferred.Typed(text.type()) : new Inferred.NoValues();
+    if (!text.sawValue()) {
+      return new Inferred.NoValues();
+    }
+    Type type = text.type();
+    boolean unlikeParquet = types.keySet().stream().anyMatch(other -> Widening.common(other, type) == null);
+    return new Inferred.Typed(
+        isSparksString() || (type.nested() && (spark || unlikeParquet))
+            ? text.typeWithPlainStrings(spark)
+            : type);
   }
 
   private Inferred common(Map<Type, String> files) {

@@ -26,8 +26,10 @@ import org.jspecify.annotations.Nullable;
  * The columns that a table's {@code NAME=VALUE} folders give, and their types.
  *
  * <p>Invariant: an inferred type keeps different folders apart, and loses no digit of their names.
+ * Only Spark's dialect takes {@code month=01} for a number, as Spark does.
  */
 final class PartitionColumns {
+  private static final Pattern WHOLE = Pattern.compile("[-+]?\\d{1,18}");
   private static final Pattern DIGITS = Pattern.compile("\\d{1,18}");
 
   /** The forms in which programs print a number. Others, such as 1.10 or 12e3, may be labels. */
@@ -54,8 +56,11 @@ final class PartitionColumns {
     private @Nullable String plainNull;
     private @Nullable String givenTwiceBy;
 
-    private Column(String name) {
+    private final boolean spark;
+
+    private Column(String name, boolean spark) {
       this.name = name;
+      this.spark = spark;
     }
 
     private void add(String value, String folder) {
@@ -83,6 +88,14 @@ final class PartitionColumns {
                 .formatted(givenTwiceBy, name));
       }
       Inferred inferred = declared != null ? new Inferred.Typed(declared) : fromValues(inside);
+      if (spark && plainNull != null && (declared == null || declared.equals(Type.VARCHAR))) {
+        return new Inferred.Refused(
+            ErrorCode.BAD_DATA,
+            """
+            In %s, partition column "%s" is null as DuckDB writes it, and text as Spark does. Rename \
+            that folder: to %s if it is null, or to %%4EULL if it is text."""
+                .formatted(plainNull, name, Partitions.NULL));
+      }
       if (hiveNull != null
           && plainNull != null
           && inferred.equals(new Inferred.Typed(Type.VARCHAR))) {
@@ -108,6 +121,10 @@ final class PartitionColumns {
       }
       if (values.isEmpty()) {
         return new Inferred.NoValues();
+      }
+      if (spark && values.keySet().stream().allMatch(WHOLE.asMatchPredicate())) {
+        boolean small = values.keySet().stream().allMatch(text -> TextParser.holds(Type.INTEGER, text));
+        return new Inferred.Typed(small ? Type.INTEGER : Type.BIGINT);
       }
       Type type =
           values.keySet().stream().map(TypeGuess::of).reduce(TypeGuess::merge).orElseThrow().type();
@@ -162,7 +179,10 @@ final class PartitionColumns {
 
   private final Map<String, Column> columns = new LinkedHashMap<>();
 
+  private final boolean spark;
+
   PartitionColumns(Listing listing, TableSpec spec) {
+    spark = spec.options().readBySpark();
     spec.partitionColumns().forEach(field -> column(field.name()).declared = field.type());
     Set<String> folders = new LinkedHashSet<>();
     listing.files().forEach(file -> folders.add(Partitions.folderOf(file.url())));
@@ -217,7 +237,7 @@ final class PartitionColumns {
   }
 
   private Column column(String name) {
-    return columns.computeIfAbsent(ScanRequest.keyOf(name), _ -> new Column(name));
+    return columns.computeIfAbsent(ScanRequest.keyOf(name), _ -> new Column(name, spark));
   }
 
   /** The declared ones, then the others from the outermost folder in. */

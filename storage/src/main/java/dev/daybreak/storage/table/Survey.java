@@ -1,5 +1,6 @@
 package dev.daybreak.storage.table;
 
+import java.util.TreeMap;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
@@ -69,10 +70,12 @@ final class Survey {
   private long examinedBytes;
   private final BitSet wholeSchemas = new BitSet();
   private int wholeFiles;
+  private boolean onlyJson = true;
   private final FirstLines firstLines = new FirstLines();
   private final SchemaGroups kinship = new SchemaGroups();
   private final FolderConflicts conflicts = new FolderConflicts();
   private TextOptions textOptions;
+  private String escapeFrom = "";
 
   Survey(List<PinnedFile> files, TableSpec spec, Set<String> partitionKeys) {
     this.spec = spec;
@@ -114,10 +117,11 @@ final class Survey {
 
   void add(int file, TextSample sample) {
     wholeSchemas.set(file, sample.hasAllColumns());
-    textOptions = sample.options().escape() == null ? textOptions : sample.options();
+    addEscape(sample.options(), files.get(file).url());
     if (sample.firstLine() != null) {
       firstLines.add(sample.firstLine());
     }
+    onlyJson &= !sample.csv();
     wholeFiles += sample.whole() ? 1 : 0;
     examinedBytes += files.get(file).size();
     examinedRows += sample.estimatedRows();
@@ -134,6 +138,21 @@ final class Survey {
     if (sample.estimatedRows() > 0) {
       addKin(file, SchemaGroups.Form.of(sample), sample.columns().keySet());
     }
+  }
+
+  /** The whole table is read with the escape that some file shows. */
+  private void addEscape(TextOptions shown, String url) {
+    if (shown.escape() == null || shown.equals(textOptions)) {
+      return;
+    }
+    if (textOptions.escape() != null) {
+      throw new JobException(
+          ErrorCode.BAD_DATA,
+          "Only one of %s and %s escapes with backslashes. Read them as two tables, or declare the option escape."
+              .formatted(escapeFrom, url));
+    }
+    textOptions = shown;
+    escapeFrom = url;
   }
 
   private void addKin(int file, SchemaGroups.Form form, Collection<String> columns) {
@@ -161,12 +180,12 @@ final class Survey {
   private ColumnEvidence seen(String name, int file, Set<String> folderColumns) {
     String key = ScanRequest.keyOf(name);
     if (!admits(key)) {
-      return new ColumnEvidence(name);
+      return new ColumnEvidence(name, false);
     }
     if (!folderColumns.contains(key)) {
       onlyInside.put(key, files.get(file).url());
     }
-    return seen.computeIfAbsent(key, _ -> new ColumnEvidence(name));
+    return seen.computeIfAbsent(key, _ -> new ColumnEvidence(name, spec.options().readBySpark()));
   }
 
   /** A partition column is never read from a file, so values that only a file has would be lost. */
@@ -215,9 +234,10 @@ final class Survey {
     return wholeSchemas.get(file);
   }
 
-  /** The columns of the files, in order of first appearance. */
+  /** The columns of the files, in order of first appearance. Spark orders those of JSON by name. */
   Map<String, Inferred> columns() {
-    Map<String, Inferred> columns = new LinkedHashMap<>();
+    Map<String, Inferred> columns =
+        spec.options().readBySpark() && onlyJson && parquetFiles.isEmpty() ? new TreeMap<>() : new LinkedHashMap<>();
     seen.values().forEach(column -> columns.put(column.name(), column.inferred()));
     return columns;
   }

@@ -1,5 +1,7 @@
 package dev.daybreak.storage.text;
 
+import dev.daybreak.storage.source.Utf8;
+import java.util.regex.Pattern;
 import static dev.daybreak.storage.text.CsvTokenizer.INCOMPLETE;
 import static dev.daybreak.storage.text.CsvTokenizer.MAX_RECORD_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * piece begins rightly, so by induction no record is lost or doubled, even in a damaged file.
  */
 final class CsvRecords implements Records {
+  private static final Pattern SPARKS_NAME = Pattern.compile("/part-\\d[^/]*$");
+
   /** Blank lines or a footer may put the end of a file in the piece after that of its total. */
   private static final int MAX_FOOTER_BYTES = 4096;
 
@@ -44,6 +48,11 @@ final class CsvRecords implements Records {
   private final boolean checksRepeats;
   private final boolean sampling;
   private final boolean skipsEmpty;
+
+  /** Whether the escape is unknown, and either is being inferred or may well be Spark's. */
+  private final boolean judgesQuoting;
+
+  private final Runnable onPlainQuoting;
   private final boolean refusesEmptyEnd;
   private boolean endChecked;
   private boolean hasFilledRow;
@@ -81,6 +90,13 @@ final class CsvRecords implements Records {
     spelling = new Spelling(file.options().nullText());
     checksQuotes = QuoteCheck.appliesTo(file, header);
     sampling = columns.sampling();
+    onPlainQuoting = columns::sawPlainQuoting;
+    judgesQuoting =
+        file.options().escape() == null
+            && file.options().quote() == null
+            && (sampling
+                || file.options().readBySpark()
+                || SPARKS_NAME.matcher(file.file().url()).find());
     skipsEmpty = file.options().emptyRows() == TextOptions.EmptyRows.SKIP;
     // In a file of one column, a blank line is the usual way to write a null.
     refusesEmptyEnd = columns.refusesEmptyEnd() && header.names().size() > 1;
@@ -258,9 +274,25 @@ final class CsvRecords implements Records {
     for (int field : wantedFields) {
       int column = columnOfField[field];
       cells.starts.get(column)[row] = tokens.start(field);
+      if (judgesQuoting && tokens.quoted(field)) {
+        judgeQuoting(field);
+      }
       int length = tokens.unescape(text.bytes(), field);
       boolean isNull = spelling.isDeclaredNull(text.bytes(), tokens.start(field), length);
       cells.lengths.get(column)[row] = isNull ? Cells.NULL : length;
+    }
+  }
+
+  private void judgeQuoting(int field) {
+    CsvTokenizer.Quoting shown = tokens.quotingOf(text.bytes(), field);
+    if (shown == CsvTokenizer.Quoting.PLAIN) {
+      onPlainQuoting.run();
+    } else if (shown == CsvTokenizer.Quoting.AMBIGUOUS && !sampling) {
+      throw new MalformedException(
+          """
+          %s has two backslashes, which is how Spark and INSERT OVERWRITE DIRECTORY write one. Declare \
+          the option escape as \\ if they stand for one, or as " if they are two"""
+              .formatted(Utf8.show(tokens.written(text.bytes(), field))));
     }
   }
 

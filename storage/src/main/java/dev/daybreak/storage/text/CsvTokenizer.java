@@ -95,6 +95,26 @@ final class CsvTokenizer {
     return to - starts[field];
   }
 
+  /** What a quoted field shows of its writer, if it was read with no escape. */
+  enum Quoting {
+    UNTOLD,
+    /** It doubles a quote, or has a backslash by itself. */
+    PLAIN,
+    /** Its backslashes come in pairs, which may each stand for one. */
+    AMBIGUOUS
+  }
+
+  Quoting quotingOf(byte[] bytes, int field) {
+    Quoting shown = Quoting.UNTOLD;
+    for (int at = starts[field], end = at + lengths[field]; at < end; at++) {
+      if (bytes[at] == quote || (bytes[at] == '\\' && (++at == end || bytes[at] != '\\'))) {
+        return Quoting.PLAIN;
+      }
+      shown = bytes[at] == '\\' ? Quoting.AMBIGUOUS : shown;
+    }
+    return shown;
+  }
+
   /** The one byte that two stand for, or NONE if they are no escape. */
   private int meaningOf(byte first, byte second) {
     if (first != (escape == CsvDialect.NONE ? quote : escape)) {

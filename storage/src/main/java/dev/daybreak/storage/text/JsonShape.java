@@ -3,17 +3,21 @@ package dev.daybreak.storage.text;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.TextSchema;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
 /**
- * The nested type of a column's sampled JSON values. It has one only if they are regular: each
- * place always holds strings, or numbers, or booleans, or arrays, or objects.
+ * The nested type of a column's sampled JSON values. A place in them is regular if it always holds
+ * strings, or numbers, or booleans, or arrays, or objects. Any other place is JSON text, so one odd
+ * value changes the type of its own place alone.
  */
 final class JsonShape {
   /** Objects with more keys are likely maps, whose keys are data. */
@@ -21,12 +25,37 @@ final class JsonShape {
 
   private static final int MAX_PLACES = 2000;
 
+  /** Adds a string, a number or a boolean to the values of its place. */
+  interface Scalars {
+    void add(TextValues into, String value, boolean string);
+  }
+
+  /**
+   * A place that is not nested.
+   *
+   * @param values if it holds only scalars, of which some may be strings
+   * @param irregular whether it takes any value, as its JSON text
+   */
+  record Leaf(Type type, @Nullable TextValues values, boolean irregular) {}
+
   private enum Kind {
     UNSEEN,
     STRING,
     NUMBER_OR_BOOLEAN,
+    SCALARS,
     ARRAY,
-    OBJECT
+    OBJECT,
+    IRREGULAR;
+
+    boolean scalar() {
+      return this == STRING || this == NUMBER_OR_BOOLEAN || this == SCALARS;
+    }
+
+    Kind with(Kind other) {
+      return this == UNSEEN || this == other
+          ? other
+          : scalar() && other.scalar() ? SCALARS : IRREGULAR;
+    }
   }
 
   /** What one path has held. An array has one child. */
@@ -34,109 +63,167 @@ final class JsonShape {
     final Map<String, Place> children = new LinkedHashMap<>();
     Kind kind = Kind.UNSEEN;
     TypeGuess guess = TypeGuess.NOTHING;
+    @Nullable TextValues values;
+
+    TextValues values() {
+      values = values == null ? new TextValues() : values;
+      return values;
+    }
+
+    int below() {
+      return children.values().stream().mapToInt(child -> 1 + child.below()).sum();
+    }
   }
 
   private final Place root = new Place();
   private int places;
-  private boolean regular = true;
 
   /** Takes in a value of the column that is no JSON array or object. */
   void addScalar() {
-    regular = false;
+    note(root, Kind.IRREGULAR);
   }
 
   /** Takes in an array or an object, which is known to be valid JSON. */
-  void add(byte[] bytes, int start, int length) {
-    if (regular) {
+  void add(byte[] bytes, int start, int length, Scalars scalars) {
+    if (root.kind != Kind.IRREGULAR) {
       try (JsonParser parser = NestedJson.parserOf(bytes, start, length)) {
-        add(root, parser.nextToken(), parser, 0);
+        add(root, parser.nextToken(), parser, 0, scalars);
       }
     }
   }
 
-  private void add(Place place, JsonToken token, JsonParser parser, int depth) {
-    regular &= depth < Type.MAX_DEPTH;
-    switch (token) {
-      case VALUE_NULL -> {}
-      case VALUE_STRING -> note(place, Kind.STRING);
-      case START_ARRAY -> {
-        note(place, Kind.ARRAY);
-        Place element = childOf(place, "");
-        for (JsonToken next; regular && (next = parser.nextToken()) != JsonToken.END_ARRAY; ) {
-          add(element, next, parser, depth + 1);
-        }
+  private void add(
+      @Nullable Place place, JsonToken token, JsonParser parser, int depth, Scalars scalars) {
+    if (place != null && token.isStructStart() && depth == Type.MAX_DEPTH - 1) {
+      note(place, Kind.IRREGULAR);
+    }
+    if (place == null || place.kind == Kind.IRREGULAR || token == JsonToken.VALUE_NULL) {
+      parser.skipChildren();
+    } else if (token == JsonToken.START_ARRAY) {
+      note(place, Kind.ARRAY);
+      Place element = childOf(place, "");
+      for (JsonToken next; (next = parser.nextToken()) != JsonToken.END_ARRAY; ) {
+        add(element, next, parser, depth + 1, scalars);
       }
-      case START_OBJECT -> {
-        note(place, Kind.OBJECT);
-        for (String name; regular && (name = parser.nextName()) != null; ) {
-          add(childOf(place, name), parser.nextToken(), parser, depth + 1);
-        }
+    } else if (token == JsonToken.START_OBJECT) {
+      note(place, Kind.OBJECT);
+      for (String name; (name = parser.nextName()) != null; ) {
+        add(childOf(place, name), parser.nextToken(), parser, depth + 1, scalars);
       }
-      default -> {
-        note(place, Kind.NUMBER_OR_BOOLEAN);
-        place.guess = place.guess.merge(TypeGuess.of(parser.getString()));
+    } else {
+      boolean string = token == JsonToken.VALUE_STRING;
+      note(place, string ? Kind.STRING : Kind.NUMBER_OR_BOOLEAN);
+      place.guess = string ? place.guess : place.guess.merge(TypeGuess.of(parser.getString()));
+      // One number is enough to show that later strings lie among numbers.
+      if (place.kind != Kind.NUMBER_OR_BOOLEAN || place.values == null) {
+        scalars.add(place.values(), parser.getString(), string);
       }
     }
   }
 
   /** Takes in the values of another file, and leaves those as they are. */
   void addAll(JsonShape other) {
-    regular &= other.regular;
     addAll(root, other.root);
   }
 
-  private void addAll(Place place, Place other) {
-    if (regular && other.kind != Kind.UNSEEN) {
+  private void addAll(@Nullable Place place, Place other) {
+    if (place != null && other.kind != Kind.UNSEEN) {
       note(place, other.kind);
       place.guess = place.guess.merge(other.guess);
+      if (other.values != null) {
+        place.values().addAll(other.values);
+      }
       other.children.forEach((name, child) -> addAll(childOf(place, name), child));
     }
   }
 
   private void note(Place place, Kind kind) {
-    regular &= place.kind == Kind.UNSEEN || place.kind == kind;
-    place.kind = kind;
+    place.kind = place.kind.with(kind);
+    if (place.kind == Kind.IRREGULAR && !place.children.isEmpty()) {
+      places -= place.below();
+      place.children.clear();
+    }
   }
 
-  private Place childOf(Place place, String name) {
-    places += place.children.containsKey(name) ? 0 : 1;
-    Place child = place.children.computeIfAbsent(name, _ -> new Place());
-    regular &= places <= MAX_PLACES && place.children.size() <= MAX_KEYS;
-    return child;
+  /** Null if the place is irregular, or would be with this child. */
+  private @Nullable Place childOf(Place place, String name) {
+    if (place.kind != Kind.IRREGULAR && !place.children.containsKey(name)) {
+      if (places >= MAX_PLACES || place.children.size() == MAX_KEYS) {
+        note(place, Kind.IRREGULAR);
+      } else {
+        places++;
+        place.children.put(name, new Place());
+      }
+    }
+    return place.children.get(name);
   }
 
   int places() {
-    return places;
+    return root.below();
   }
 
-  /** Null unless all values are regular arrays or objects. */
+  /** Null unless all values are arrays, or all are regular objects. */
   @Nullable Type type() {
-    return regular && root.kind != Kind.UNSEEN ? typeOf(root) : null;
+    return isNested(root) ? typeOf(root, true, false) : null;
   }
 
-  private static @Nullable Type typeOf(Place place) {
-    List<Field> fields = new ArrayList<>();
-    for (var child : place.children.entrySet()) {
-      if (!(typeOf(child.getValue()) instanceof Type type)) {
-        return null;
-      }
-      fields.add(new Field(child.getKey(), type));
+  /** The same, where no string is a date or a time. Spark also orders fields by name. */
+  @Nullable Type typeWithPlainStrings(boolean sorted) {
+    return isNested(root) ? typeOf(root, false, sorted) : null;
+  }
+
+  private static Type typeOf(Place place, boolean moments, boolean sorted) {
+    if (!isNested(place)) {
+      return switch (place.kind) {
+        case STRING -> moments ? place.values().type() : Type.VARCHAR;
+        case NUMBER_OR_BOOLEAN -> place.guess.type();
+        default -> Type.VARCHAR;
+      };
     }
-    return switch (place.kind) {
-      case UNSEEN, STRING -> Type.VARCHAR;
-      case NUMBER_OR_BOOLEAN -> place.guess.type().string() ? null : place.guess.type();
-      case ARRAY -> Type.array(fields.getFirst().type());
-      case OBJECT -> canNameFields(fields) ? Type.struct(fields) : null;
-    };
+    List<Field> fields = new ArrayList<>();
+    place.children.forEach(
+        (name, child) -> fields.add(new Field(name, typeOf(child, moments, sorted))));
+    if (sorted) {
+      fields.sort(Comparator.comparing(Field::name));
+    }
+    return place.kind == Kind.ARRAY ? Type.array(fields.getFirst().type()) : Type.struct(fields);
   }
 
-  private static boolean canNameFields(List<Field> fields) {
+  private static boolean isNested(Place place) {
+    return place.kind == Kind.ARRAY || (place.kind == Kind.OBJECT && canNameFields(place));
+  }
+
+  private static boolean canNameFields(Place place) {
     long names =
-        fields.stream()
-            .map(field -> NameCase.fold(field.name()))
+        place.children.keySet().stream()
+            .map(NameCase::fold)
             .filter(name -> !name.isEmpty())
             .distinct()
             .count();
-    return names > 0 && names == fields.size();
+    return names > 0 && names == place.children.size();
+  }
+
+  /** Gives each sampled leaf of a column of this type, with its {@linkplain TextSchema#pathOf path}. */
+  void eachLeaf(Field column, BiConsumer<String, Leaf> taker) {
+    eachLeaf(root, column.name(), column.type(), taker);
+  }
+
+  private static void eachLeaf(Place place, String path, Type type, BiConsumer<String, Leaf> taker) {
+    if (!type.nested()) {
+      boolean strings = place.kind == Kind.STRING || place.kind == Kind.UNSEEN;
+      TextValues values = place.kind == Kind.UNSEEN ? new TextValues() : place.values;
+      taker.accept(
+          path,
+          new Leaf(
+              type, strings || place.kind == Kind.SCALARS ? values : null, !strings && type.string()));
+    }
+    for (Field child : type.children()) {
+      place.children.forEach(
+          (name, inner) -> {
+            if (place.kind == Kind.ARRAY || NameCase.same(name, child.name())) {
+              eachLeaf(inner, TextSchema.pathOf(path, child), child.type(), taker);
+            }
+          });
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.daybreak.storage.text;
 
+import dev.daybreak.plan.table.TextSchema;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -41,6 +42,7 @@ final class NestedJson {
   private final Type type;
   private final String path;
   private final boolean inferred;
+  private final boolean takesAny;
   private final List<NestedJson> children;
   private final Map<String, Integer> positions = new HashMap<>();
   private final @Nullable TextColumn scalar;
@@ -56,12 +58,13 @@ final class NestedJson {
     this.type = type;
     this.path = path;
     inferred = request.inferred();
+    takesAny = !inferred || request.schema().text().irregular().contains(path);
     children =
         type.children().stream()
-            .map(child -> new NestedJson(path + "." + child.name(), child.type(), request))
+            .map(child -> new NestedJson(TextSchema.pathOf(path, child), child.type(), request))
             .toList();
     type.children().forEach(child -> positions.put(NameCase.fold(child.name()), positions.size()));
-    scalar = type.nested() ? null : new TextColumn(new Symbol(0, "\0" + path, type), request, 1);
+    scalar = type.nested() ? null : new TextColumn(new Symbol(0, TextSchema.leafName(path), type), request, 1);
     starts = new int[children.size()];
     ends = new int[starts.length];
   }
@@ -118,12 +121,12 @@ final class NestedJson {
     out.close();
   }
 
-  /** A declared VARCHAR takes any value, as its JSON text. */
+  /** A declared or irregular VARCHAR takes any value, as its JSON text. */
   private boolean takes(JsonToken token) {
     return switch (type.kind()) {
       case ARRAY -> token == JsonToken.START_ARRAY;
       case MAP, STRUCT -> token == JsonToken.START_OBJECT;
-      case VARCHAR -> !inferred || token == JsonToken.VALUE_STRING;
+      case VARCHAR -> takesAny || token == JsonToken.VALUE_STRING;
       case BINARY -> false;
       default -> token.isScalarValue();
     };
@@ -193,7 +196,7 @@ final class NestedJson {
 
   /** A key that the sample missed must not be dropped from a struct that is read whole. */
   private void requireUnwanted(String key) {
-    if (inferred && children.stream().noneMatch(child -> child.type.equals(Type.UNTYPED))) {
+    if (inferred && !type.readInPart()) {
       throw new MalformedException(
           "%s has a key %s that was not at the start of the files. Declare the column's fields, or declare it as VARCHAR to read its JSON text"
               .formatted(path, Utf8.show(key)));

@@ -14,6 +14,9 @@ sealed interface Records permits CsvRecords, JsonRecords {
     /** Hears that a JSON value is a string, and so no number or boolean, however it reads. */
     default void sawString(int column, int row) {}
 
+    /** Hears of a quoted value that no writer which escapes with backslashes would give. */
+    default void sawPlainQuoting() {}
+
     /** Hears of a CSV file's header, before any of its names. */
     void sawHeader(CsvHeader header);
 

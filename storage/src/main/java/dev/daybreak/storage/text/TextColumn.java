@@ -48,7 +48,13 @@ final class TextColumn {
   /** Whether its answer rests on the belief that this text has no N/A or the like. */
   private final boolean refusesStandIns;
 
-  /** The rows of this batch that hold JSON strings, if it orders them in the belief that all do. */
+  /** Whether it orders JSON strings of digits in the belief that no number is among them. */
+  private final boolean refusesNumbers;
+
+  /** Whether it would mean something else if this text were JSON arrays or objects. */
+  private final boolean refusesNested;
+
+  /** The rows of this batch that hold JSON strings, if one of those two needs them. */
   private final @Nullable BitSet strings;
 
   /** The type holds every whole number of so many digits, as it is. */
@@ -84,7 +90,9 @@ final class TextColumn {
     refusesVersions = !",".equals(decimalMark) && text.versionLike().contains(symbol.name());
     shape = text.assumed().shapes().get(symbol.name());
     refusesStandIns = text.assumed().withoutStandIns().contains(symbol.name());
-    strings = text.assumed().onlyStrings().contains(symbol.name()) ? new BitSet() : null;
+    refusesNumbers = text.assumed().onlyStrings().contains(symbol.name());
+    refusesNested = text.assumed().notNested().contains(symbol.name());
+    strings = refusesNumbers || refusesNested ? new BitSet() : null;
     parser = type.bytes() ? null : new TextParser(type);
     safeDigits =
         switch (type.kind()) {
@@ -143,7 +151,7 @@ final class TextColumn {
             requireNoStandIn(cells.bytes, starts[i], length);
           }
           if (strings != null && !csv && length > 0 && !strings.get(row)) {
-            requireNoNumber(new String(cells.bytes, starts[i], length, UTF_8));
+            requireLikeString(new String(cells.bytes, starts[i], length, UTF_8));
           }
           if (shape != null && !nulls[i]) {
             requireShape(shape, cells.bytes, starts[i], length);
@@ -243,8 +251,15 @@ final class TextColumn {
     }
   }
 
-  private static void requireNoNumber(String value) {
-    if (ApparentType.of(value).isMeasure()) {
+  private void requireLikeString(String value) {
+    if (refusesNested && (value.startsWith("[") || value.startsWith("{"))) {
+      throw new MalformedException(
+          """
+          %s is nested, but the column had no value at the start of the files and was taken for text. \
+          Declare its type, as VARCHAR to read its JSON text"""
+              .formatted(Utf8.show(value)));
+    }
+    if (refusesNumbers && ApparentType.of(value).isMeasure()) {
       throw new MalformedException(
           """
           %s is a number among strings, so as text it may be out of order. Convert the column with \

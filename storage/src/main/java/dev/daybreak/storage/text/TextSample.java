@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param unlikeFolders the partition columns of which it holds other values than its folders give
  * @param hasAllColumns false if later records may have other keys
  * @param whole whether every record was examined
- * @param options as declared, and with an escape if the file can be read only with one
+ * @param options as declared, and with the escape that the file shows, if it shows one
  * @param csv whether it is a CSV file
  * @param firstLine of a CSV file with a header, unless something was declared that settles it
  */
@@ -126,7 +126,7 @@ public record TextSample(
         whole || file.kind().format() == TableFormat.CSV,
         whole,
         Math.round(rows / share),
-        file.options(),
+        sampled.plainQuoting ? file.options().withEscape("\"") : file.options(),
         sampled.csv,
         sampled.firstLine);
   }
@@ -134,7 +134,7 @@ public record TextSample(
   /** About what it takes on the heap. */
   public int retainedBytes() {
     return 1024 * (1 + columns.size())
-        + 256 * columns.values().stream().mapToInt(values -> values.nested.places()).sum();
+        + 1024 * columns.values().stream().mapToInt(values -> values.nested.places()).sum();
   }
 
   private static final class SampledColumn {
@@ -161,6 +161,7 @@ public record TextSample(
     final Cells cells = new Cells(0, ScanRequest.MAX_COLUMNS);
     final List<SampledColumn> columns = new ArrayList<>();
     FirstLines.@Nullable Line firstLine;
+    boolean plainQuoting;
     private final TextFile file;
     private final String url;
     final boolean csv;
@@ -252,7 +253,7 @@ public record TextSample(
       if (csv || string || length == 0 || (bytes[start] != '[' && bytes[start] != '{')) {
         column.values.nested.addScalar();
       } else {
-        column.values.nested.add(bytes, start, length);
+        column.values.nested.add(bytes, start, length, this::takeInLeaf);
       }
       byte[] name = column.nameBytes;
       column.echoes += Arrays.equals(name, 0, name.length, bytes, start, start + length) ? 1 : 0;
@@ -274,6 +275,20 @@ public record TextSample(
           column.values.addVersion(value, url);
         }
       }
+    }
+
+    private void takeInLeaf(TextValues values, String value, boolean string) {
+      byte[] bytes = value.getBytes(UTF_8);
+      if (spelling.isNoValue(bytes, 0, bytes.length)) {
+        values.addBlank();
+      } else if (!values.settled()) {
+        values.add(value, string, null, options.dateOrder(), url);
+      }
+    }
+
+    @Override
+    public void sawPlainQuoting() {
+      plainQuoting = true;
     }
 
     /** A single letter is too common a name, and too common a value, to show anything. */

@@ -1,5 +1,6 @@
 package dev.daybreak.storage.text;
 
+import java.util.ArrayList;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.Assumptions;
@@ -45,6 +46,26 @@ public final class TextSchemas {
             doubts.compute(column.name(), (name, _) -> values.doubtInDump(name));
           }
         });
+    List<String> irregular = new ArrayList<>();
+    columns.forEach(
+        (column, values) -> {
+          if (column.type().nested() && spec.columns().isEmpty()) {
+            values.nested.eachLeaf(
+                column,
+                (path, leaf) -> {
+                  String name = TextSchema.leafName(path);
+                  if (leaf.irregular()) {
+                    irregular.add(path);
+                  }
+                  if (leaf.values() instanceof TextValues own && leaf.type().string()) {
+                    doubts.compute(name, (_, _) -> own.doubt(path, spec.url(), whole));
+                  } else if (leaf.values() instanceof TextValues own) {
+                    dateOrders.compute(name, (_, _) -> own.dateOrder());
+                    dateSeparators.compute(name, (_, _) -> own.dateSeparator());
+                  }
+                });
+          }
+        });
     List<String> versionLike =
         columns.entrySet().stream()
             .filter(
@@ -63,7 +84,8 @@ public final class TextSchemas {
         assumed,
         firstLines.doubt(),
         false,
-        false);
+        false,
+        irregular.stream().sorted().toList());
   }
 
   private static Assumptions assumptions(TableSpec spec, Map<Field, TextValues> columns) {
@@ -73,6 +95,7 @@ public final class TextSchemas {
     Map<String, String> shapes = new TreeMap<>();
     Set<String> thousandsLike = new TreeSet<>();
     Set<String> onlyStrings = new TreeSet<>();
+    Set<String> unseen = new TreeSet<>();
     Set<String> withoutStandIns = new TreeSet<>();
     Map<String, Integer> otherCommas = new TreeMap<>();
     columns.forEach(
@@ -83,6 +106,8 @@ public final class TextSchemas {
               withoutStandIns.add(column.name());
             } else if (values.areOnlyQuotedNumbers()) {
               onlyStrings.add(column.name());
+            } else if (!values.sawValue()) {
+              unseen.add(column.name());
             }
           } else if (values.pointsMayGroup()) {
             thousandsLike.add(column.name());
@@ -96,7 +121,8 @@ public final class TextSchemas {
         List.copyOf(onlyStrings),
         List.copyOf(withoutStandIns),
         List.copyOf(thousandsLike),
-        thousandsLike.isEmpty() ? Map.of() : otherCommas);
+        thousandsLike.isEmpty() ? Map.of() : otherCommas,
+ List.copyOf(unseen));
   }
 
   private static boolean isText(Field column) {

@@ -58,6 +58,7 @@ public final class TextValues {
   private boolean besideDecimalCommas;
   private int otherCommas;
   private boolean sawBlank;
+  private boolean sawUnquoted;
   private long measureCount;
   private long quotedCount;
   private long wordCount;
@@ -127,6 +128,7 @@ public final class TextValues {
     if (look == ApparentType.ODD_MOMENT) {
       own = guessDate(value, order);
     }
+    sawUnquoted |= !string;
     if (string) {
       own = own.merge(TypeGuess.QUOTED);
       boolean number =
@@ -227,6 +229,7 @@ public final class TextValues {
     besideDecimalCommas |= other.besideDecimalCommas;
     addOtherCommas(other.otherCommas);
     sawBlank |= other.sawBlank;
+    sawUnquoted |= other.sawUnquoted;
     measureCount += other.measureCount;
     quotedCount += other.quotedCount;
     wordCount += other.wordCount;
@@ -243,6 +246,16 @@ public final class TextValues {
     boolean datesClear = dateSeparators.isEmpty() || dateOrder() != null;
     boolean numbersClear = maybeThousands() == null && twins.shorter() == null && version == null;
     return datesClear && numbersClear && (code == null || sawNoCode) ? guess.type() : Type.VARCHAR;
+  }
+
+  /** Whether they are dates or times, and all are JSON strings. */
+  public boolean areQuotedMoments() {
+    return !sawUnquoted && sawValue() && !type().nested() && !type().string();
+  }
+
+  /** For those, or for nested values: the type in which each JSON string is text. */
+  public Type typeWithPlainStrings(boolean fieldsByName) {
+    return Objects.requireNonNullElse(nested.typeWithPlainStrings(fieldsByName), Type.VARCHAR);
   }
 
   /** The one order in which all dates with the year last can be read, if there is just one. */

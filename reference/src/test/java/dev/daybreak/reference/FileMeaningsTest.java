@@ -1,0 +1,216 @@
+package dev.daybreak.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.plan.table.TextOptions;
+import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.testkit.DuckDb;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the values of text files mean: whatever else a query does, and in each dialect. */
+class FileMeaningsTest {
+  private static final String RECORDS =
+      """
+      {"id": 1, "tags": ["ab", "c"], "n": [10, 2], "p": {"a": 1, "b": "x"}, "items": [{"sku": 7, "more": {}}], "codes": [12, "3a"], \
+      "scan": {"seen": "2026-01-31T08:00:00Z", "days": ["2026-01-31"], "kg": "9", "at": "09:30"}}
+      {"id": 2, "tags": ["a"], "n": [9], "p": {"b": "x", "a": 1}, "items": [{"sku": 8}, {"sku": 9, "more": {}}], "codes": [5], \
+      "scan": {"seen": "2026-01-31T18:00:00Z", "days": [], "kg": 10, "at": "18:00"}}
+      """;
+
+  /** More than a sample of one file. */
+  private static final int MANY = 120_000;
+
+  @TempDir Path table;
+  @TempDir Path scratch;
+  private TextOptions options = TextOptions.NONE;
+
+  private Path write(String name, String text) throws IOException {
+    Files.createDirectories(table.resolve(name).getParent());
+    return Files.writeString(table.resolve(name), text);
+  }
+
+  private String run(Language dialect, String sql) throws IOException {
+    Path output = scratch.resolve("out.csv");
+    Files.deleteIfExists(output);
+    Reference.run(
+        sql,
+        Map.of("t", new TableSpec(table.toString(), null, List.of(), List.of(), options)),
+        output.toString(),
+        ObjectStores.fromEnvironment(),
+        TestTable.options()
+            .withEnvironment(new Environment(Instant.EPOCH, ZoneOffset.UTC, Map.of(), dialect)));
+    return String.join(" ", Files.readAllLines(output).stream().skip(1).toList());
+  }
+
+  private String run(String sql) throws IOException {
+    return run(Language.DUCKDB, sql);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sum(len(tags)) FROM t WHERE (tags ->> 0) <> 'z'",
+        "SELECT id, tags[1] FROM t WHERE tags::VARCHAR LIKE '%a%' ORDER BY 1",
+        "SELECT id, tags ->> 0 FROM t WHERE 'a' IN tags",
+        "SELECT id, n ->> 0 FROM t ORDER BY n DESC LIMIT 1",
+        "SELECT tags, tags ->> 0 FROM t WHERE id = 2",
+        "SELECT count(DISTINCT p) FROM t WHERE (p ->> 'b') = 'x'",
+        "SELECT arg_max(p, id) ->> 'b' FROM t",
+        "SELECT sum(len(items)), max(items[1].sku), sum(len(codes)), sum(codes[1]::INT) FROM t",
+        "SELECT id FROM t WHERE scan.seen < '2026-01-31 12:00:00'",
+        "SELECT count(*) FROM t WHERE scan.seen BETWEEN '2026-01-31 00:00:00' AND '2026-01-31 23:59:59'",
+        "SELECT scan.days[1] + 1 FROM t WHERE id = 1",
+        "SELECT p.*, count(*) FROM t GROUP BY p.a, p.b"
+      })
+  void nestedJsonIsReadAsDuckDbReadsIt(String sql) throws IOException {
+    Path file = write("a.jsonl", RECORDS);
+    try (DuckDb db = DuckDb.open()) {
+      db.execute("CREATE VIEW t AS FROM " + DuckDb.quote(file));
+      assertThat(run(sql))
+          .isEqualTo(
+              String.join(" ", db.rows(sql).stream().map(row -> String.join(",", row)).toList()));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT sum(len(tags)) FROM t WHERE tags LIKE '%a%' | Cast it to VARCHAR
+          SELECT tags[1] FROM t WHERE tags LIKE '%a%' | Cast it to VARCHAR
+          SELECT tags[1:2] FROM t WHERE tags LIKE '%a%' | Cast it to VARCHAR
+          SELECT id FROM t WHERE tags LIKE '%a%' AND 'a' IN tags | Cast it to VARCHAR
+          SELECT id FROM t WHERE n LIKE '%9%' ORDER BY n | Cast it to VARCHAR
+          SELECT count(DISTINCT p) FROM t WHERE p LIKE '%x%' | Cast it to VARCHAR
+          SELECT max(scan.kg) FROM t | scan.kg
+          SELECT list_max(codes) FROM t | codes.element
+          SELECT id FROM t WHERE scan.at < '09:30:00' | written in another way
+          """)
+  void aUseThatDependsOnAGuessIsRefused(String sql, String reason) throws IOException {
+    write("a.jsonl", RECORDS);
+    assertThatThrownBy(() -> run(sql)).hasMessageContaining(reason);
+    assertThat(run("SELECT id, len(n) FROM t WHERE tags LIKE '%ab%' AND tags IS NOT NULL"))
+        .isEqualTo("1,2");
+  }
+
+  @Test
+  void aListAfterASampleOfNullsIsNotCountedAsText() throws IOException {
+    write(
+        "a.jsonl",
+        "{\"id\": 0, \"note\": \"nothing to report\", \"tags\": null}\n".repeat(MANY)
+            + "{\"id\": 1, \"tags\": [\"a\", \"b\"]}\n");
+    assertThatThrownBy(() -> run("SELECT sum(len(tags)) FROM t")).hasMessageContaining("Declare");
+    assertThat(run("SELECT tags ->> 1 FROM t WHERE id = 1")).isEqualTo("b");
+  }
+
+  @Test
+  void aLateFieldFailsJustTheQueriesThatWouldHaveUsedIt() throws IOException {
+    write(
+        "a.jsonl",
+        "{\"id\": 0, \"p\": {\"a\": 1, \"b\": 2}, \"r\": {\"a\": 1}}\n".repeat(MANY)
+            + "{\"id\": 1, \"p\": {\"a\": 1, \"b\": 2, \"c\": 3}, \"r\": {\"a\": 1, \"z\": 2}}\n");
+    for (String sql :
+        List.of(
+            "SELECT p FROM t",
+            "SELECT p.* FROM t",
+            "SELECT p.* EXCLUDE (a) FROM t",
+            "SELECT unnest(p) FROM t",
+            "SELECT sum((p::STRUCT(a INTEGER, c INTEGER)).c) FROM t",
+            "SELECT sum(p.c) FROM (SELECT p FROM t UNION ALL SELECT {a: 0, b: 0, c: 10})")) {
+      assertThatThrownBy(() -> run(sql), "%s", sql).hasMessageContaining("has a key \"c\"");
+    }
+    assertThat(run("SELECT sum(p.a + p.b), count(*) FROM t WHERE r IS NOT NULL"))
+        .isEqualTo(3 * (MANY + 1) + "," + (MANY + 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "list_max(list(kg))",
+        "list_sort(list(kg))",
+        "(max({kg: kg, id: id})).id",
+        "list_count(list(kg))",
+        "max([kg][1])",
+        "max(({a: [kg]}).a[1])",
+        "list_filter(list(kg), lambda x: x > '9')",
+        "list_distinct(list(kg))",
+        "count(DISTINCT {kg: kg})"
+      })
+  void doubtfulTextStaysSoWithinANestedValue(String value) throws IOException {
+    write("a.csv", "id,kg\n1,9\n2,10\n3,N/A\n4,200\n");
+    assertThatThrownBy(() -> run("SELECT " + value + " FROM t")).hasMessageContaining("null_text");
+    assertThat(
+            run(
+                """
+                SELECT len(list(kg)), len(list(id)), max(({kg: kg, id: id}).id),
+                  list_max(list_transform(list(kg), lambda x: TRY_CAST(x AS INT))) FROM t"""))
+        .isEqualTo("4,4,4,200");
+  }
+
+  /** The answers are those of Spark 4.1. */
+  @Test
+  void sparksDialectKeepsJsonStringsAndOrdersKeysByName() throws IOException {
+    write(
+        "a.json",
+        """
+        {"paid": "2026-01-31T23:30:00-06:00", "id": 1, "at": {"lon": 10.7, "lat": 59.9, "on": "2026-01-31T08:00:00Z"}}
+        """);
+    assertThat(run(Language.SPARK, "SELECT substr(paid, 1, 10), at.* FROM t"))
+        .isEqualTo("2026-01-31,59.9,10.7,2026-01-31T08:00:00Z");
+    assertThat(run(Language.SPARK, "SELECT * EXCEPT (at) FROM t"))
+        .isEqualTo("1,2026-01-31T23:30:00-06:00");
+  }
+
+  @Test
+  void sparksDialectReadsFoldersAsSparkDoes() throws IOException {
+    write("name=NULL/month=01/a.csv", "n\n1\n");
+    write("name=Lee/month=10/a.csv", "n\n2\n");
+    assertThat(run(Language.SPARK, "SELECT month, month = '1', month >= '9' FROM t"))
+        .isEqualTo("1,true,false 10,false,true");
+    assertThatThrownBy(() -> run(Language.SPARK, "SELECT count(name) FROM t"))
+        .hasMessageContaining("name=NULL");
+    assertThat(run("SELECT count(name), min(month) FROM t")).isEqualTo("1,01");
+  }
+
+  @Test
+  void twoBackslashesThatMayStandForOneNeedTheEscape() throws IOException {
+    write("part-00000.csv", "id,path\n1,\"C:\\\\scans, old\"\n");
+    String sql = "SELECT length(path) FROM t WHERE id = 1";
+    for (Language dialect : List.of(Language.DUCKDB, Language.SPARK)) {
+      assertThatThrownBy(() -> run(dialect, sql)).hasMessageContaining("option escape");
+    }
+    assertThat(run("SELECT id FROM t")).isEqualTo("1");
+    write("part-00001.csv", "id,path\n2,\"a 5\"\" pipe\"\n");
+    assertThat(run(sql)).isEqualTo("14");
+    write("part-00001.csv", "id,path\n2,\"a 5\\\" pipe, bent\"\n");
+    assertThat(run(sql)).isEqualTo("13");
+    options = TextOptions.NONE.withEscape("\\");
+    Files.delete(table.resolve("part-00001.csv"));
+    assertThat(run(sql)).isEqualTo("13");
+  }
+
+  @Test
+  void oneFilesEscapeIsNotForcedOnAFileThatHasNone() throws IOException {
+    write("b.csv", "id,s\n2,\"\\\\nas\\scans, old\"\n");
+    assertThat(run("SELECT length(s) FROM t")).isEqualTo("16");
+    write("a.csv", "id,s\n1,\"say \\\"hi\\\", ok\"\n");
+    assertThatThrownBy(() -> run("SELECT length(s) FROM t")).hasMessageContainingAll("a.csv", "b.csv", "escape");
+  }
+}
