@@ -1,5 +1,6 @@
 package dev.daybreak.wire;
 
+import java.time.zone.ZoneRulesProvider;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -23,6 +24,12 @@ final class Handshake extends ByteToMessageDecoder {
   /** Raised whenever a message, a block, the hash of a key or a kernel's answer changes. */
   static final int VERSION = 7;
 
+  /** The release of the JDK's time zone rules, such as 2026a. Answers depend on it too. */
+  static final int ZONE_RULES = numberOf(ZoneRulesProvider.getVersions("UTC").lastKey());
+
+  /** For an end that computes nothing, and so may talk to a node with any rules. */
+  static final int ANY_ZONE_RULES = 0;
+
   static final int MAGIC = 0x44425257;
   private static final int CHALLENGE_BYTES = 16;
   private static final int PROOF_BYTES = 32;
@@ -37,7 +44,10 @@ final class Handshake extends ByteToMessageDecoder {
   private @Nullable ChannelFuture greeted;
   private boolean refused;
 
-  Handshake(NodeCredentials credentials, boolean server, Consumer<Channel> whenTrusted) {
+  private final int zoneRules;
+
+  Handshake(NodeCredentials credentials, int zoneRules, boolean server, Consumer<Channel> whenTrusted) {
+    this.zoneRules = zoneRules;
     this.credentials = credentials;
     this.server = server;
     this.whenTrusted = whenTrusted;
@@ -46,7 +56,7 @@ final class Handshake extends ByteToMessageDecoder {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    ByteBuf greeting = context.alloc().ioBuffer().writeInt(MAGIC).writeInt(VERSION);
+    ByteBuf greeting = context.alloc().ioBuffer().writeInt(MAGIC).writeInt(engineOf(zoneRules));
     greeted = context.writeAndFlush(greeting.writeBytes(ourChallenge));
     Runnable giveUp =
         () -> {
@@ -64,9 +74,8 @@ final class Handshake extends ByteToMessageDecoder {
     } else if (theirChallenge == null) {
       if (in.readableBytes() >= 2 * Integer.BYTES + CHALLENGE_BYTES) {
         checkMagic(in.readInt());
-        int version = in.readInt();
-        if (version != VERSION) {
-          refuse(context.channel(), version);
+        if (objectionTo(in.readInt()) instanceof String objection) {
+          refuse(context.channel(), objection);
           return;
         }
         theirChallenge = ByteBufUtil.getBytes(in.readSlice(CHALLENGE_BYTES));
@@ -89,6 +98,32 @@ final class Handshake extends ByteToMessageDecoder {
     Transport.closeAfter(context.channel(), cause);
   }
 
+  /** The protocol's version, with the zone rules above its lowest byte. */
+  static int engineOf(int zoneRules) {
+    return zoneRules << Byte.SIZE | VERSION;
+  }
+
+  private static int numberOf(String release) {
+    return Integer.parseInt(release.substring(0, 4)) << Byte.SIZE | release.charAt(4);
+  }
+
+  private static String releaseOf(int zoneRules) {
+    return "%d%c".formatted(zoneRules >> Byte.SIZE, zoneRules & 0xFF);
+  }
+
+  private @Nullable String objectionTo(int engine) {
+    int version = engine & 0xFF;
+    int theirs = engine >>> Byte.SIZE;
+    if (version != VERSION) {
+      return "it speaks protocol version %d, and this node %d. Run the same release on every node."
+          .formatted(version, VERSION);
+    }
+    return theirs == zoneRules || theirs == ANY_ZONE_RULES || zoneRules == ANY_ZONE_RULES
+        ? null
+        : "its JDK has the time zone rules %s, and this node's %s. Give every node a JDK with the same rules."
+            .formatted(releaseOf(theirs), releaseOf(zoneRules));
+  }
+
   private static void checkMagic(int magic) {
     if (magic != MAGIC) {
       throw new DecoderException(
@@ -97,12 +132,9 @@ final class Handshake extends ByteToMessageDecoder {
   }
 
   /** TLS may still hold our greeting, without which the other node could not log the cause. */
-  private void refuse(Channel channel, int version) {
+  private void refuse(Channel channel, String objection) {
     refused = true;
-    var cause =
-        new DecoderException(
-            "it speaks protocol version %d, and this node %d. Run the same release on every node."
-                .formatted(version, VERSION));
+    var cause = new DecoderException(objection);
     var _ = Objects.requireNonNull(greeted).addListener(_ -> Transport.closeAfter(channel, cause));
   }
 

@@ -51,6 +51,9 @@ public final class Transport implements AutoCloseable {
   /** Nodes of different versions refuse each other. */
   public static final int PROTOCOL_VERSION = Handshake.VERSION;
 
+  /** All that a node's answers depend on: that version, and its JDK's time zone rules. */
+  public static final int ENGINE = Handshake.engineOf(Handshake.ZONE_RULES);
+
   private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
   private static final int CONNECT_LIMIT_MILLIS = 3000;
   private static final int FIRST_RETRY_MILLIS = 50;
@@ -62,6 +65,7 @@ public final class Transport implements AutoCloseable {
 
   private final NodeCredentials credentials;
   private final String name;
+  private final int zoneRules;
   private final EventLoopGroup threads;
   private final Traffic traffic = new Traffic();
   private final ExecutorService connectors = Executors.newVirtualThreadPerTaskExecutor();
@@ -70,6 +74,16 @@ public final class Transport implements AutoCloseable {
 
   /** Starts the threads. The name is what the other ends of its links see. */
   public Transport(NodeCredentials credentials, String name, int threadCount) {
+    this(credentials, name, threadCount, Handshake.ZONE_RULES);
+  }
+
+  /** For questions that involve no rows, which a node with other zone rules may answer too. */
+  public static Transport forQuestions(NodeCredentials credentials, String name) {
+    return new Transport(credentials, name, 1, Handshake.ANY_ZONE_RULES);
+  }
+
+  Transport(NodeCredentials credentials, String name, int threadCount, int zoneRules) {
+    this.zoneRules = zoneRules;
     this.credentials = credentials;
     this.name = name;
     TlsFiles tls = credentials.tls();
@@ -250,7 +264,7 @@ public final class Transport implements AutoCloseable {
           encryption.setDiscardAfterReads(1);
           channel.pipeline().addLast(encryption);
         }
-        channel.pipeline().addLast(new Handshake(credentials, server, whenTrusted));
+        channel.pipeline().addLast(new Handshake(credentials, zoneRules, server, whenTrusted));
       }
     };
   }

@@ -217,13 +217,32 @@ class TransportTest {
   }
 
   @Test
+  void refusesOtherZoneRulesUnlessOneEndComputesNothing() {
+    int older = Handshake.ZONE_RULES - (1 << Byte.SIZE);
+    assertThat(goesOn(Handshake.ZONE_RULES, Handshake.ZONE_RULES)).isTrue();
+    assertThat(goesOn(Handshake.ZONE_RULES, older)).isFalse();
+    assertThat(goesOn(Handshake.ANY_ZONE_RULES, older)).isTrue();
+    assertThat(goesOn(older, Handshake.ANY_ZONE_RULES)).isTrue();
+    assertThat(Transport.ENGINE).isNotEqualTo(Handshake.engineOf(older));
+  }
+
+  private boolean goesOn(int ownRules, int theirRules) {
+    var channel = new EmbeddedChannel(new Handshake(ours, ownRules, true, _ -> {}));
+    channel.writeInbound(
+        Unpooled.buffer().writeInt(Handshake.MAGIC).writeInt(Handshake.engineOf(theirRules)).writeZero(16));
+    boolean open = channel.isOpen();
+    channel.finishAndReleaseAll();
+    return open;
+  }
+
+  @Test
   void anotherVersionIsToldOursEvenIfTlsStillHoldsIt() {
     var holding =
         new ChannelOutboundHandlerAdapter() {
           @Override
           public void flush(ChannelHandlerContext context) {}
         };
-    var channel = new EmbeddedChannel(holding, new Handshake(ours, true, _ -> {}));
+    var channel = new EmbeddedChannel(holding, new Handshake(ours, Handshake.ZONE_RULES, true, _ -> {}));
     channel.writeInbound(
         Unpooled.buffer().writeInt(Handshake.MAGIC).writeInt(Handshake.VERSION - 1).writeZero(99));
     assertThat(channel.isOpen()).isTrue();

@@ -65,7 +65,7 @@ final class Succession {
   /** Asked at its port for workers, since their names are for nodes alone. */
   private List<String> workersOf(Member follower) {
     var answer = new CompletableFuture<List<String>>();
-    try (var transport = new Transport(credentials, WorkerLinks.ASKER, 1)) {
+    try (var transport = Transport.forQuestions(credentials, WorkerLinks.ASKER)) {
       transport.keepConnected(
           new InetSocketAddress(follower.host(), follower.workerPort()),
           ToWorker.class,

@@ -340,8 +340,8 @@ public sealed interface BlockingCall {
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record LoggedStep(
       Step step, List<StageProfile> finished, @Nullable Integer engine, @Nullable String plan) {
-    /** Workers of one protocol make the same runs, and keep no others. */
-    static final int ENGINE = Transport.PROTOCOL_VERSION;
+    /** Workers of one protocol and zone rules make the same runs, and keep no others. */
+    static final int ENGINE = Transport.ENGINE;
 
     LoggedStep(Step step, List<StageProfile> finished) {
       this(step, finished, ENGINE, null);

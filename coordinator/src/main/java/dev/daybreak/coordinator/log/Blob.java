@@ -33,7 +33,7 @@ public record Blob(
         Stored.digest(packed.bytes()),
         packed.bytes(),
         packed.plainBytes(),
-        Transport.PROTOCOL_VERSION);
+        Transport.ENGINE);
   }
 
   /** The same, with its bytes in the state store. */
@@ -43,7 +43,7 @@ public record Blob(
 
   /** Whether a version made it in which SQL may have meant something else. */
   public boolean outdated() {
-    return engine == null || engine != Transport.PROTOCOL_VERSION;
+    return engine == null || engine != Transport.ENGINE;
   }
 
   /** The bytes that this takes in the log. */

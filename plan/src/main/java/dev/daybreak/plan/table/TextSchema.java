@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param refusesEmptyEnd whether the answer depends on what the empty rows at a CSV file's end are
  * @param refusesOnlyEmpty whether it does so in a file that has no other rows
  * @param irregular the paths within inferred JSON values that take any value, as its text
+ * @param files how many of the table's files may be CSV, if there are several
  */
 public record TextSchema(
     TextOptions options,
@@ -35,7 +36,8 @@ public record TextSchema(
         boolean refusesEmptyEnd,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
         boolean refusesOnlyEmpty,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> irregular) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> irregular,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) int files) {
   public static final TextSchema PLAIN =
       new TextSchema(
           TextOptions.NONE,
@@ -47,7 +49,7 @@ public record TextSchema(
           null,
           false,
           false,
-          List.of());
+          List.of(), 0);
 
   public TextSchema {
     dateSeparators = Objects.requireNonNullElse(dateSeparators, Map.of());
@@ -76,7 +78,7 @@ public record TextSchema(
         assumed,
         headerDoubt,
         refusesEmptyEnd,
-        refusesOnlyEmpty, irregular);
+        refusesOnlyEmpty, irregular, files);
   }
 
   public TextSchema assuming(Assumptions others) {
@@ -89,7 +91,7 @@ public record TextSchema(
         others,
         headerDoubt,
         refusesEmptyEnd,
-        refusesOnlyEmpty, irregular);
+        refusesOnlyEmpty, irregular, files);
   }
 
   public TextSchema refusingEmptyEnd() {
@@ -101,7 +103,7 @@ public record TextSchema(
         versionLike,
         assumed,
         headerDoubt,
-true, false, irregular);
+true, false, irregular, files);
   }
 
   public TextSchema refusingOnlyEmpty() {
@@ -113,7 +115,7 @@ true, false, irregular);
         versionLike,
         assumed,
         headerDoubt,
-false, true, irregular);
+false, true, irregular, files);
   }
 
   /** Tells Jackson which value to leave out. */

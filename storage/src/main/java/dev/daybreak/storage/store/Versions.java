@@ -1,5 +1,8 @@
 package dev.daybreak.storage.store;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.List;
 import dev.daybreak.plan.table.PinnedFile;
 import java.time.Instant;
 import java.util.Optional;
@@ -8,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 /** Tells one version of an input from another. */
 public final class Versions {
   private static final String BY_TIME = "modified at ";
+
+  /** A store refuses requests from a clock that is further from its own. */
+  private static final Duration MAX_SKEW = Duration.ofMinutes(16);
 
   private Versions() {}
 
@@ -19,6 +25,19 @@ public final class Versions {
   /** Whether the store cannot take this version as a condition. */
   public static boolean isByTime(@Nullable String version) {
     return version != null && version.startsWith(BY_TIME);
+  }
+
+  /**
+   * Waits until no further write could have the version of one of these files. Otherwise a footer
+   * that is read now could be remembered for other bytes.
+   */
+  public static void awaitSettled(List<PinnedFile> files) {
+    long recent = Instant.now().minus(MAX_SKEW).getEpochSecond();
+    if (files.stream()
+        .map(PinnedFile::etag)
+        .anyMatch(version -> isByTime(version) && Long.parseLong(version.substring(BY_TIME.length())) >= recent)) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+    }
   }
 
   /** Describes one input as a listing would, whose versions of local files are finer than ETags. */

@@ -269,7 +269,8 @@ final class Survey {
       ColumnEvidence evidence = seen.get(ScanRequest.keyOf(column.name()));
       values.compute(column, (_, _) -> evidence == null ? null : evidence.text());
     }
-    return TextSchemas.of(spec, textOptions, values, firstLines, sawEveryRow());
+    boolean severalCsv = !onlyJson && files.size() > 1;
+    return TextSchemas.of(spec, textOptions, values, firstLines, sawEveryRow(), severalCsv ? files.size() : 0);
   }
 
   /** Whether no file, and no part of one, was left out. */

@@ -1,5 +1,6 @@
 package dev.daybreak.storage.table;
 
+import dev.daybreak.storage.store.Versions;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
@@ -170,6 +171,7 @@ public final class Tables {
                 found.root(), earlier.files(), found.missing() && earlier.files().isEmpty());
     listing.files().forEach(Tables::requireSpellable);
     listing.files().forEach(beforeReading);
+    Versions.awaitSettled(listing.files());
     if ((listing.missing() && !Boolean.TRUE.equals(spec.options().mayBeEmpty()))
         || (listing.files().isEmpty() && spec.columns().isEmpty())) {
       throw new JobException(
@@ -230,7 +232,7 @@ public final class Tables {
     List<FileKind> kinds =
         files.stream().map(file -> FileKind.of(file.url(), spec.format())).toList();
     Survey survey = new Survey(files, spec, partitions.keys());
-    TextDeclaration declared = TextDeclaration.of(spec, partitions.keys());
+    TextDeclaration declared = TextDeclaration.of(spec, partitions.keys(), files.size());
     int count = Math.min(files.size(), MAX_EXAMINED);
     int sampleBytes = Math.min(MAX_SAMPLE_BYTES, SAMPLED_TEXT_BYTES / Math.max(1, count));
     BitSet chosen = lackingAFolder(files, partitions.keys());

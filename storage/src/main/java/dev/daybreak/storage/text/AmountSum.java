@@ -1,5 +1,6 @@
 package dev.daybreak.storage.text;
 
+import java.util.Objects;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -165,23 +166,26 @@ final class AmountSum {
   }
 
   /**
-   * The chance that one more of the column's amounts comes closer to this sum than the value does,
-   * as a share of its size, and is as large.
+   * About the chance that one more of the column's amounts agrees with this sum as well as the value
+   * does. Round numbers agree no further than their last digit that is not zero.
    *
-   * <p>The ratio of a normal amount to a sum of n others has Cauchy's distribution, whose density
-   * at 1 is about 1 / (π √n). The largest term stands in for their deviation. Terms of one sign
-   * come to more than any of them, so there the chance counts as none.
+   * <p>The sum of n amounts is spread at least √n times as widely as one of them. Amounts that recur
+   * and cancel, as in a ledger, leave one of themselves as their sum, which then shows nothing.
    */
   double chanceOfComingTo(String value) {
-    if (!cancels() || !(amountOf(value) instanceof BigDecimal total)) {
-      return 0;
-    }
+    BigDecimal total = Objects.requireNonNull(amountOf(value)).stripTrailingZeros();
     double size = total.abs().doubleValue();
-    double window = 2 * total.subtract(sum()).abs().doubleValue() / size;
-    double deviations = size / largest;
-    return window
-        / (Math.PI * Math.sqrt((double) terms))
-        * StrictMath.exp(-deviations * deviations / 2);
+    double window = Math.max(2 * total.subtract(sum()).abs().doubleValue(), total.ulp().doubleValue());
+    boolean recurs = size == largest || size == Math.abs(firstTerm);
+    return recurs ? 1 : window / size / Math.sqrt((double) terms);
+  }
+
+  /** Whether some fewer amounts come to the same sum, as subtotals do. */
+  boolean isSummedBy(AmountSum subtotals) {
+    return subtotals.terms() > 0
+        && terms() > subtotals.terms()
+        && sum().signum() != 0
+        && isNear(subtotals.sum(), roundingOfTerms().min(sum().abs().multiply(MAX_ROUNDING)));
   }
 
   /** Whether the value goes on a series that doubles, as 128 does after 1, 2, … 64. */
@@ -235,13 +239,6 @@ final class AmountSum {
   /** How many digits the value has, from the first that is not zero. */
   int digitsOf(String value) {
     return amountOf(value) instanceof BigDecimal amount ? amount.precision() : 0;
-  }
-
-  /** As {@link #digitsOf}, but for trailing zeros: round numbers often add up by chance. */
-  int significantDigitsOf(String value) {
-    return amountOf(value) instanceof BigDecimal amount
-        ? amount.stripTrailingZeros().precision()
-        : 0;
   }
 
   void write(DataOutput out) throws IOException {

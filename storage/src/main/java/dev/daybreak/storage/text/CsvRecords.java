@@ -116,7 +116,7 @@ final class CsvRecords implements Records {
         IntStream.range(0, columnOfField.length).filter(i -> columnOfField[i] >= 0).toArray();
     if (file.declared().columns().isEmpty() && columns.seeksTotal()) {
       String mark = Objects.requireNonNullElse(file.options().decimalMark(), "");
-      edges = new EdgeRows(new RowSums(names.length, mark));
+      edges = new EdgeRows(new RowSums(names.length, mark), file.declared().files());
     }
     if (start > 0) {
       skipTo(new CsvBoundary(file, header).find(text));

@@ -29,10 +29,13 @@ final class EdgeRows {
       Pattern.compile(
           "(?i)\\(\\d+ (rows?|row\\(s\\))( affected)?\\)|\\d+ rows? (selected|in set).{0,30}");
 
+  /** That a clean table of any size is refused for a row which has no label. */
+  private static final double CHANCE_FOR_TABLE = 1e-6;
+
   /** A total, and a footer of ten rows. */
   private static final int EDGE_ROWS = 11;
 
-  /** A footer may be longer if its further rows have no number. */
+  /** A footer may be longer if its further rows have no number, or the total says that it is one. */
   private static final int HELD_ROWS = 100;
 
   private static final class Row {
@@ -56,7 +59,11 @@ final class EdgeRows {
   /** The last rows so far. */
   private final Deque<Row> held = new ArrayDeque<>();
 
-  EdgeRows(RowSums empty) {
+  /** Of the table. */
+  private final int files;
+
+  EdgeRows(RowSums empty, int files) {
+    this.files = files;
     body = empty;
   }
 
@@ -91,8 +98,12 @@ final class EdgeRows {
   private void releaseAboveEdge() {
     int kept = 0;
     int numbered = 0;
-    for (var rows = held.descendingIterator(); rows.hasNext() && numbered < EDGE_ROWS; kept++) {
-      numbered += hasNumber(rows.next().text.fields()) ? 1 : 0;
+    int seen = 0;
+    for (Row row : held.reversed()) {
+      List<String> fields = row.text.fields();
+      seen++;
+      kept = numbered < EDGE_ROWS || TotalLabels.saysTotal(fields) ? seen : kept;
+      numbered += hasNumber(fields) ? 1 : 0;
     }
     while (held.size() > kept) {
       release();
@@ -149,21 +160,33 @@ final class EdgeRows {
       }
       above.add(row.text);
     }
-    return first != null
-            && !below.isEmpty()
-            && new TotalRow(first.text.fields(), below, whole).isTotal(true)
-        ? refuse(first, "it is the total of the rows below, which would count twice")
+    if (first == null || below.isEmpty()) {
+      return null;
+    }
+    if (new TotalRow(first.text.fields(), below, whole).isTotal(allowedChance(true))) {
+      return refuse(first, "it is the total of the rows below, which would count twice");
+    }
+    return TotalRow.hasSubtotals(all)
+        ? new Refusal(
+            first.offset,
+            new MalformedException(
+                "the file's rows that are labelled as totals add up to its others, which would count twice. Remove them, or declare the table's columns to keep them"))
         : null;
   }
 
+  /** One number's share of {@link #CHANCE_FOR_TABLE}. Half goes to the two rows at a file's ends. */
+  private double allowedChance(boolean atEdge) {
+    return CHANCE_FOR_TABLE / 2 / files / body.width / (atEdge ? 2 : HELD_ROWS);
+  }
+
   /** Of the first of a file's last rows. */
-  private static @Nullable String problemOf(
+  private @Nullable String problemOf(
       List<List<String>> last, RowSums above, RowSums.Sums whole) {
     List<String> row = last.getFirst();
     List<List<String>> later = last.subList(1, last.size());
     var judged = new TotalRow(row, above, whole);
     String problem =
-        judged.isTotal(later.stream().noneMatch(EdgeRows::hasNumber))
+        judged.isTotal(allowedChance(later.stream().noneMatch(EdgeRows::hasNumber)))
             ? "it is the total of the rows above, which would count twice"
             : judged.isMean()
                 ? "it is the mean of the rows above, and would be read as one more"
@@ -184,6 +207,7 @@ final class EdgeRows {
     var bytes = new ByteArrayOutputStream();
     try (var out = new DataOutputStream(bytes)) {
       body.write(out);
+      out.writeInt(files);
       write(out, top);
       write(out, held);
     } catch (IOException e) {
@@ -202,7 +226,7 @@ final class EdgeRows {
 
   static EdgeRows unpack(byte[] packed) {
     try (var in = new DataInputStream(new ByteArrayInputStream(Zstd.decompress(packed)))) {
-      var rows = new EdgeRows(RowSums.read(in));
+      var rows = new EdgeRows(RowSums.read(in), in.readInt());
       rows.read(in, rows.top);
       rows.read(in, rows.held);
       return rows;

@@ -54,13 +54,6 @@ final class RowSums {
       return IntStream.range(0, sums.length).anyMatch(i -> test.test(sums[i], row.get(i / 2)));
     }
 
-    /** How many of the row's columns have a sum that passes the test with their field. */
-    long count(List<String> row, BiPredicate<AmountSum, String> test) {
-      return IntStream.range(0, width)
-          .filter(i -> of(i).stream().anyMatch(sum -> test.test(sum, row.get(i))))
-          .count();
-    }
-
     private void add(RowText row) {
       for (int i = 0; i < width; i++) {
         AmountSum point = sums[2 * i];

@@ -12,21 +12,22 @@ import java.util.List;
  * What a reader is told of a table's text files.
  *
  * @param columns the declared ones, in order and less those of partitions; or none
+ * @param files how many the table has, each of which may look like a report by chance
  */
-public record TextDeclaration(TextOptions options, List<String> columns) {
-  public static TextDeclaration of(TableSpec spec, Collection<String> partitionKeys) {
+public record TextDeclaration(TextOptions options, List<String> columns, int files) {
+  public static TextDeclaration of(TableSpec spec, Collection<String> partitionKeys, int files) {
     return new TextDeclaration(
         spec.options(),
         spec.columns().stream()
             .map(Field::name)
             .filter(name -> !partitionKeys.contains(ScanRequest.keyOf(name)))
-            .toList());
+            .toList(), files);
   }
 
   static TextDeclaration of(TableSchema schema) {
     boolean declared = schema.origin() == TableSchema.Origin.DECLARED;
     int count = declared ? schema.columns().size() - schema.partitionColumnCount() : 0;
     return new TextDeclaration(
-        schema.text().options(), schema.columns().stream().limit(count).map(Field::name).toList());
+        schema.text().options(), schema.columns().stream().limit(count).map(Field::name).toList(), Math.max(1, schema.text().files()));
   }
 }

@@ -79,7 +79,7 @@ public record TextSample(
       // Spark writes a backslash before a quote, unless it is told otherwise.
       try {
         return reading.apply(
-            new TextDeclaration(declared.options().withEscape("\\"), declared.columns()));
+            new TextDeclaration(declared.options().withEscape("\\"), declared.columns(), declared.files()));
       } catch (JobException _) {
         throw plain;
       }

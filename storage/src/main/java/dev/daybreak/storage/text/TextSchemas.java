@@ -28,7 +28,8 @@ public final class TextSchemas {
       TextOptions options,
       Map<Field, TextValues> columns,
       FirstLines firstLines,
-      boolean whole) {
+      boolean whole,
+      int files) {
     Map<String, TextOptions.DateOrder> dateOrders = new TreeMap<>();
     Map<String, String> dateSeparators = new TreeMap<>();
     Map<String, Doubt> doubts = new TreeMap<>();
@@ -85,7 +86,7 @@ public final class TextSchemas {
         firstLines.doubt(),
         false,
         false,
-        irregular.stream().sorted().toList());
+        irregular.stream().sorted().toList(), files);
   }
 
   private static Assumptions assumptions(TableSpec spec, Map<Field, TextValues> columns) {

@@ -14,7 +14,7 @@ final class TotalLabels {
   /** As spreadsheets write it in English, German, French, Spanish, Italian and Dutch. */
   private static final Pattern TOTAL =
       Pattern.compile(
-          "(?iu)((grand )?(totals?|sum)|(gesamt)?summe|gesamt(ergebnis)?|total result|somme|suma|totale?( g[eé]n[eé]ral| complessivo)?|(eind)?totaal):?");
+          "(?iu)((grand )?(totals?|sum)|overall|(gesamt)?summe|gesamt(ergebnis)?|total result|somme|suma|totale?( g[eé]n[eé]ral| complessivo)?|(eind)?totaal):?");
 
   /** These are also ordinary values, such as the firm Total Access. pandas' margins are All. */
   private static final Pattern OTHER_LABEL =
@@ -27,7 +27,7 @@ final class TotalLabels {
   /** Invariant: the first or the last word of every label begins with one of these. */
   private static final BitSet STEMS =
       Stream.of(
-              "gra tot sum ges som ein all res sub ave avg mea mit dur moy pro med gem".split(" "))
+              "gra tot sum ges som ein ove all res sub ave avg mea mit dur moy pro med gem".split(" "))
           .mapToInt(stem -> stemAt(stem.getBytes(UTF_8), 0))
           .collect(BitSet::new, BitSet::set, BitSet::or);
 

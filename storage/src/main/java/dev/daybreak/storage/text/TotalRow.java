@@ -1,5 +1,7 @@
 package dev.daybreak.storage.text;
 
+import com.google.common.collect.Streams;
+import java.util.ArrayList;
 import dev.daybreak.storage.text.RowSums.Kind;
 import dev.daybreak.storage.text.RowSums.Sums;
 import java.util.BitSet;
@@ -18,18 +20,15 @@ import java.util.stream.IntStream;
  * <p>A total has a number that sums the rows that have labels in the same columns: the ordinary
  * rows, which have the fewest, or one level of subtotals. Fields are stripped, and a null is empty.
  *
- * <p>Numbers also add up by chance. So the less a row looks like a total, the longer its sum must
- * be: any will do beside a label, and {@code Overall,165} needs three terms and three digits.
+ * <p>Numbers also add up by chance. Beside a label any sum will do. Without one, the row is a record
+ * unless chance is too small an explanation, as it is for a sum that agrees in many digits.
  */
 final class TotalRow {
-  /** Digits and terms together, of a sum beside a gap: all but the likes of 2 + 4 = 6. */
-  private static final int MIN_LENGTH_BESIDE_GAP = 4;
+  /** Digits and terms together, of a mean: all but the likes of 3 after 2 and 4. */
+  private static final int MIN_LENGTH_OF_MEAN = 4;
 
-  /** Terms, and also significant digits, of a sum in a row that looks like any other. */
-  private static final int MIN_LENGTH_UNMARKED = 3;
-
-  /** How many rows are tried above the last, each of which gives chance another try. */
-  private static final int INNER_ROWS = 10;
+  /** Two terms and their sum are common, as a price is beside twice that price. */
+  private static final int MIN_TERMS_UNLABELLED = 3;
 
   private final List<String> row;
   private final Sums whole;
@@ -56,46 +55,43 @@ final class TotalRow {
   /**
    * Whether the row is their total.
    *
-   * @param atEdge whether no row with a number lies beyond it
+   * @param allowedChance for one number of a row that has no label
    */
-  boolean isTotal(boolean atEdge) {
+  boolean isTotal(double allowedChance) {
     if (isLabelled() && !TotalLabels.saysMean(row)) {
       return isLabelledTotal();
     }
+    List<Sums> kinds = new ArrayList<>(List.of(ordinary));
     if (hasGapForLabel()) {
-      int length = MIN_LENGTH_BESIDE_GAP + (atEdge ? 0 : 1);
-      BiPredicate<AmountSum, String> test =
-          (sum, field) -> isLong(sum, field, length) && sum.comesTo(field);
       // Subtotals with no label are among the rows with gaps.
       Map<BitSet, Sums> byGaps = others.by(Kind::gaps);
       byGaps.remove(new BitSet());
-      return ordinary.any(row, test) || (atEdge && any(byGaps.values(), test));
+      kinds.addAll(byGaps.values());
     }
-    return isUnmarkedTotal(atEdge);
+    return IntStream.range(0, row.size())
+        .anyMatch(
+            column ->
+                kinds.stream()
+                    .flatMap(sums -> sums.of(column).stream())
+                    .anyMatch(sum -> chanceOfMatch(column, sum) * kinds.size() < allowedChance));
   }
 
-  /**
-   * A sum whose terms cancel is about as large as any row's number, so of many such columns one
-   * will come close by chance. The row is a total unless, with n such columns, one clean file in n
-   * would match as well: the wider a file is, the less likely is a total of only a few columns.
-   */
-  private boolean isUnmarkedTotal(boolean atEdge) {
-    double[] chances =
-        IntStream.range(0, row.size())
-            .mapToObj(this::chanceOfMatch)
-            .flatMapToDouble(OptionalDouble::stream)
-            .sorted()
-            .toArray();
-    double signed =
-        (double) ordinary.count(row, (sum, field) -> sum.cancels() && sum.digitsOf(field) > 0);
-    double chance = atEdge ? 1 : INNER_ROWS;
-    for (int i = 0; i < chances.length; i++) {
-      chance *= chances[i] * signed / (i + 1);
-      if (chance * signed < 1) {
-        return true;
-      }
-    }
-    return false;
+  /** Whether, in some column, the rows with one kind of label add up to those that have none. */
+  static boolean hasSubtotals(RowSums file) {
+    Map<BitSet, Sums> labelled = file.by(Kind::labels);
+    return file.sawTotal()
+        && labelled.remove(new BitSet()) instanceof Sums plain
+        && labelled.values().stream()
+            .anyMatch(
+                totals ->
+                    IntStream.range(0, file.width)
+                        .anyMatch(
+                            column ->
+                                Streams.zip(
+                                        plain.of(column).stream(),
+                                        totals.of(column).stream(),
+                                        AmountSum::isSummedBy)
+                                    .anyMatch(Boolean::booleanValue)));
   }
 
   /** A column that comes to zero with this row, as a journal's debits and credits do, needs it. */
@@ -103,26 +99,22 @@ final class TotalRow {
     return whole.of(column).stream().anyMatch(sum -> sum.isZeroBeside(row.get(column)));
   }
 
-  /** Empty unless the row's number is the column's sum. */
-  private OptionalDouble chanceOfMatch(int column) {
+  /** It is 1 unless the row's number is this sum, and no pattern of a clean file explains that. */
+  private double chanceOfMatch(int column, AmountSum sum) {
     String field = row.get(column);
-    return ordinary.of(column).stream()
-        .filter(
-            sum ->
-                sum.terms() >= MIN_LENGTH_UNMARKED
-                    && sum.comesTo(field)
-                    && sum.significantDigitsOf(field) >= MIN_LENGTH_UNMARKED
-                    && !sum.doublesTo(field)
-                    && !(sum.cancels() && balances(column)))
-        .mapToDouble(sum -> sum.chanceOfComingTo(field))
-        .min();
+    return sum.terms() >= MIN_TERMS_UNLABELLED
+            && sum.comesTo(field)
+            && !sum.doublesTo(field)
+            && !(sum.cancels() && balances(column))
+        ? sum.chanceOfComingTo(field)
+        : 1;
   }
 
   /** Whether the row is labelled as their mean, and is it. */
   boolean isMean() {
     return TotalLabels.saysMean(row)
         && ordinary.any(
-            row, (sum, field) -> isLong(sum, field, MIN_LENGTH_BESIDE_GAP) && sum.averages(field));
+            row, (sum, field) -> sum.terms() + sum.digitsOf(field) >= MIN_LENGTH_OF_MEAN && sum.averages(field));
   }
 
   private boolean any(Collection<Sums> kinds, BiPredicate<AmountSum, String> test) {
@@ -140,10 +132,6 @@ final class TotalRow {
     return IntStream.range(0, row.size())
             .anyMatch(i -> row.get(i).isEmpty() && !others.isOptional(i))
         && row.stream().allMatch(field -> field.isEmpty() || AmountSum.isAmount(field));
-  }
-
-  private static boolean isLong(AmountSum sum, String field, int length) {
-    return sum.terms() > 1 && sum.terms() + sum.digitsOf(field) >= length;
   }
 
   private boolean isLabelledTotal() {
