@@ -37,14 +37,15 @@ class NestedJsonTest {
           [1, null]          | [2.5]                   | DOUBLE[]
           []                 | null                    | VARCHAR[]
           {'a': [[]]}        | {'b': '7', 'a': [[true]]} | STRUCT(a BOOLEAN[][], b VARCHAR)
-          [1]                | ['x']                   | VARCHAR
-          [1]                | [true]                  | VARCHAR
+          [1]                | ['x']                   | VARCHAR[]
+          [1]                | [true]                  | VARCHAR[]
+          {'a': 1, 'b': {}}  | {'b': {}, 'c': [[], 1]} | STRUCT(a BIGINT, b VARCHAR, c VARCHAR[])
           [1]                | '[1]'                   | VARCHAR
           {'a': 1}           | [1]                     | VARCHAR
           {'a': 1}           | {'A': 1}                | VARCHAR
           {}                 | {}                      | VARCHAR
           """)
-  void onlyRegularValuesGetANestedType(String one, String other, String type) throws IOException {
+  void anIrregularPlaceIsText(String one, String other, String type) throws IOException {
     Reading reading = Reading.of(fileOf(one, other));
     assertThat(reading.columns()).containsExactly("v " + type);
     assertThat(reading.csv()).hasLineCount(3);
