@@ -1,9 +1,9 @@
 package dev.daybreak.api;
 
-import dev.daybreak.plan.table.IcebergUrl;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableFormat;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TextOptions;
@@ -40,7 +40,9 @@ public record TableDefinition(
   /** See {@link TableSpec#forSpark}. */
   public TableDefinition forSpark() {
     TextOptions declared = options == null ? TextOptions.NONE : options;
-    return IcebergUrl.is(path) ? this : new TableDefinition(path, format, columns, partitionColumns, declared.forSpark());
+    return IcebergUrl.is(path)
+        ? this
+        : new TableDefinition(path, format, columns, partitionColumns, declared.forSpark());
   }
 
   /** The table as the planner takes it, given a reader of SQL type names. */

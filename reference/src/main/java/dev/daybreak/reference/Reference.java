@@ -224,7 +224,9 @@ public final class Reference {
     var resources = new LocalResources(store, catalog, specs);
     Map<String, TableSpec> used = new TreeMap<>();
     for (String name : SqlCompiler.tablesUsed(sql, specs.keySet(), catalog.exists(), environment)) {
-      used.put(name, environment.reading(specs.getOrDefault(name, TableSpec.of(IcebergUrl.inCatalog(name)))));
+      used.put(
+          name,
+          environment.reading(specs.getOrDefault(name, TableSpec.of(IcebergUrl.inCatalog(name)))));
     }
     try {
       Map<String, PinnedTable> pinned = resources.pin(used);

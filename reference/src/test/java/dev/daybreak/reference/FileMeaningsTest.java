@@ -211,6 +211,7 @@ class FileMeaningsTest {
     write("b.csv", "id,s\n2,\"\\\\nas\\scans, old\"\n");
     assertThat(run("SELECT length(s) FROM t")).isEqualTo("16");
     write("a.csv", "id,s\n1,\"say \\\"hi\\\", ok\"\n");
-    assertThatThrownBy(() -> run("SELECT length(s) FROM t")).hasMessageContainingAll("a.csv", "b.csv", "escape");
+    assertThatThrownBy(() -> run("SELECT length(s) FROM t"))
+        .hasMessageContainingAll("a.csv", "b.csv", "escape");
   }
 }

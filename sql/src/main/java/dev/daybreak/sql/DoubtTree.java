@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The doubts about the texts within a value.
  *
  * @param own that of the value, if it is text
- * @param parts by a field's position. The elements of an array, and the entries of a map, are part 0
+ * @param parts by a field's position. The elements of an array, and the entries of a map, are part
+ *     0
  */
 record DoubtTree(@Nullable Doubt own, Map<Integer, DoubtTree> parts) {
   static final DoubtTree NONE = of(null);
@@ -52,7 +53,8 @@ record DoubtTree(@Nullable Doubt own, Map<Integer, DoubtTree> parts) {
       case VARCHAR -> of(doubt);
       case ARRAY, MAP -> throughout(type.element(), doubt).inArray();
       default ->
-          holding(type.children().stream().map(Field::type).map(t -> throughout(t, doubt)).toList());
+          holding(
+              type.children().stream().map(Field::type).map(t -> throughout(t, doubt)).toList());
     };
   }
 

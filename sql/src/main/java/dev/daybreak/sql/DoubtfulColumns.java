@@ -1,14 +1,12 @@
 package dev.daybreak.sql;
 
-import dev.daybreak.plan.AggregateCall;
-import dev.daybreak.plan.NestedExprs;
-import dev.daybreak.plan.Lambdas;
 import static dev.daybreak.plan.table.Doubt.Extent.NESTING;
 import static dev.daybreak.plan.table.Doubt.Extent.NULLS;
 import static dev.daybreak.plan.table.Doubt.Extent.ORDER;
 import static dev.daybreak.plan.table.Doubt.Extent.READING;
 import static dev.daybreak.plan.table.Doubt.Extent.VALUES;
 
+import dev.daybreak.plan.AggregateCall;
 import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
@@ -16,7 +14,9 @@ import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Lambdas;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Select;
@@ -41,7 +41,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Follows each column that has a {@link Doubt} through a query, and refuses the query where its
  * answer depends on whether the column is text. Text that is made of it keeps the doubt about its
- * order, and a list or a struct keeps those of its texts. A value of any other type ends the doubt: the query has then said how to read it.
+ * order, and a list or a struct keeps those of its texts. A value of any other type ends the doubt:
+ * the query has then said how to read it.
  */
 final class DoubtfulColumns {
   /** A constant like this would equal the value that was meant, but not the file's spelling. */
@@ -65,6 +66,7 @@ final class DoubtfulColumns {
       Set.of(Function.ARRAY_DISTINCT, Function.ARRAY_INTERSECT, Function.ARRAY_EXCEPT);
 
   private final Map<String, TableSchema> tables;
+
   /** Of columns, and of the parameters of lambdas. */
   private final Map<Expr, DoubtTree> doubts = new HashMap<>();
 
@@ -95,7 +97,9 @@ final class DoubtfulColumns {
     switch (node) {
       case Node.Scan scan -> {
         Map<String, Doubt> known = Objects.requireNonNull(tables.get(scan.table())).text().doubts();
-        scan.columns().forEach(column -> give(column, DoubtTree.ofColumn(column.name(), column.type(), known)));
+        scan.columns()
+            .forEach(
+                column -> give(column, DoubtTree.ofColumn(column.name(), column.type(), known)));
         scan.columns().forEach(column -> spellings.scan(column, known.get(column.name())));
         scan.filters().forEach(this::doubtOf);
       }
@@ -126,7 +130,9 @@ final class DoubtfulColumns {
       }
       case Node.Aggregate aggregate -> {
         groupedBy(aggregate.keys());
-        aggregate.calls().stream().filter(AggregateCall::distinct).forEach(call -> groupedBy(call.args()));
+        aggregate.calls().stream()
+            .filter(AggregateCall::distinct)
+            .forEach(call -> groupedBy(call.args()));
         aggregate.calls().forEach(call -> aggregate(call.function(), call.args(), call.output()));
       }
       case Node.Window window -> {
@@ -306,7 +312,9 @@ final class DoubtfulColumns {
   /** Text that is made of doubtful text may be out of order too, unless that was JSON. */
   private static DoubtTree madeOf(Call call, @Nullable Doubt doubt) {
     if (doubt == null || doubt.extent() != NESTING) {
-      return doubt == null ? DoubtTree.NONE : DoubtTree.throughout(call.type(), new Doubt(ORDER, doubt.reason()));
+      return doubt == null
+          ? DoubtTree.NONE
+          : DoubtTree.throughout(call.type(), new Doubt(ORDER, doubt.reason()));
     }
     boolean picks = call.function() == Function.CASE || call.function() == Function.COALESCE;
     return picks ? DoubtTree.throughout(call.type(), doubt) : DoubtTree.NONE;
@@ -423,7 +431,9 @@ final class DoubtfulColumns {
 
   /** Values that are collected as bytes are ordered only to fix an order that SQL leaves open. */
   private void use(List<? extends Expr> exprs, Doubt.Extent needed) {
-    exprs.stream().filter(expr -> !expr.type().equals(Type.BINARY)).forEach(expr -> refuse(doubtOf(expr), needed));
+    exprs.stream()
+        .filter(expr -> !expr.type().equals(Type.BINARY))
+        .forEach(expr -> refuse(doubtOf(expr), needed));
   }
 
   private static void refuse(@Nullable Doubt doubt, Doubt.Extent needed) {

@@ -29,7 +29,7 @@ public final class OrderedShapes {
                   .needed(
                       column -> dependsOn(Doubt.Extent.ORDER, select, tables, name, column),
                       column -> dependsOn(Doubt.Extent.NULLS, select, tables, name, column),
- column -> dependsOn(Doubt.Extent.NESTING, select, tables, name, column));
+                      column -> dependsOn(Doubt.Extent.NESTING, select, tables, name, column));
           if (!needed.equals(text.assumed())) {
             marked.put(name, table.with(table.schema().withText(text.assuming(needed))));
           }

@@ -81,7 +81,9 @@ final class Spellings {
   }
 
   static boolean isPart(Call call) {
-    return call.function() == Function.FIELD || call.function() == Function.ELEMENT || call.function() == Function.VARIABLE;
+    return call.function() == Function.FIELD
+        || call.function() == Function.ELEMENT
+        || call.function() == Function.VARIABLE;
   }
 
   void scan(Symbol column, @Nullable Doubt doubt) {

@@ -1,6 +1,5 @@
 package dev.daybreak.wire;
 
-import java.time.zone.ZoneRulesProvider;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -10,6 +9,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.time.zone.ZoneRulesProvider;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -46,7 +46,8 @@ final class Handshake extends ByteToMessageDecoder {
 
   private final int zoneRules;
 
-  Handshake(NodeCredentials credentials, int zoneRules, boolean server, Consumer<Channel> whenTrusted) {
+  Handshake(
+      NodeCredentials credentials, int zoneRules, boolean server, Consumer<Channel> whenTrusted) {
     this.zoneRules = zoneRules;
     this.credentials = credentials;
     this.server = server;

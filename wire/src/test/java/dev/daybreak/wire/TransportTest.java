@@ -229,7 +229,10 @@ class TransportTest {
   private boolean goesOn(int ownRules, int theirRules) {
     var channel = new EmbeddedChannel(new Handshake(ours, ownRules, true, _ -> {}));
     channel.writeInbound(
-        Unpooled.buffer().writeInt(Handshake.MAGIC).writeInt(Handshake.engineOf(theirRules)).writeZero(16));
+        Unpooled.buffer()
+            .writeInt(Handshake.MAGIC)
+            .writeInt(Handshake.engineOf(theirRules))
+            .writeZero(16));
     boolean open = channel.isOpen();
     channel.finishAndReleaseAll();
     return open;
@@ -242,7 +245,8 @@ class TransportTest {
           @Override
           public void flush(ChannelHandlerContext context) {}
         };
-    var channel = new EmbeddedChannel(holding, new Handshake(ours, Handshake.ZONE_RULES, true, _ -> {}));
+    var channel =
+        new EmbeddedChannel(holding, new Handshake(ours, Handshake.ZONE_RULES, true, _ -> {}));
     channel.writeInbound(
         Unpooled.buffer().writeInt(Handshake.MAGIC).writeInt(Handshake.VERSION - 1).writeZero(99));
     assertThat(channel.isOpen()).isTrue();

@@ -70,7 +70,8 @@ public final class Worker implements AutoCloseable {
       WorkerConfig config, MemoryPool memory, Computation computation, Deque<Runnable> closers) {
     this.computation = computation;
     this.closers = closers;
-    // Another version may compute, encode or route rows differently, so its runs are as a stranger's.
+    // Another version may compute, encode or route rows differently, so its runs are as a
+    // stranger's.
     String cluster = config.credentials().clusterId() + "/" + Transport.ENGINE;
     budget =
         DiskBudget.of(

@@ -30,10 +30,7 @@ public record Blob(
   public static Blob of(Object value) {
     Stored.Packed packed = Stored.pack(value);
     return new Blob(
-        Stored.digest(packed.bytes()),
-        packed.bytes(),
-        packed.plainBytes(),
-        Transport.ENGINE);
+        Stored.digest(packed.bytes()), packed.bytes(), packed.plainBytes(), Transport.ENGINE);
   }
 
   /** The same, with its bytes in the state store. */

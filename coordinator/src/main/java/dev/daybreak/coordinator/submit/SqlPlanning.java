@@ -1,8 +1,8 @@
 package dev.daybreak.coordinator.submit;
 
-import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.daybreak.api.Grants;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;

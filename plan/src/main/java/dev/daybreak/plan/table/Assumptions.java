@@ -1,9 +1,9 @@
 package dev.daybreak.plan.table;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.Objects;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +33,12 @@ public record Assumptions(
     notNested = Objects.requireNonNullElse(notNested, List.of());
   }
 
-  /** Those that matter to a query which orders some columns, minds the nulls of some, and would take some otherwise if they were nested. */
-  public Assumptions needed(Predicate<String> ordered, Predicate<String> mindsNulls, Predicate<String> mindsNesting) {
+  /**
+   * Those that matter to a query which orders some columns, minds the nulls of some, and would take
+   * some otherwise if they were nested.
+   */
+  public Assumptions needed(
+      Predicate<String> ordered, Predicate<String> mindsNulls, Predicate<String> mindsNesting) {
     Map<String, String> kept = new TreeMap<>(shapes);
     kept.keySet().removeIf(ordered.negate());
     return new Assumptions(

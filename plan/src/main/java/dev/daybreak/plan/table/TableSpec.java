@@ -18,7 +18,9 @@ public record TableSpec(
 
   /** The table as a job in Spark's dialect reads it. */
   public TableSpec forSpark() {
-    return IcebergUrl.is(url) ? this : new TableSpec(url, format, columns, partitionColumns, options.forSpark());
+    return IcebergUrl.is(url)
+        ? this
+        : new TableSpec(url, format, columns, partitionColumns, options.forSpark());
   }
 
   public static TableSpec of(String url) {

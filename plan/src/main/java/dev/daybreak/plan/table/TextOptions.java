@@ -82,7 +82,16 @@ public record TextOptions(
 
   public TextOptions forSpark() {
     return new TextOptions(
-        header, delimiter, quote, escape, nullText, dateOrder, decimalMark, emptyRows, mayBeEmpty, true);
+        header,
+        delimiter,
+        quote,
+        escape,
+        nullText,
+        dateOrder,
+        decimalMark,
+        emptyRows,
+        mayBeEmpty,
+        true);
   }
 
   public boolean readBySpark() {

@@ -49,7 +49,8 @@ public record TextSchema(
           null,
           false,
           false,
-          List.of(), 0);
+          List.of(),
+          0);
 
   public TextSchema {
     dateSeparators = Objects.requireNonNullElse(dateSeparators, Map.of());
@@ -78,7 +79,9 @@ public record TextSchema(
         assumed,
         headerDoubt,
         refusesEmptyEnd,
-        refusesOnlyEmpty, irregular, files);
+        refusesOnlyEmpty,
+        irregular,
+        files);
   }
 
   public TextSchema assuming(Assumptions others) {
@@ -91,7 +94,9 @@ public record TextSchema(
         others,
         headerDoubt,
         refusesEmptyEnd,
-        refusesOnlyEmpty, irregular, files);
+        refusesOnlyEmpty,
+        irregular,
+        files);
   }
 
   public TextSchema refusingEmptyEnd() {
@@ -103,7 +108,10 @@ public record TextSchema(
         versionLike,
         assumed,
         headerDoubt,
-true, false, irregular, files);
+        true,
+        false,
+        irregular,
+        files);
   }
 
   public TextSchema refusingOnlyEmpty() {
@@ -115,7 +123,10 @@ true, false, irregular, files);
         versionLike,
         assumed,
         headerDoubt,
-false, true, irregular, files);
+        false,
+        true,
+        irregular,
+        files);
   }
 
   /** Tells Jackson which value to leave out. */

@@ -85,7 +85,14 @@ public final class FieldPruning {
       case IS_NULL, IS_NOT_NULL, ARRAY_LENGTH -> need(first, only(first.type(), -1, part));
       case FIELD -> need(first, only(first.type(), NestedExprs.fieldPosition(call), part));
       case ALL_FIELDS ->
-          need(first, mapChildren(first.type(), i -> both(only(first.type().child(i), -1, part), part.nested() ? part.child(i) : part)));
+          need(
+              first,
+              mapChildren(
+                  first.type(),
+                  i ->
+                      both(
+                          only(first.type().child(i), -1, part),
+                          part.nested() ? part.child(i) : part)));
       case ELEMENT -> {
         needElements(first, part);
         needWhole(rest);
@@ -151,7 +158,11 @@ public final class FieldPruning {
   private static Type both(Type a, Type b) {
     return a.equals(Type.UNTYPED)
         ? b
-        : b.equals(Type.UNTYPED) ? a : marked(mapChildren(a, i -> both(a.child(i), b.child(i))), a.readInPart() && b.readInPart());
+        : b.equals(Type.UNTYPED)
+            ? a
+            : marked(
+                mapChildren(a, i -> both(a.child(i), b.child(i))),
+                a.readInPart() && b.readInPart());
   }
 
   /** A struct that is used whole fails a scan that meets a field which the sample lacked. */
@@ -182,17 +193,18 @@ public final class FieldPruning {
   private static Type readable(Type type, Type part) {
     boolean hasLeaf =
         part.children().stream().anyMatch(child -> !child.type().equals(Type.UNTYPED));
-    Type narrowed = mapChildren(
-        type,
-        i -> {
-          Type needed =
-              i == 0 && type.kind() == Type.Kind.MAP
-                  ? type.key()
-                  : hasLeaf ? part.child(i) : Type.UNTYPED;
-          return needed.equals(Type.UNTYPED) && (hasLeaf || i > 0)
-              ? needed
-              : readable(type.child(i), needed);
-        });
+    Type narrowed =
+        mapChildren(
+            type,
+            i -> {
+              Type needed =
+                  i == 0 && type.kind() == Type.Kind.MAP
+                      ? type.key()
+                      : hasLeaf ? part.child(i) : Type.UNTYPED;
+              return needed.equals(Type.UNTYPED) && (hasLeaf || i > 0)
+                  ? needed
+                  : readable(type.child(i), needed);
+            });
     return marked(narrowed, !narrowed.readInPart() && (!part.nested() || part.readInPart()));
   }
 }

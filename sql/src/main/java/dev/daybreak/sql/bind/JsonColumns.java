@@ -1,36 +1,34 @@
 package dev.daybreak.sql.bind;
 
-import dev.daybreak.plan.table.Doubt;
-import dev.daybreak.plan.ErrorCode;
-import dev.daybreak.plan.JobException;
 import com.google.common.collect.Sets;
-import java.util.Objects;
-import java.util.LinkedHashSet;
 import dev.daybreak.plan.Call;
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Field;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Select;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.Doubt;
 import dev.daybreak.plan.table.JsonTextColumn;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.sql.SqlException;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.ToIntFunction;
 
 /**
  * Decides how a query reads the nested columns that were inferred from JSON. They stay nested, and
  * where one is printed, as by {@code p ->> 'n'}, {@link JsonTexts} gives the file's own text.
  *
- * <p>A column is text only if the query cannot otherwise run, as with {@code tags LIKE '%a%'}. A use
- * that has another meaning for a nested value, such as {@code len(tags)}, is then refused.
+ * <p>A column is text only if the query cannot otherwise run, as with {@code tags LIKE '%a%'}. A
+ * use that has another meaning for a nested value, such as {@code len(tags)}, is then refused.
  */
 public final class JsonColumns {
   /** Checks the query against tables. */
@@ -117,7 +115,8 @@ public final class JsonColumns {
 
   private static boolean prints(Expr expr) {
     return expr instanceof Call call
-        && (JsonTexts.printedBy(call) != null || call.args().stream().anyMatch(JsonColumns::prints));
+        && (JsonTexts.printedBy(call) != null
+            || call.args().stream().anyMatch(JsonColumns::prints));
   }
 
   /** For a query that prints a nested value. */
@@ -140,7 +139,8 @@ public final class JsonColumns {
     return changed;
   }
 
-  private static Map<String, TableSchema> withDoubts(Map<String, TableSchema> used, Set<Column> text) {
+  private static Map<String, TableSchema> withDoubts(
+      Map<String, TableSchema> used, Set<Column> text) {
     Map<String, TableSchema> changed = new TreeMap<>(used);
     for (Column column : text) {
       TableSchema table = Objects.requireNonNull(changed.get(column.table()));

@@ -39,7 +39,13 @@ import org.jspecify.annotations.Nullable;
 public final class JsonTexts {
   /** The calls that give one of their arguments, or a part of one, unchanged. */
   private static final Set<Function> PICKING =
-      Set.of(Function.FIELD, Function.ALL_FIELDS, Function.ELEMENT, Function.CASE, Function.COALESCE, Function.LET);
+      Set.of(
+          Function.FIELD,
+          Function.ALL_FIELDS,
+          Function.ELEMENT,
+          Function.CASE,
+          Function.COALESCE,
+          Function.LET);
 
   private final Map<String, TableSchema> tables;
   private final Ids ids;

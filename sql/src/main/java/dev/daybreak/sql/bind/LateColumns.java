@@ -1,30 +1,30 @@
 package dev.daybreak.sql.bind;
 
-import dev.daybreak.plan.table.TableSchema;
-import dev.daybreak.plan.NestedExprs;
-import dev.daybreak.plan.Call;
-import java.util.Objects;
-import java.util.IdentityHashMap;
-import java.util.HashSet;
-import java.util.Map;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
 import dev.daybreak.plan.AggregateCall;
 import dev.daybreak.plan.AggregateFunction;
+import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Select;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Comparisons;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
@@ -55,7 +55,8 @@ final class LateColumns {
   /** Marks the starred structs. That waits until now, since a GROUP BY may name their fields. */
   private Node withStars(Node node, Map<Node, Node> done) {
     if (!done.containsKey(node)) {
-      done.put(node, Trees.mapExprs(Nodes.mapInputs(node, in -> withStars(in, done)), this::withStars));
+      done.put(
+          node, Trees.mapExprs(Nodes.mapInputs(node, in -> withStars(in, done)), this::withStars));
     }
     return Objects.requireNonNull(done.get(node));
   }
@@ -81,9 +82,16 @@ final class LateColumns {
    */
   Select withScans(Select bound, Context context) {
     Select select =
-        starredTypes.isEmpty() || context.tables.values().stream().allMatch(table -> table.origin() == TableSchema.Origin.DECLARED)
+        starredTypes.isEmpty()
+                || context.tables.values().stream()
+                    .allMatch(table -> table.origin() == TableSchema.Origin.DECLARED)
             ? bound
-            : new Select(withStars(bound.root(), new IdentityHashMap<>()), bound.columns(), bound.names(), bound.order(), bound.nextId());
+            : new Select(
+                withStars(bound.root(), new IdentityHashMap<>()),
+                bound.columns(),
+                bound.names(),
+                bound.order(),
+                bound.nextId());
     if (readWhole.isEmpty()) {
       return select;
     }

@@ -74,9 +74,7 @@ final class Assembler {
     if (group.type().kind() != type.kind()) {
       return Conversion.cannotBecome(group.type(), type);
     }
-    if (!scan.inferred()
-        || type.kind() != Type.Kind.STRUCT
-        || type.readInPart()) {
+    if (!scan.inferred() || type.kind() != Type.Kind.STRUCT || type.readInPart()) {
       return null;
     }
     Set<String> known =

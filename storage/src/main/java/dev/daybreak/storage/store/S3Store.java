@@ -147,7 +147,10 @@ final class S3Store implements ObjectStore {
         .map(
             head ->
                 new ObjectInfo(
-                    url, head.contentLength(), Versions.of(head.eTag(), head.lastModified()), head.metadata().get(OWNER_KEY)));
+                    url,
+                    head.contentLength(),
+                    Versions.of(head.eTag(), head.lastModified()),
+                    head.metadata().get(OWNER_KEY)));
   }
 
   private static HeadObjectResponse head(Line line, S3Location at, @Nullable String version)

@@ -1,10 +1,10 @@
 package dev.daybreak.storage.store;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.time.Duration;
-import java.util.List;
 import dev.daybreak.plan.table.PinnedFile;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +35,10 @@ public final class Versions {
     long recent = Instant.now().minus(MAX_SKEW).getEpochSecond();
     if (files.stream()
         .map(PinnedFile::etag)
-        .anyMatch(version -> isByTime(version) && Long.parseLong(version.substring(BY_TIME.length())) >= recent)) {
+        .anyMatch(
+            version ->
+                isByTime(version)
+                    && Long.parseLong(version.substring(BY_TIME.length())) >= recent)) {
       Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
     }
   }

@@ -166,7 +166,8 @@ final class ColumnEvidence {
       return new Inferred.NoValues();
     }
     Type type = text.type();
-    boolean unlikeParquet = types.keySet().stream().anyMatch(other -> Widening.common(other, type) == null);
+    boolean unlikeParquet =
+        types.keySet().stream().anyMatch(other -> Widening.common(other, type) == null);
     return new Inferred.Typed(
         isSparksString() || (type.nested() && (spark || unlikeParquet))
             ? text.typeWithPlainStrings(spark)

@@ -123,7 +123,8 @@ final class PartitionColumns {
         return new Inferred.NoValues();
       }
       if (spark && values.keySet().stream().allMatch(WHOLE.asMatchPredicate())) {
-        boolean small = values.keySet().stream().allMatch(text -> TextParser.holds(Type.INTEGER, text));
+        boolean small =
+            values.keySet().stream().allMatch(text -> TextParser.holds(Type.INTEGER, text));
         return new Inferred.Typed(small ? Type.INTEGER : Type.BIGINT);
       }
       Type type =

@@ -1,6 +1,5 @@
 package dev.daybreak.storage.table;
 
-import java.util.TreeMap;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
@@ -37,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Puts together what the examined files of a table say: its columns, size and row groups. */
@@ -237,7 +237,9 @@ final class Survey {
   /** The columns of the files, in order of first appearance. Spark orders those of JSON by name. */
   Map<String, Inferred> columns() {
     Map<String, Inferred> columns =
-        spec.options().readBySpark() && onlyJson && parquetFiles.isEmpty() ? new TreeMap<>() : new LinkedHashMap<>();
+        spec.options().readBySpark() && onlyJson && parquetFiles.isEmpty()
+            ? new TreeMap<>()
+            : new LinkedHashMap<>();
     seen.values().forEach(column -> columns.put(column.name(), column.inferred()));
     return columns;
   }
@@ -270,7 +272,8 @@ final class Survey {
       values.compute(column, (_, _) -> evidence == null ? null : evidence.text());
     }
     boolean severalCsv = !onlyJson && files.size() > 1;
-    return TextSchemas.of(spec, textOptions, values, firstLines, sawEveryRow(), severalCsv ? files.size() : 0);
+    return TextSchemas.of(
+        spec, textOptions, values, firstLines, sawEveryRow(), severalCsv ? files.size() : 0);
   }
 
   /** Whether no file, and no part of one, was left out. */

@@ -1,6 +1,5 @@
 package dev.daybreak.storage.table;
 
-import dev.daybreak.storage.store.Versions;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
@@ -18,6 +17,7 @@ import dev.daybreak.storage.source.Partitions;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.storage.store.Versions;
 import dev.daybreak.storage.text.TextDeclaration;
 import dev.daybreak.storage.text.TextSample;
 import java.io.File;

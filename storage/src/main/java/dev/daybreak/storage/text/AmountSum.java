@@ -1,11 +1,11 @@
 package dev.daybreak.storage.text;
 
-import java.util.Objects;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -166,16 +166,18 @@ final class AmountSum {
   }
 
   /**
-   * About the chance that one more of the column's amounts agrees with this sum as well as the value
-   * does. Round numbers agree no further than their last digit that is not zero.
+   * About the chance that one more of the column's amounts agrees with this sum as well as the
+   * value does. Round numbers agree no further than their last digit that is not zero.
    *
-   * <p>The sum of n amounts is spread at least √n times as widely as one of them. Amounts that recur
-   * and cancel, as in a ledger, leave one of themselves as their sum, which then shows nothing.
+   * <p>The sum of n amounts is spread at least √n times as widely as one of them. Amounts that
+   * recur and cancel, as in a ledger, leave one of themselves as their sum, which then shows
+   * nothing.
    */
   double chanceOfComingTo(String value) {
     BigDecimal total = Objects.requireNonNull(amountOf(value)).stripTrailingZeros();
     double size = total.abs().doubleValue();
-    double window = Math.max(2 * total.subtract(sum()).abs().doubleValue(), total.ulp().doubleValue());
+    double window =
+        Math.max(2 * total.subtract(sum()).abs().doubleValue(), total.ulp().doubleValue());
     boolean recurs = size == largest || size == Math.abs(firstTerm);
     return recurs ? 1 : window / size / Math.sqrt((double) terms);
   }

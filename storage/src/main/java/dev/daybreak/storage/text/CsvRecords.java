@@ -1,7 +1,5 @@
 package dev.daybreak.storage.text;
 
-import dev.daybreak.storage.source.Utf8;
-import java.util.regex.Pattern;
 import static dev.daybreak.storage.text.CsvTokenizer.INCOMPLETE;
 import static dev.daybreak.storage.text.CsvTokenizer.MAX_RECORD_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -9,11 +7,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.storage.source.MalformedException;
+import dev.daybreak.storage.source.Utf8;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -35,7 +35,9 @@ final class EdgeRows {
   /** A total, and a footer of ten rows. */
   private static final int EDGE_ROWS = 11;
 
-  /** A footer may be longer if its further rows have no number, or the total says that it is one. */
+  /**
+   * A footer may be longer if its further rows have no number, or the total says that it is one.
+   */
   private static final int HELD_ROWS = 100;
 
   private static final class Row {
@@ -174,14 +176,15 @@ final class EdgeRows {
         : null;
   }
 
-  /** One number's share of {@link #CHANCE_FOR_TABLE}. Half goes to the two rows at a file's ends. */
+  /**
+   * One number's share of {@link #CHANCE_FOR_TABLE}. Half goes to the two rows at a file's ends.
+   */
   private double allowedChance(boolean atEdge) {
     return CHANCE_FOR_TABLE / 2 / files / body.width / (atEdge ? 2 : HELD_ROWS);
   }
 
   /** Of the first of a file's last rows. */
-  private @Nullable String problemOf(
-      List<List<String>> last, RowSums above, RowSums.Sums whole) {
+  private @Nullable String problemOf(List<List<String>> last, RowSums above, RowSums.Sums whole) {
     List<String> row = last.getFirst();
     List<List<String>> later = last.subList(1, last.size());
     var judged = new TotalRow(row, above, whole);

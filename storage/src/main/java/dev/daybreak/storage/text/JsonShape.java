@@ -203,19 +203,24 @@ final class JsonShape {
     return names > 0 && names == place.children.size();
   }
 
-  /** Gives each sampled leaf of a column of this type, with its {@linkplain TextSchema#pathOf path}. */
+  /**
+   * Gives each sampled leaf of a column of this type, with its {@linkplain TextSchema#pathOf path}.
+   */
   void eachLeaf(Field column, BiConsumer<String, Leaf> taker) {
     eachLeaf(root, column.name(), column.type(), taker);
   }
 
-  private static void eachLeaf(Place place, String path, Type type, BiConsumer<String, Leaf> taker) {
+  private static void eachLeaf(
+      Place place, String path, Type type, BiConsumer<String, Leaf> taker) {
     if (!type.nested()) {
       boolean strings = place.kind == Kind.STRING || place.kind == Kind.UNSEEN;
       TextValues values = place.kind == Kind.UNSEEN ? new TextValues() : place.values;
       taker.accept(
           path,
           new Leaf(
-              type, strings || place.kind == Kind.SCALARS ? values : null, !strings && type.string()));
+              type,
+              strings || place.kind == Kind.SCALARS ? values : null,
+              !strings && type.string()));
     }
     for (Field child : type.children()) {
       place.children.forEach(

@@ -1,6 +1,5 @@
 package dev.daybreak.storage.text;
 
-import dev.daybreak.plan.table.TextSchema;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,6 +9,7 @@ import dev.daybreak.engine.text.TextWriter;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.TextSchema;
 import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.source.ScanRequest;
 import dev.daybreak.storage.source.Utf8;
@@ -64,7 +64,10 @@ final class NestedJson {
             .map(child -> new NestedJson(TextSchema.pathOf(path, child), child.type(), request))
             .toList();
     type.children().forEach(child -> positions.put(NameCase.fold(child.name()), positions.size()));
-    scalar = type.nested() ? null : new TextColumn(new Symbol(0, TextSchema.leafName(path), type), request, 1);
+    scalar =
+        type.nested()
+            ? null
+            : new TextColumn(new Symbol(0, TextSchema.leafName(path), type), request, 1);
     starts = new int[children.size()];
     ends = new int[starts.length];
   }

@@ -21,13 +21,16 @@ public record TextDeclaration(TextOptions options, List<String> columns, int fil
         spec.columns().stream()
             .map(Field::name)
             .filter(name -> !partitionKeys.contains(ScanRequest.keyOf(name)))
-            .toList(), files);
+            .toList(),
+        files);
   }
 
   static TextDeclaration of(TableSchema schema) {
     boolean declared = schema.origin() == TableSchema.Origin.DECLARED;
     int count = declared ? schema.columns().size() - schema.partitionColumnCount() : 0;
     return new TextDeclaration(
-        schema.text().options(), schema.columns().stream().limit(count).map(Field::name).toList(), Math.max(1, schema.text().files()));
+        schema.text().options(),
+        schema.columns().stream().limit(count).map(Field::name).toList(),
+        Math.max(1, schema.text().files()));
   }
 }

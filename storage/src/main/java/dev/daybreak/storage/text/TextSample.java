@@ -79,7 +79,8 @@ public record TextSample(
       // Spark writes a backslash before a quote, unless it is told otherwise.
       try {
         return reading.apply(
-            new TextDeclaration(declared.options().withEscape("\\"), declared.columns(), declared.files()));
+            new TextDeclaration(
+                declared.options().withEscape("\\"), declared.columns(), declared.files()));
       } catch (JobException _) {
         throw plain;
       }

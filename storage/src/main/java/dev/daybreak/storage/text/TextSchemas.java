@@ -1,6 +1,5 @@
 package dev.daybreak.storage.text;
 
-import java.util.ArrayList;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.Assumptions;
@@ -8,6 +7,7 @@ import dev.daybreak.plan.table.Doubt;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.plan.table.TextSchema;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -86,7 +86,8 @@ public final class TextSchemas {
         firstLines.doubt(),
         false,
         false,
-        irregular.stream().sorted().toList(), files);
+        irregular.stream().sorted().toList(),
+        files);
   }
 
   private static Assumptions assumptions(TableSpec spec, Map<Field, TextValues> columns) {
@@ -123,7 +124,7 @@ public final class TextSchemas {
         List.copyOf(withoutStandIns),
         List.copyOf(thousandsLike),
         thousandsLike.isEmpty() ? Map.of() : otherCommas,
- List.copyOf(unseen));
+        List.copyOf(unseen));
   }
 
   private static boolean isText(Field column) {

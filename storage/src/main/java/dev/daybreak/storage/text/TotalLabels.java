@@ -27,7 +27,8 @@ final class TotalLabels {
   /** Invariant: the first or the last word of every label begins with one of these. */
   private static final BitSet STEMS =
       Stream.of(
-              "gra tot sum ges som ein ove all res sub ave avg mea mit dur moy pro med gem".split(" "))
+              "gra tot sum ges som ein ove all res sub ave avg mea mit dur moy pro med gem"
+                  .split(" "))
           .mapToInt(stem -> stemAt(stem.getBytes(UTF_8), 0))
           .collect(BitSet::new, BitSet::set, BitSet::or);
 

@@ -1,16 +1,15 @@
 package dev.daybreak.storage.text;
 
 import com.google.common.collect.Streams;
-import java.util.ArrayList;
 import dev.daybreak.storage.text.RowSums.Kind;
 import dev.daybreak.storage.text.RowSums.Sums;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalDouble;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 
@@ -20,8 +19,8 @@ import java.util.stream.IntStream;
  * <p>A total has a number that sums the rows that have labels in the same columns: the ordinary
  * rows, which have the fewest, or one level of subtotals. Fields are stripped, and a null is empty.
  *
- * <p>Numbers also add up by chance. Beside a label any sum will do. Without one, the row is a record
- * unless chance is too small an explanation, as it is for a sum that agrees in many digits.
+ * <p>Numbers also add up by chance. Beside a label any sum will do. Without one, the row is a
+ * record unless chance is too small an explanation, as it is for a sum that agrees in many digits.
  */
 final class TotalRow {
   /** Digits and terms together, of a mean: all but the likes of 3 after 2 and 4. */
@@ -114,7 +113,9 @@ final class TotalRow {
   boolean isMean() {
     return TotalLabels.saysMean(row)
         && ordinary.any(
-            row, (sum, field) -> sum.terms() + sum.digitsOf(field) >= MIN_LENGTH_OF_MEAN && sum.averages(field));
+            row,
+            (sum, field) ->
+                sum.terms() + sum.digitsOf(field) >= MIN_LENGTH_OF_MEAN && sum.averages(field));
   }
 
   private boolean any(Collection<Sums> kinds, BiPredicate<AmountSum, String> test) {
