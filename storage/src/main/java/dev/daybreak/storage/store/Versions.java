@@ -1,6 +1,5 @@
 package dev.daybreak.storage.store;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.daybreak.plan.table.PinnedFile;
 import java.time.Duration;
 import java.time.Instant;
@@ -39,7 +38,16 @@ public final class Versions {
             version ->
                 isByTime(version)
                     && Long.parseLong(version.substring(BY_TIME.length())) >= recent)) {
-      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+      try {
+        Thread.sleep(Duration.ofSeconds(1));
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new StoreException(
+                StoreException.Kind.TRY_AGAIN,
+                "The wait for new files to settle was interrupted.",
+                e)
+            .asJobException();
+      }
     }
   }
 

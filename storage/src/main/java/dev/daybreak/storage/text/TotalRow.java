@@ -1,6 +1,5 @@
 package dev.daybreak.storage.text;
 
-import com.google.common.collect.Streams;
 import dev.daybreak.storage.text.RowSums.Kind;
 import dev.daybreak.storage.text.RowSums.Sums;
 import java.util.ArrayList;
@@ -78,19 +77,19 @@ final class TotalRow {
   /** Whether, in some column, the rows with one kind of label add up to those that have none. */
   static boolean hasSubtotals(RowSums file) {
     Map<BitSet, Sums> labelled = file.by(Kind::labels);
-    return file.sawTotal()
-        && labelled.remove(new BitSet()) instanceof Sums plain
-        && labelled.values().stream()
-            .anyMatch(
-                totals ->
-                    IntStream.range(0, file.width)
-                        .anyMatch(
-                            column ->
-                                Streams.zip(
-                                        plain.of(column).stream(),
-                                        totals.of(column).stream(),
-                                        AmountSum::isSummedBy)
-                                    .anyMatch(Boolean::booleanValue)));
+    if (!file.sawTotal() || !(labelled.remove(new BitSet()) instanceof Sums plain)) {
+      return false;
+    }
+    return labelled.values().stream()
+        .anyMatch(
+            totals ->
+                IntStream.range(0, file.width)
+                    .anyMatch(column -> agree(plain.of(column), totals.of(column))));
+  }
+
+  /** A column has one sum for each decimal mark that it may have. */
+  private static boolean agree(List<AmountSum> plain, List<AmountSum> totals) {
+    return IntStream.range(0, plain.size()).anyMatch(i -> plain.get(i).isSummedBy(totals.get(i)));
   }
 
   /** A column that comes to zero with this row, as a journal's debits and credits do, needs it. */

@@ -29,7 +29,7 @@ class ChanceTotalsTest {
     var random = new Random(1);
     int refused = 0;
     for (int file = 0; file < FILES; ) {
-      var edges = new EdgeRows(new RowSums(columns, "."));
+      var edges = new EdgeRows(new RowSums(columns, "."), 1);
       double sum = 0;
       for (int row = 0; row <= rows; row++) {
         double[] values =
