@@ -1,5 +1,6 @@
 package dev.daybreak.storage.parquet;
 
+import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.nested.NestedWriter;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Type;
@@ -162,6 +163,19 @@ final class Assembler {
       MalformedException.require(leaf.definition(repetition) == defined, LeafCursor.DAMAGED);
       leaf.skip(Integer.MAX_VALUE);
     }
+  }
+
+  /** How many of a whole column's next rows have at most so much text before their last. */
+  int rowsWithin(long bytes) {
+    int texts = 0;
+    for (LeafCursor leaf : leaves) {
+      texts += leaf.copiesText() ? 1 : 0;
+    }
+    int rows = Batch.MAX_ROWS;
+    for (LeafCursor leaf : leaves) {
+      rows = leaf.rowsWithin(rows, bytes / Math.max(1, texts));
+    }
+    return rows;
   }
 
   /** Passes over rows of a whole column. */

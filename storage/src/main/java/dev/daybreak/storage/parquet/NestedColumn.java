@@ -16,9 +16,6 @@ final class NestedColumn implements ScannedColumn {
   /** Batches of long values have fewer rows, so that they take about this much. */
   private static final int BATCH_BYTES = 1 << 20;
 
-  /** A dictionary hides how long values are, so the first batch is short. */
-  private static final int FIRST_BATCH_ROWS = 64;
-
   private final Symbol symbol;
   private final Assembler assembler;
   private final NestedBuilder out;
@@ -26,8 +23,6 @@ final class NestedColumn implements ScannedColumn {
   /** Whether the scan may use the current row group's values. */
   private boolean stored;
 
-  private long storedBytesPerRow;
-  private long seenBytesPerRow = BATCH_BYTES / FIRST_BATCH_ROWS;
   private long leftInGroup;
   private int unread;
 
@@ -50,9 +45,7 @@ final class NestedColumn implements ScannedColumn {
     stored = plan.chunks().contains(used.getFirst());
     unread = 0;
     leftInGroup = plan.group().rows();
-    storedBytesPerRow =
-        used.stream().mapToLong(leaf -> leaf.uncompressedLength() + leaf.entries()).sum()
-            / leftInGroup;
+
     if (stored) {
       assembler.start(projection, column, footer, plan);
     }
@@ -65,8 +58,7 @@ final class NestedColumn implements ScannedColumn {
     }
     assembler.skipRows(unread);
     unread = 0;
-    return Math.clamp(
-        BATCH_BYTES / Math.max(storedBytesPerRow, seenBytesPerRow), 1, Batch.MAX_ROWS);
+    return assembler.rowsWithin(BATCH_BYTES);
   }
 
   @Override
@@ -91,7 +83,7 @@ final class NestedColumn implements ScannedColumn {
     if (unread == 0 && leftInGroup == 0) {
       assembler.requireEnd();
     }
-    seenBytesPerRow = 1 + out.buffer().size() / Math.max(1, count);
+
     return out.finish();
   }
 }

@@ -5,6 +5,7 @@ import static dev.daybreak.testkit.DuckDb.quote;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.daybreak.engine.column.StringColumn;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Field;
@@ -20,6 +21,7 @@ import dev.daybreak.storage.store.Condition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.parquet.column.ParquetProperties.WriterVersion;
@@ -72,6 +74,30 @@ class NestedParquetTest {
         Call.of(Function.MODULO, Type.BIGINT, reading.column("id"), Literal.of(Type.BIGINT, 5001));
     reading.where(test(Function.LESS, ids, Literal.of(Type.BIGINT, 3))).withMemory(100_000);
     files.assertSame(reading.csv(), "FROM t WHERE id % 5001 < 3");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          ['a'] | list_transform(range(130), lambda x: repeat('abcdefghij', 100 + x % 3))
+          ['a'] | [repeat('abcdefghij', 13000)]
+          [0] | range(20000)
+          {n: 0, s: 'a'} | {n: i, s: repeat('abcdefghij', 13000)}
+          """)
+  void longValuesAfterShortOnesComeInShortBatches(String brief, String lengthy) {
+    String query =
+        "SELECT if(i < 3000, %s, %s) AS v FROM range(3100) r(i)".formatted(brief, lengthy);
+    Reading reading = Reading.of(files.write("uneven.parquet", query, "FORMAT parquet"));
+    reading.forEach(
+        reading.pieces(),
+        batch -> {
+          int[] lengths = ((StringColumn) batch.column(0)).lengths();
+          assertThat(Arrays.stream(lengths, 0, batch.rows()).sum()).isLessThan(2 << 20);
+        });
+    files.assertSame(reading.csv(), query);
   }
 
   @ParameterizedTest
