@@ -176,8 +176,8 @@ public sealed interface ToLeader {
   record Leaving() implements ToLeader {}
 
   /**
-   * More of a long message has crossed the link, in either direction. So the worker lives, though
-   * pings or heartbeats queue behind that message.
+   * More of a long message has crossed the link, in either direction, or an order is taking long.
+   * So the worker lives, though pings or heartbeats queue behind that.
    */
   record Crossing() implements ToLeader {}
 

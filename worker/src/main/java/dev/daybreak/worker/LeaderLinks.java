@@ -14,18 +14,34 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** Numbers a worker's links to the coordinators, and turns what they hear into events. */
+/**
+ * Numbers a worker's links to the coordinators, and turns what they hear into events.
+ *
+ * <p>Invariant: slow is not dead. Orders are obeyed off the links' thread, so a worker whose pings
+ * queue behind a slow order still gives signs of life.
+ */
 public final class LeaderLinks implements Link.Listener<ToWorker, ToLeader> {
+  private static final Executor HALF_A_SECOND_LATER =
+      CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS, Runnable::run);
+
+  /** An order that outlasts these is stuck, and the leader should work round this worker. */
+  private static final int SIGNS_FOR_AN_ORDER = 60;
+
   /** Only the link's own thread uses its peers. */
   private record Opened(long number, Map<Integer, Peer> peers) {}
 
+  private final Executor orders;
   private final Consumer<Event> events;
   private final Function<List<PinnedFile>, List<byte[]>> footers;
   private final Supplier<String> stalls;
@@ -34,16 +50,24 @@ public final class LeaderLinks implements Link.Listener<ToWorker, ToLeader> {
   private final Map<Link<ToLeader>, Opened> opened = new ConcurrentHashMap<>();
   private final Map<Long, Link<ToLeader>> links = new ConcurrentHashMap<>();
 
-  /** For a worker that has no store. */
+  /** The one order whose wait is watched. Only the links' thread uses this field. */
+  private Future<?> watched = CompletableFuture.completedFuture(true);
+
+  /** For a worker that has no store, and whose orders take no time. */
   public LeaderLinks(Consumer<Event> events) {
-    this(events, _ -> List.of(), () -> "It keeps no record of stalls");
+    this(Runnable::run, events, _ -> List.of(), () -> "It keeps no record of stalls");
   }
 
-  /** Takes how to fetch footers, which blocks, and what to tell a leader that had given it up. */
+  /**
+   * Takes the one thread that obeys, how to fetch footers, which blocks, and what to tell a leader
+   * that had given it up.
+   */
   LeaderLinks(
+      Executor orders,
       Consumer<Event> events,
       Function<List<PinnedFile>, List<byte[]>> footers,
       Supplier<String> stalls) {
+    this.orders = orders;
     this.stalls = stalls;
     this.footers = footers;
     this.events = events;
@@ -75,18 +99,33 @@ public final class LeaderLinks implements Link.Listener<ToWorker, ToLeader> {
           IntStream.range(0, numbers.length)
               .forEach(i -> known.peers.put(numbers[i], peers.get(i)));
       case ToWorker.Numbered numbered ->
-          events.accept(
-              new Event.Received(
-                  known.number,
-                  PeerLists.named(numbered, peer -> requireNonNull(known.peers.get(peer)))));
+          received(link, PeerLists.named(numbered, peer -> requireNonNull(known.peers.get(peer))));
       case ToWorker.Lead(long term) -> {
-        events.accept(new Event.Received(known.number, message));
+        obey(link, new Event.Received(known.number, message));
         if (lastTerm.getAndAccumulate(term, Math::max) == term) {
-          link.send(new ToLeader.Returned(stalls.get()));
+          orders.execute(() -> link.send(new ToLeader.Returned(stalls.get())));
         }
       }
-      default -> events.accept(new Event.Received(known.number, message));
+      default -> obey(link, new Event.Received(known.number, message));
     }
+  }
+
+  private void obey(Link<ToLeader> link, Event order) {
+    var obeyed = CompletableFuture.runAsync(() -> events.accept(order), orders);
+    if (watched.isDone() && !obeyed.isDone()) {
+      watched = obeyed;
+      giveSignsUntil(obeyed, link, SIGNS_FOR_AN_ORDER);
+    }
+  }
+
+  private static void giveSignsUntil(Future<?> obeyed, Link<ToLeader> link, int most) {
+    HALF_A_SECOND_LATER.execute(
+        () -> {
+          if (most > 0 && !obeyed.isDone()) {
+            link.send(new ToLeader.Crossing());
+            giveSignsUntil(obeyed, link, most - 1);
+          }
+        });
   }
 
   @Override
@@ -107,7 +146,7 @@ public final class LeaderLinks implements Link.Listener<ToWorker, ToLeader> {
   public void closed(Link<ToLeader> link) {
     if (opened.remove(link) instanceof Opened(long number, _)) {
       links.remove(number);
-      events.accept(new Event.LinkClosed(number));
+      orders.execute(() -> events.accept(new Event.LinkClosed(number)));
     }
   }
 }

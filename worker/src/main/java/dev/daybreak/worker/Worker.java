@@ -37,8 +37,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A running worker: the control logic, and the parts that carry out its commands.
  *
- * <p>The leader's links, serving, fetching, deleting and each slot have threads of their own, so
- * that neither a slow disk nor busy slots delay a heartbeat.
+ * <p>The leader's links, its orders, serving, fetching, deleting and each slot have threads of
+ * their own, so that neither a slow disk nor busy slots delay a heartbeat.
  */
 public final class Worker implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
@@ -94,8 +94,13 @@ public final class Worker implements AutoCloseable {
     var hungDisk = new HungDisk(reading::longestCall, host::post);
     reading.afterEachCall(hungDisk::look);
     var stalls = new StallWatch(StallWatch.Clocks::read);
+    ScheduledExecutorService orders =
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("orders").daemon().factory());
+    closers.push(orders::close);
     leader =
         new LeaderLinks(
+            orders,
             event -> stalls.time(() -> hungDisk.accept(event)),
             computation::footers,
             stalls::explain);
@@ -150,7 +155,7 @@ public final class Worker implements AutoCloseable {
     Transport links = new Transport(config.credentials(), config.name(), 1);
     closers.push(links::close);
     closers.push(host::stop);
-    Timers.every(StallWatch.TICK, links.executor(), stalls::tick);
+    Timers.every(StallWatch.TICK, orders, stalls::tick);
     config.coordinators().forEach(at -> links.keepConnected(at, ToWorker.class, leader));
     LOG.info("Worker {} listens on {}, with {} runs", config.name(), address, recovered.size());
   }
