@@ -2,8 +2,7 @@
 
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), trying the fixes to the scheduler
-- **Test:** `WhoseFaultTest.aJoinThatFitsNowhereFailsBesideAWorkerThatIsCutOffFromTheStore`, expected to fail
-- **Open**
+- **Test:** `WhoseFaultTest.aJoinThatFitsNowhereFailsBesideAWorkerThatIsCutOffFromTheStore`
 
 ## How it showed
 A scan that was joined to a small table filled the disks of all workers but one, which could not reach the store. It still ran after 200 s, as in 0.2.0.
@@ -13,5 +12,5 @@ A scan that was joined to a small table filled the disks of all workers but one,
 found its disk full as it fetched the small table.
 
 ## Fix
-None: it is open. Counting every task failed sound jobs while the store was throttled, which is worse than a wait that ends with the cut.
-A task's report of failure would have to say that it had read from the store.
+Counting every task failed sound jobs while the store was throttled. But heartbeats already say how much each stage has read from the store.
+A full worker now counts as served if it has lately read for the stage that failed.

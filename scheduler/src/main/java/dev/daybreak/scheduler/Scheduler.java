@@ -312,7 +312,7 @@ public final class Scheduler {
   }
 
   private void receive(Member member, ToLeader message) {
-    accounts.charge(message);
+    accounts.charge(member.name, message);
     Worker worker = member.live();
     if (worker != null) {
       receiveInSession(worker, message);
@@ -424,6 +424,8 @@ public final class Scheduler {
     Attempt attempt = attempts.find(worker, task);
     if (attempt != null) {
       action.accept(attempt);
+    } else {
+      adoption.defer(worker, task, () -> withAttempt(worker, task, action));
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Use;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.testkit.KnownIssue;
 import java.util.List;
@@ -187,13 +188,15 @@ class WhoseFaultTest {
           if (task.worker().equals("w2")) {
             rig.fail(task, ErrorCode.STORE_UNAVAILABLE);
           } else {
+            var read = new ToLeader.Charge("job", 1, false, Use.storeRead(DISK));
+            rig.say(
+                task.worker(),
+                new ToLeader.Heartbeat(
+                    0, rig.inventory(task.worker()).disk(), 0, 0, List.of(read)));
             rig.refuse(task, Map.of("job", DISK));
           }
         });
-    KnownIssue.shows(
-        "too-large-join-waits-for-cut-off-worker",
-        "Expecting actual not to be empty",
-        () -> assertThat(rig.commands(Command.StageFailed.class)).isNotEmpty());
+    assertThat(rig.commands(Command.StageFailed.class)).isNotEmpty();
   }
 
   @ParameterizedTest
@@ -339,5 +342,26 @@ class WhoseFaultTest {
     assertThat(rig.commands(Command.StopSharing.class)).isEmpty();
     rig.forEachTask(35, task -> rig.fail(task, ErrorCode.STORE_UNAVAILABLE));
     assertThat(rig.commands(Command.StopSharing.class)).hasSize(2);
+  }
+
+  @Test
+  void tasksOutliveANewLeadersWaitForTheirPlan() {
+    Rig rig = new Rig(1, 2);
+    var scan = Rig.scan(0, 2);
+    rig.submit("job", scan);
+    List<Rig.Held> tasks = List.copyOf(rig.tasks);
+    tasks.forEach(rig::begin);
+    rig.replaceLeader(new Event.JobsLoading(Set.of("job")));
+    rig.tell(new Event.WorkerConnected("w0"));
+    rig.finish(tasks.getFirst());
+    rig.pass(5 * SECOND);
+    rig.tell(
+        new Event.JobAdded("job", "team", null, true),
+        Rig.stages("job", scan),
+        new Event.JobsLoading(Set.of()));
+    rig.pass(5 * SECOND);
+    rig.finishAll();
+    assertThat(rig.finished).hasSize(2).isEqualTo(tasks);
+    assertThat(rig.commands(Command.StageComplete.class)).hasSize(1);
   }
 }

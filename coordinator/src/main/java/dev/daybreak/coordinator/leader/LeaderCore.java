@@ -50,8 +50,8 @@ public final class LeaderCore {
   private static final long LIMITS_EVERY_MICROS = 250_000;
   private static final long TRIM_EVERY_MICROS = 250_000;
 
-  /** How long all jobs wait for inherited plans, so that their running tasks are kept. */
-  static final long PLANS_PATIENCE_MICROS = 5_000_000;
+  /** How long all jobs wait for inherited plans, so that no task goes to a slot that is taken. */
+  static final long PLANS_PATIENCE_MICROS = 1_000_000;
 
   private record Timer(long atMicros, long order, Runnable action) {}
 

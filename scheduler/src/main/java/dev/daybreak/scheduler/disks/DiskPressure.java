@@ -229,10 +229,14 @@ public final class DiskPressure {
    */
   private boolean fitsNowhereSince(Attempt full, long since) {
     Job job = full.job();
-    // Other tasks can find their disk full before they call the store, which may be serving nobody.
-    boolean wasServed = full.stage.inputs.isEmpty() && !full.stage.plan.uploads();
+
     // A worker that was full only at first may since have been at work on a long task.
     long lately = since + Tuning.PATIENCE_MICROS / 2 + Tuning.RETRY_MICROS;
+    // A task with inputs can find its disk full before it calls the store, which may serve nobody.
+    boolean wasServed =
+        !full.stage.plan.uploads()
+            && (full.stage.inputs.isEmpty()
+                || full.stage.stats.hasReadStore(full.worker.name(), lately));
     return state.now - since >= Tuning.PATIENCE_MICROS
         && state.pool.live.stream()
             .allMatch(

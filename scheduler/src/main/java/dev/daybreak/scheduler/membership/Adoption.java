@@ -33,8 +33,14 @@ public final class Adoption {
   private final Runs runs;
   private final Attempts attempts;
 
-  /** What workers hold of jobs that may yet be added: by job, then by the worker's session. */
-  private final Map<String, Map<Worker, List<ToLeader.HeldRuns>>> kept = new LinkedHashMap<>();
+  /**
+   * What a worker holds of a job that may yet be added, and what it has since said of those tasks.
+   */
+  private record Kept(
+      List<ToLeader.HeldRuns> runs, Map<Long, ToLeader.HeldTask> tasks, List<Runnable> reports) {}
+
+  /** By job, then by the worker's session. */
+  private final Map<String, Map<Worker, Kept>> kept = new LinkedHashMap<>();
 
   private final Set<String> heard = new HashSet<>();
   private Set<String> loading = Set.of();
@@ -67,6 +73,7 @@ public final class Adoption {
    * Takes over what was kept for the jobs that have come, and drops that of those that will not.
    */
   public void claimKept() {
+    List<Runnable> reports = new ArrayList<>();
     for (String id : List.copyOf(kept.keySet())) {
       if (state.jobs.find(id) != null || !mayCome(id)) {
         Objects.requireNonNull(kept.remove(id))
@@ -74,9 +81,22 @@ public final class Adoption {
                 (worker, held) -> {
                   if (worker.live) {
                     adoptJob(worker, id);
-                    held.forEach(stage -> adoptRuns(worker, stage));
+                    held.runs.forEach(stage -> adoptRuns(worker, stage));
+                    held.tasks.values().forEach(task -> adoptTask(worker, task));
+                    reports.addAll(held.reports);
                   }
                 });
+      }
+    }
+    // A report may be about another worker's runs.
+    reports.forEach(Runnable::run);
+  }
+
+  /** Puts off a report on a task whose job may yet be added. One on any other task is dropped. */
+  public void defer(Worker worker, long task, Runnable report) {
+    for (Map<Worker, Kept> holders : kept.values()) {
+      if (holders.get(worker) instanceof Kept held && held.tasks.containsKey(task)) {
+        held.reports.add(report);
       }
     }
   }
@@ -95,7 +115,10 @@ public final class Adoption {
   List<String> undecidedOn(Worker worker) {
     Stream<String> unread =
         kept.entrySet().stream()
-            .filter(job -> !job.getValue().getOrDefault(worker, List.of()).isEmpty())
+            .filter(
+                job ->
+                    job.getValue().get(worker) instanceof Kept held
+                        && !(held.runs.isEmpty() && held.tasks.isEmpty()))
             .map(Map.Entry::getKey);
     Stream<String> held =
         worker.jobs.stream()
@@ -132,13 +155,18 @@ public final class Adoption {
         stage.definedOn(worker);
       }
     }
-    for (ToLeader.HeldTask task : inventory.tasks()) {
-      StageState stage = state.jobs.find(task.run().stage());
-      if (stage != null && stage.fits(task.run().range())) {
-        attempts.adopt(worker, stage, task);
-      } else {
-        state.outbox.send(worker, new ToWorker.CancelTask(task.task()));
-      }
+    inventory.tasks().forEach(task -> adoptTask(worker, task));
+  }
+
+  private void adoptTask(Worker worker, ToLeader.HeldTask task) {
+    String job = task.run().stage().job();
+    StageState stage = state.jobs.find(task.run().stage());
+    if (stage != null && stage.fits(task.run().range())) {
+      attempts.adopt(worker, stage, task);
+    } else if (state.jobs.find(job) == null && mayCome(job)) {
+      keptOf(job, worker).tasks.put(task.task(), task);
+    } else {
+      state.outbox.send(worker, new ToWorker.CancelTask(task.task()));
     }
   }
 
@@ -153,15 +181,16 @@ public final class Adoption {
     }
   }
 
-  private List<ToLeader.HeldRuns> keptOf(String job, Worker worker) {
+  private Kept keptOf(String job, Worker worker) {
     return kept.computeIfAbsent(job, _ -> new LinkedHashMap<>())
-        .computeIfAbsent(worker, _ -> new ArrayList<>());
+        .computeIfAbsent(
+            worker, _ -> new Kept(new ArrayList<>(), new LinkedHashMap<>(), new ArrayList<>()));
   }
 
   private void adoptRuns(Worker worker, ToLeader.HeldRuns held) {
     String job = held.stage().job();
     if (state.jobs.find(job) == null && mayCome(job)) {
-      keptOf(job, worker).add(held);
+      keptOf(job, worker).runs.add(held);
       return;
     }
     StageState stage = state.jobs.find(held.stage());

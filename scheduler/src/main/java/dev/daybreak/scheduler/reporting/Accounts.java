@@ -114,21 +114,24 @@ public final class Accounts {
   }
 
   /** Books what came with a message, even if the message itself is too late to count. */
-  public void charge(ToLeader message) {
+  public void charge(String worker, ToLeader message) {
     if (message instanceof ToLeader.TaskFinished report) {
-      report.charges().forEach(this::charge);
+      report.charges().forEach(charge -> charge(worker, charge));
     } else if (message instanceof ToLeader.Heartbeat heartbeat) {
-      heartbeat.charges().forEach(this::charge);
+      heartbeat.charges().forEach(charge -> charge(worker, charge));
       processCpuMicros += heartbeat.cpuMicros();
     }
   }
 
-  private void charge(ToLeader.Charge charge) {
+  private void charge(String worker, ToLeader.Charge charge) {
     charged = charged.plus(charge.use());
     if (state.jobs.find(charge.job()) instanceof Job job
         && job.stages.get(charge.stage()) instanceof StageState stage) {
       StageStats payer = charge.forReader() ? stage.stats.reader : stage.stats;
       payer.use = payer.use.plus(charge.use());
+      if (charge.use().storeReadBytes() > 0) {
+        stage.stats.storeReadAt.put(worker, state.now);
+      }
     }
   }
 

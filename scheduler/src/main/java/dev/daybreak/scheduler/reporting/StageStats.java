@@ -3,6 +3,8 @@ package dev.daybreak.scheduler.reporting;
 import dev.daybreak.plan.Use;
 import dev.daybreak.scheduler.SlotTime;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What is shown of a stage's history. */
@@ -23,12 +25,19 @@ public final class StageStats {
   long maxTaskMicros;
   public long lastTaskEndMicros = Long.MIN_VALUE;
 
+  /** By worker: when it last reported bytes that the store had given it for this stage. */
+  final Map<String, Long> storeReadAt = new HashMap<>();
+
   /** The time of every {@code stride}-th task. */
   private long[] samples = new long[4];
 
   private int sampleCount;
   private int stride = 1;
   private int tasks;
+
+  public boolean hasReadStore(String worker, long sinceMicros) {
+    return storeReadAt.getOrDefault(worker, Long.MIN_VALUE) >= sinceMicros;
+  }
 
   void recordTask(long micros) {
     maxTaskMicros = Math.max(maxTaskMicros, micros);
