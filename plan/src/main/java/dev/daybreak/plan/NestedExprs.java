@@ -148,7 +148,7 @@ public final class NestedExprs {
   /** A struct whose field at each position is made from another struct. It is null if that is. */
   public static Expr rebuild(Expr source, Type type, BiFunction<Expr, Integer, Expr> field) {
     return Lambdas.let(
-        source,
+        type.children().size() < source.type().children().size() ? source : whole(source),
         struct ->
             Call.of(
                 Function.CASE,

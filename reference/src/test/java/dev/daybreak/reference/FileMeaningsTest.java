@@ -132,6 +132,8 @@ class FileMeaningsTest {
             "SELECT p.* FROM t",
             "SELECT p.* EXCLUDE (a) FROM t",
             "SELECT unnest(p) FROM t",
+            "SELECT struct_insert(p, z := 1) FROM t",
+            "SELECT p FROM t UNION ALL SELECT {a: 0.5, b: 0}",
             "SELECT sum((p::STRUCT(a INTEGER, c INTEGER)).c) FROM t",
             "SELECT sum(p.c) FROM (SELECT p FROM t UNION ALL SELECT {a: 0, b: 0, c: 10})")) {
       assertThatThrownBy(() -> run(sql), "%s", sql).hasMessageContaining("has a key \"c\"");
@@ -156,12 +158,21 @@ class FileMeaningsTest {
   void doubtfulTextStaysSoWithinANestedValue(String value) throws IOException {
     write("a.csv", "id,kg\n1,9\n2,10\n3,N/A\n4,200\n");
     assertThatThrownBy(() -> run("SELECT " + value + " FROM t")).hasMessageContaining("null_text");
-    assertThat(
-            run(
-                """
-                SELECT len(list(kg)), len(list(id)), max(({kg: kg, id: id}).id),
-                  list_max(list_transform(list(kg), lambda x: TRY_CAST(x AS INT))) FROM t"""))
-        .isEqualTo("4,4,4,200");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "max(len([kg, kg]))|2",
+        "len(list(id))|4",
+        "max(({kg: kg, id: id}).id)|4",
+        "list_max(list_transform(list(kg), lambda x: TRY_CAST(x AS INT)))|200"
+      })
+  void aUseOfANestedValueThatNoDoubtTouchesIsAnswered(String value, String answer)
+      throws IOException {
+    write("a.csv", "id,kg\n1,9\n2,10\n3,N/A\n4,200\n");
+    assertThat(run("SELECT " + value + " FROM t")).isEqualTo(answer);
   }
 
   /** The answers are those of Spark 4.1. */

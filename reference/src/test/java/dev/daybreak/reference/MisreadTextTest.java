@@ -686,7 +686,7 @@ class MisreadTextTest {
         "a.csv", "firm,year,n\nTotal Access,2026,10\nShell,2026,77\nEsso,2026,5\nTotal,2026,31\n");
     assertThat(run("SELECT sum(n) FROM t")).isEqualTo("123");
     write("a.csv", "sex,n\nM,2\nF,3\nTotal,5\nM,1\nF,4\nTotal,5\n");
-    assertThat(run("SELECT count(*) FROM t")).isEqualTo("6");
+    assertRefused("SELECT sum(n) FROM t", "labelled as totals add up");
     write("a.csv", "city,n\nOslo,5\nSubtotal,5\nTotal,5\n");
     assertRefused("SELECT sum(n) FROM t", "total of the rows above");
   }

@@ -48,28 +48,19 @@ class ReportTotalsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "hub,kg Oslo,100 Lyon,65 ,165",
-        "hub,kg Oslo,10 Lyon,20 ,30",
-        "hub,kg Oslo,1 Lyon,2 Rome,3 ,6",
-        "kg,hub 100,Oslo 65,Lyon 165,",
-        "id,kg 1,100 2,-65 ,35",
-        "day,hub,kg,mean 2026-01-01,Oslo,100,2.5 2026-01-02,Lyon,65,3.5 ,,165,3.0",
-        "region,hub,kg N,Oslo,4 N,Oulu,6 N,,10 S,Rome,20 S,,20 ,,30",
         "hub,kg Oslo,100 Lyon,65 Total,165 Average,82.5",
         "hub,kg Oslo,165 Total,165 Average,165",
         "hub,kg Oslo,2 Lyon,4 Total,6 Count,2 Max,4",
-        "hub,kg Oslo,100 Lyon,65 ,165 Average,82.5",
         "hub,kg Oslo,100 Lyon,65 Subtotal,165 Tax,33 Due,198",
         "hub,kg Oslo,100 Lyon,40 Rome,25 Overall,165",
-        "kg,a,b,c,d 300,-1,-1,-1,-1 -200,2,2,2,2 25,500,5,5,5 125,501,3,3,3",
-        "kg,a,b,c,d 300,-1,-1,-1,-1 -200,2,2,2,2 25,5,5,5,5 125,3,3,3,3",
-        "kg,a,b,c,d 300.25,-1,-1,-1,-1 -200.12,2,2,2,2 25.31,5,5,5,5 125.45,3,3,3,3",
         "hub,kg Oslo,300.2512 Lyon,-200.1234 Rome,25.3156 Overall,125.44",
         "hub,kg Oslo,1204 Lyon,-377 Rome,2518 Overall,3346",
         "hub,kg Oslo,1204 Lyon,377 Total,1582",
         "hub,kg Oslo,617.27 Lyon,308.64 Rome,308.64 Overall,1234.54",
         "hub,kg Oslo,617 Lyon,308 Rome,308 Overall,1234",
-        "kg 100 40 25 165"
+        "hub,kg Oslo,183427.19 Lyon,277190.82 Rome,90511.36 ,551129.37",
+        "hub,kg Oslo,183427.19 Lyon,277190.82 Rome,90511.36 Europe,551129.37",
+        "hub,kg Oslo,100 Lyon,65 Total,165 a,0 b,0 c,0 d,0 e,0 f,0 g,0 h,0 i,0 j,0 k,0 l,0"
       })
   void aTotalIsRefused(String lines) {
     assertRefused(lines, ABOVE);
@@ -81,7 +72,7 @@ class ReportTotalsTest {
         ",400001",
         "Overall,400001",
         "Total,400001 Average,1 Count,400001",
-        ",400001 Printed,2026",
+        "Total,400001 Printed,2026",
         "\"Oslo,Lyon\",400001"
       })
   void alsoBeyondTheSample(String end) {
@@ -92,8 +83,10 @@ class ReportTotalsTest {
   @ValueSource(ints = {123, 400_001})
   void alsoAtTheTop(int rows) {
     for (String label : List.of("", "World")) {
-      String top = "hub,kg %s,%d ".formatted(label, rows);
-      assertRefused(top + "Kristiansand,1 ".repeat(rows) + "Average,1", "total of the rows below");
+      String top = "hub,kg %s,%d ".formatted(label, 1_234_567L * rows);
+      assertRefused(
+          top + "Kristiansand,1234567 ".repeat(rows) + "Average,1234567",
+          "total of the rows below");
     }
   }
 
@@ -105,30 +98,30 @@ class ReportTotalsTest {
 
   @Test
   void alsoIfItIsNoLargerThanAnEntry() {
-    assertRefused(ledger(1_237), ABOVE);
+    assertRefused(ledger(1_237).replace("Balance", "Total"), ABOVE);
   }
 
-  /** Three splits, of which only the second has a negative amount. They come to 1,237. */
+  /** Three splits, of which only the second has a negative amount. They come to 1,237.4561. */
   private static String cutLedger() {
-    String half = ("x".repeat(100) + ",9000 ").repeat(120_000);
-    return half + "out,-2159998763 " + half;
+    String half = ("x".repeat(98) + ",9000.0 ").repeat(120_000);
+    return half + "out,-2159998762.5439 " + half;
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Balance,1237", ",1237 Printed,2026"})
+  @ValueSource(strings = {"Balance,1237.4561", ",1237.4561 Printed,2026"})
   void alsoIfSeveralTasksReadIt(String end) {
-    assertRefused("item,kg " + cutLedger() + end, "the line at byte 25440024: it is the " + ABOVE);
+    assertRefused("item,kg " + cutLedger() + end, "the line at byte 25440029: it is the " + ABOVE);
   }
 
   @Test
   void alsoAtTheTopOfSuchAFile() {
     assertRefused(
-        "item,kg Balance,1237 " + cutLedger(), "byte 8: it is the total of the rows below");
+        "item,kg Balance,1237.4561 " + cutLedger(), "byte 8: it is the total of the rows below");
   }
 
   @Test
   void aLastEntryThatRoundingDoesNotExplainIsData() throws IOException {
-    assertThat(count("item,kg " + cutLedger() + "Balance,1250")).isEqualTo(240_002);
+    assertThat(count("item,kg " + cutLedger() + "Balance,1250.4561")).isEqualTo(240_002);
   }
 
   /** Too long for its types' sample. Its first 100 entries are negative, and the rest random. */
@@ -147,6 +140,13 @@ class ReportTotalsTest {
   }
 
   @Test
+  void soAreSubtotalsWithNoGrandTotal() {
+    assertRefused(
+        "land,hub,kg N,Oslo,4 N,Oulu,7 N,Total,11 S,Rome,20 S,Bari,3 S,Total,23",
+        "labelled as totals");
+  }
+
+  @Test
   void soIsTheMeanThatIsLeftOnceItIsRemoved() {
     assertRefused("hub,kg Oslo,100 Lyon,65 Average,82.5", "mean of the rows above");
   }
@@ -154,6 +154,18 @@ class ReportTotalsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "hub,kg Oslo,100 Lyon,65 ,165",
+        "hub,kg Oslo,10 Lyon,20 ,30",
+        "hub,kg Oslo,1 Lyon,2 Rome,3 ,6",
+        "kg,hub 100,Oslo 65,Lyon 165,",
+        "id,kg 1,100 2,-65 ,35",
+        "day,hub,kg,mean 2026-01-01,Oslo,100,2.5 2026-01-02,Lyon,65,3.5 ,,165,3.0",
+        "region,hub,kg N,Oslo,4 N,Oulu,6 N,,10 S,Rome,20 S,,20 ,,30",
+        "hub,kg Oslo,100 Lyon,65 ,165 Average,82.5",
+        "kg,a,b,c,d 300,-1,-1,-1,-1 -200,2,2,2,2 25,500,5,5,5 125,501,3,3,3",
+        "kg,a,b,c,d 300,-1,-1,-1,-1 -200,2,2,2,2 25,5,5,5,5 125,3,3,3,3",
+        "kg,a,b,c,d 300.25,-1,-1,-1,-1 -200.12,2,2,2,2 25.31,5,5,5,5 125.45,3,3,3,3",
+        "kg 100 40 25 165",
         "hub,kg Oslo,1 Lyon,1 ,2",
         "hub,kg Oslo,100 Lyon,65 ,167",
         "hub,kg Oslo,10 Lyon,20 ,30 Rome,7",

@@ -129,7 +129,7 @@ final class Generators {
   }
 
   private Table inline(Expr structs) {
-    return rows(structs, NestedBinder::fields);
+    return rows(structs, struct -> NestedBinder.fields(context.lateColumns.starred(struct)));
   }
 
   private Table rows(Expr array, java.util.function.Function<Expr, List<Column>> ofElement) {

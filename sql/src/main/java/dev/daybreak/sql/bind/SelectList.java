@@ -334,7 +334,8 @@ final class SelectList {
 
   List<Column> expand(Star star) {
     if (star.owner() instanceof Expression owner && isOfStruct(star)) {
-      return text.at(star, () -> NestedBinder.fields(exprs.bind(owner)));
+      return text.at(
+          star, () -> NestedBinder.fields(exprs.context.lateColumns.starred(exprs.bind(owner))));
     }
     String table = Objects.toString(star.owner(), "");
     List<Column> found =

@@ -141,7 +141,7 @@ final class MapFunctions {
     for (Expr struct : List.of(left, right)) {
       for (int i = 0; i < struct.type().children().size(); i++) {
         names.add(struct.type().children().get(i).name());
-        values.add(NestedExprs.field(struct, i));
+        values.add(NestedExprs.field(NestedExprs.whole(struct), i));
       }
     }
     Expr both = Nested.struct(names, values);

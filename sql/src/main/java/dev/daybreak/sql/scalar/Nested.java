@@ -64,7 +64,7 @@ public final class Nested {
     List<String> names = new ArrayList<>();
     List<Expr> values = new ArrayList<>();
     for (int i = 0; i < struct.type().children().size(); i++) {
-      Expr value = NestedExprs.field(struct, i);
+      Expr value = NestedExprs.field(NestedExprs.whole(struct), i);
       if (i != position || path.size() > 1) {
         names.add(struct.type().children().get(i).name());
         values.add(i == position ? without(value, path.subList(1, path.size())) : value);

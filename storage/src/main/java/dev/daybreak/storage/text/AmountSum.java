@@ -182,10 +182,13 @@ final class AmountSum {
     return recurs ? 1 : window / size / Math.sqrt((double) terms);
   }
 
-  /** Whether some fewer amounts come to the same sum, as subtotals do. */
+  /**
+   * Whether at most half as many amounts come to the same sum, as subtotals do. About as many would
+   * be ordinary rows that agree by chance.
+   */
   boolean isSummedBy(AmountSum subtotals) {
     return subtotals.terms() > 0
-        && terms() > subtotals.terms()
+        && terms() >= 2 * subtotals.terms()
         && sum().signum() != 0
         && isNear(subtotals.sum(), roundingOfTerms().min(sum().abs().multiply(MAX_ROUNDING)));
   }

@@ -14,22 +14,29 @@ class ChanceTotalsTest {
   private static final int FILES = 30;
 
   @ParameterizedTest
-  @CsvSource({"5, 3, 1", "5, 12, 0", "16, 4, 0", "16, 200, 1", "40, 30, 2", "100, 12, 4"})
-  void aRoundedTotalOfOneColumnIsRefused(int columns, int rows, int decimals) {
-    assertThat(refused(columns, rows, 1000, decimals, true)).isEqualTo(FILES);
+  @CsvSource({"5, 3", "5, 12", "16, 4", "16, 200", "40, 30", "100, 12"})
+  void aRoundedTotalThatChanceCannotExplainIsRefused(int columns, int rows) {
+    assertThat(refused(FILES, columns, rows, 1000, 10, true)).isEqualTo(FILES);
   }
 
   @ParameterizedTest
-  @CsvSource({"768, 6, 1", "128, 8, 0"})
-  void embeddingsAreData(int columns, int decimals, int mostRefused) {
-    assertThat(refused(columns, 30, 0.036, decimals, false)).isLessThanOrEqualTo(mostRefused);
+  @CsvSource({"3, 30, 100, 2", "12, 20, 500, 0", "2, 4, 30, 0"})
+  void tenYearsOfCleanFilesAreData(int columns, int rows, double spread, int decimals) {
+    assertThat(refused(3650, columns, rows, spread, decimals, false)).isZero();
   }
 
-  private static int refused(int columns, int rows, double spread, int decimals, boolean total) {
+  @ParameterizedTest
+  @CsvSource({"768, 6", "128, 8"})
+  void embeddingsAreData(int columns, int decimals) {
+    assertThat(refused(FILES, columns, 30, 0.036, decimals, false)).isZero();
+  }
+
+  private static int refused(
+      int files, int columns, int rows, double spread, int decimals, boolean total) {
     var random = new Random(1);
     int refused = 0;
-    for (int file = 0; file < FILES; ) {
-      var edges = new EdgeRows(new RowSums(columns, "."), 1);
+    for (int file = 0; file < files; ) {
+      var edges = new EdgeRows(new RowSums(columns, "."), files);
       double sum = 0;
       for (int row = 0; row <= rows; row++) {
         double[] values =
