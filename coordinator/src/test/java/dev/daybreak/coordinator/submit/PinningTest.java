@@ -63,7 +63,8 @@ class PinningTest {
   }
 
   private static Map<String, TableDefinition> tables(String prefix, int count) {
-    String json = "{\"path\": \"%s%d\", \"columns\": {\"k\": \"INT\"}}";
+    String json =
+        "{\"path\": \"%s%d\", \"columns\": {\"k\": \"INT\"}, \"options\": {\"may_be_empty\": true}}";
     return IntStream.range(0, count)
         .boxed()
         .collect(
