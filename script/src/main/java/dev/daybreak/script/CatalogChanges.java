@@ -6,6 +6,7 @@ import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableEdit;
 import dev.daybreak.sql.syntax.CatalogStatement.IfTaken;
 import dev.daybreak.storage.iceberg.Attempt;
+import dev.daybreak.storage.iceberg.CatalogSweep;
 import dev.daybreak.storage.iceberg.CatalogWriter;
 import dev.daybreak.storage.iceberg.Expiry;
 import dev.daybreak.storage.iceberg.StoredSql;
@@ -67,6 +68,30 @@ public final class CatalogChanges {
     apply(intent, new Attempt(job, again), resources, _ -> TableNeeds.NONE);
   }
 
+  /** For a statement that has ended: see {@link CatalogSweep}. */
+  public static void sweep(CatalogIntent intent, String job, Resources resources) {
+    var sweep =
+        new CatalogSweep(resources.catalog(), resources.store(), resources::checkWrite, job);
+    switch (intent) {
+      case CatalogIntent.CreateTable table -> sweep.afterCreation(null, table.name(), table.url());
+      case CatalogIntent.CreateStored stored ->
+          sweep.afterCreation(stored.kind(), stored.name(), stored.folder());
+      case CatalogIntent.DropTable table ->
+          sweep.afterDrop(null, table.name(), table.url(), table.uuid());
+      case CatalogIntent.DropStored stored ->
+          sweep.afterDrop(stored.kind(), stored.name(), stored.folder(), stored.uuid());
+      case CatalogIntent.RenameTable table ->
+          sweep.afterRename(null, table.name(), table.to(), table.uuid());
+      case CatalogIntent.RenameView view ->
+          sweep.afterRename(StoredSql.Kind.VIEW, view.name(), view.to(), view.uuid());
+      case CatalogIntent.DropSchema schema ->
+          schema.drops().forEach(drop -> sweep(drop, job, resources));
+      default -> {
+        // The others take one request, and so leave nothing half done.
+      }
+    }
+  }
+
   private JobException judged(JobException failure, CatalogIntent intent) {
     return attempt.mayHaveActed() && OF_LOOKS.contains(failure.code())
         ? new JobException(
@@ -126,7 +151,15 @@ public final class CatalogChanges {
               old -> Optional.of(edited(old.orElseThrow(() -> attempt.overtaken(name)), edits)));
       case CatalogIntent.DropSchema(var name, var receipt, var drops) -> {
         drops.forEach(this::apply);
-        writer.changeSchema(name, receipt, old -> old.filter(_ -> requireEmpty(name)));
+        writer.changeSchema(
+            name,
+            receipt,
+            old -> {
+              if (old.isEmpty() && !attempt.mayHaveActed()) {
+                throw attempt.overtaken(name);
+              }
+              return old.filter(_ -> requireEmpty(name));
+            });
       }
     }
   }

@@ -8,9 +8,6 @@ import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.storage.store.HeapBudget;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -105,9 +102,9 @@ public final class Catalog {
   /** A new name stays as it was written, in its schema as the catalog spells that. */
   public String spelt(String name) {
     String schema = Directory.schemaOf(name);
-    return NameCase.fold(schema).equals(schema) || directory(name).hasSchema(schema)
-        ? name
-        : NameCase.fold(schema) + "." + Directory.lastOf(name);
+    return directory(name).speltSchema(schema).orElse(NameCase.fold(schema))
+        + "."
+        + Directory.lastOf(name);
   }
 
   /**
@@ -153,18 +150,16 @@ public final class Catalog {
             .formatted(name));
   }
 
-  /** SQL ignores case and a catalog may not, but most have names in lower case only. */
+  /** SQL ignores case and a catalog may not. */
   Optional<Found> find(String name) {
     return find(name, CatalogEntry::loaded);
   }
 
   Optional<Found> find(String name, Function<CatalogEntry, Optional<LoadedTable>> load) {
-    for (String spelling : new LinkedHashSet<>(List.of(name, name.toLowerCase(Locale.ROOT)))) {
-      if (load.apply(entry(spelling)).orElse(null) instanceof LoadedTable table) {
-        return Optional.of(new Found(spelling, table));
-      }
-    }
-    return Optional.empty();
+    return new RestDirectory(() -> clientFor(name))
+        .spellings(name)
+        .flatMap(spelt -> load.apply(entry(spelt)).map(table -> new Found(spelt, table)).stream())
+        .findFirst();
   }
 
   /**
@@ -191,7 +186,7 @@ public final class Catalog {
   TableHome homeOf(String url, StoreIo io) {
     return IcebergUrl.catalogName(url) instanceof String name
         ? entry(name)
-        : new TableFolder(io, IcebergUrl.place(url));
+        : new TableFolder(io, IcebergUrl.place(url), warehouse);
   }
 
   private CatalogEntry entry(String name) {

@@ -2,7 +2,10 @@ package dev.daybreak.storage.iceberg;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.storage.store.HeapBudget;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.storage.store.StoreException.Kind;
 import java.io.IOException;
@@ -18,10 +21,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -42,6 +47,7 @@ import org.apache.iceberg.rest.responses.ErrorResponseParser;
 import org.apache.iceberg.rest.responses.ListNamespacesResponse;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.apache.iceberg.rest.responses.LoadViewResponse;
+import org.apache.iceberg.types.Types;
 import org.apache.iceberg.view.ViewMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +69,9 @@ final class CatalogClient {
   private static final int MAX_MESSAGE_LENGTH = 500;
   private static final int UNSTATED_LIFE_SECONDS = Integer.MAX_VALUE;
   private static final Duration PAUSE = Duration.ofMillis(250);
+
+  /** How far a replica that serves a catalog's reads may be behind. */
+  private static final Duration MAX_LAG = Duration.ofSeconds(10);
 
   /**
    * Some catalogs answer an expired token with another status than 401, so it is renewed before.
@@ -128,6 +137,11 @@ final class CatalogClient {
   private final CatalogSettings settings;
   private final CatalogHttp http;
   private final Set<String> secrets = new CopyOnWriteArraySet<>();
+
+  /** Metadata files that a reply has lately named as a table's earlier ones. */
+  private final Cache<String, Boolean> superseded =
+      Caffeine.newBuilder().maximumSize(10_000).expireAfterWrite(MAX_LAG.multipliedBy(2)).build();
+
   private volatile @Nullable Session session;
 
   CatalogClient(CatalogSettings settings) {
@@ -175,9 +189,40 @@ final class CatalogClient {
     return Optional.empty();
   }
 
-  /** Empty if the catalog has no such table. */
+  /**
+   * Empty if the catalog has no such table. A version that is known to have a successor counts only
+   * if it stays: someone may have registered it again.
+   */
   Optional<LoadedTable> load(TableIdentifier table) {
-    return get(paths -> paths.table(table), Map.of("snapshots", "all"), LoadedTable.class);
+    for (long start = System.nanoTime(); ; ) {
+      Optional<LoadedTable> found =
+          get(paths -> paths.table(table), Map.of("snapshots", "all"), LoadedTable.class);
+      String file = found.map(each -> noted(each.metadata()).metadataFileLocation()).orElse("");
+      if (superseded.getIfPresent(file) == null || !pausesForReplica(start)) {
+        superseded.invalidate(file);
+        return found;
+      }
+      awaitSight(
+          () ->
+              get(paths -> paths.table(table), Map.of(), LoadedTable.class)
+                  .filter(each -> file.equals(each.metadata().metadataFileLocation()))
+                  .isEmpty());
+    }
+  }
+
+  private TableMetadata noted(TableMetadata table) {
+    table.previousFiles().stream()
+        .map(TableMetadata.MetadataLogEntry::file)
+        .filter(file -> !file.equals(table.metadataFileLocation()))
+        .forEach(file -> superseded.put(file, true));
+    return table;
+  }
+
+  /** False once a replica must have caught up with that moment. */
+  private static boolean pausesForReplica(long startNanos) {
+    LockSupport.parkNanos(PAUSE.toNanos());
+    return System.nanoTime() - startNanos < MAX_LAG.toNanos()
+        && !Thread.currentThread().isInterrupted();
   }
 
   Optional<ViewMetadata> loadView(TableIdentifier view) {
@@ -192,7 +237,14 @@ final class CatalogClient {
     return repeatable(Session::config);
   }
 
-  /** Makes a request that changes nothing. */
+  /** Gives the folder of a table that will never be committed. */
+  String stageEmpty(TableIdentifier name, @Nullable String location) {
+    var anyColumns = new Schema(Types.NestedField.optional(1, "id", Types.LongType.get()));
+    return stage(name, CreateTableRequest.builder().withSchema(anyColumns).withLocation(location))
+        .location();
+  }
+
+  /** Makes a request that changes no table. */
   TableMetadata stage(TableIdentifier name, CreateTableRequest.Builder table) {
     CreateTableRequest request = table.withName(name.name()).stageCreate().build();
     return repeatable(
@@ -205,13 +257,14 @@ final class CatalogClient {
     Function<Session, LoadTableResponse> post =
         posting(paths -> paths.table(table), request, LoadTableResponse.class);
     // A table that has left its name is a lost race, and no refusal.
-    return call(Kind.DOUBTFUL, own -> unlessAbsent(() -> post.apply(own)))
-        .orElseThrow(
-            () ->
-                new StoreException(
-                    Kind.CONDITION_FAILED,
-                    "Another writer has dropped or renamed %s.".formatted(table)))
-        .tableMetadata();
+    return noted(
+        call(Kind.DOUBTFUL, own -> unlessAbsent(() -> post.apply(own)))
+            .orElseThrow(
+                () ->
+                    new StoreException(
+                        Kind.CONDITION_FAILED,
+                        "Another writer has dropped or renamed %s.".formatted(table)))
+            .tableMetadata());
   }
 
   /** Like a commit, it is sent once. Its key lets a catalog ignore a proxy's later copies. */
@@ -231,6 +284,24 @@ final class CatalogClient {
   /** Like a commit, it is sent once. Only a look can tell whether it has worked. */
   void delete(Function<ResourcePaths, String> path, Map<String, String> query) {
     var _ = call(Kind.DOUBTFUL, deleting(path, query));
+  }
+
+  /**
+   * Follows a write that the catalog has confirmed, so that no later look is older than it. It
+   * gives up in silence, since another writer may have undone that write, and the caller's own look
+   * meets any failure.
+   */
+  void awaitSight(BooleanSupplier shows) {
+    long start = System.nanoTime();
+    try {
+      while (!HeapBudget.OF_PROCESS.briefly(settings.uri(), shows::getAsBoolean)) {
+        if (!pausesForReplica(start)) {
+          return;
+        }
+      }
+    } catch (StoreException | JobException _) {
+      // The write has worked all the same.
+    }
   }
 
   /** A catalog that has views lists their endpoints. */

@@ -100,12 +100,9 @@ final class CatalogEntry implements TableHome {
 
   /** The folder that the catalog would give the table. Nothing is created. */
   String newLocation() {
-    var anyColumns = new Schema(Types.NestedField.optional(1, "id", Types.LongType.get()));
+
     try {
-      return client
-          .get()
-          .stage(name, CreateTableRequest.builder().withSchema(anyColumns))
-          .location();
+      return client.get().stageEmpty(name, null);
     } catch (StoreException e) {
       if (e.kind() != StoreException.Kind.CONDITION_FAILED) {
         throw e;

@@ -7,7 +7,6 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.storage.store.ObjectStore;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -80,10 +79,14 @@ public final class CatalogLookup {
         || tableSpelt(name).isPresent();
   }
 
-  /** It takes no listing: the name is tried as it is, and with either part in lower case. */
+  /** Its own name is tried as it is and in lower case, and its schema's in any. */
   public Optional<Stored> stored(StoredSql.Kind kind, String name) {
     String last = NameCase.fold("." + Directory.lastOf(name));
-    return Stream.of(name, Directory.schemaOf(name) + last, NameCase.fold(name))
+    return Stream.concat(
+            Stream.of(name, Directory.schemaOf(name) + last, NameCase.fold(name)),
+            Stream.of(name)
+                .filter(IcebergUrl::isName)
+                .flatMap(_ -> Directory.ifAllowed(() -> List.of(catalog.speltForStored(name)))))
         .distinct()
         .filter(IcebergUrl::isName)
         .flatMap(spelt -> storedSpelt(kind, spelt).stream())
@@ -200,7 +203,7 @@ public final class CatalogLookup {
   /** It needs no grant, so only a caller that has one may show its properties. */
   public Optional<Schema> schema(String name) {
     Directory directory = catalog.directory(name + ".any");
-    for (String spelt : new LinkedHashSet<>(List.of(name, NameCase.fold(name)))) {
+    if (directory.speltSchema(name).orElse(null) instanceof String spelt) {
       var found = directory.schema(spelt, new StoreIo(store, _ -> {})).look();
       if (found.value().isPresent()) {
         Map<String, String> properties = new TreeMap<>(found.value().get());

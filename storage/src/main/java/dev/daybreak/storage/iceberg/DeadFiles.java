@@ -16,9 +16,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.PartitionStatisticsFile;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.StatisticsFile;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the files of snapshots that a table no longer has.
@@ -40,6 +43,25 @@ record DeadFiles(StoreIo io, String root, TableMetadata table) {
     Set<String> lists = listsOf(gone);
     lists.removeAll(listsOf(kept));
     deleteAll(lists);
+  }
+
+  /** Deletes this version's files of statistics, but for those that a later one has. */
+  void deleteStatistics(@Nullable TableMetadata later) {
+    if (table.propertyAsBoolean(TableProperties.GC_ENABLED, true)) {
+      Set<String> urls = statisticsOf(table);
+      if (later != null) {
+        urls.removeAll(statisticsOf(later));
+      }
+      deleteAll(urls);
+    }
+  }
+
+  private static Set<String> statisticsOf(TableMetadata version) {
+    return Stream.concat(
+            version.statisticsFiles().stream().map(StatisticsFile::path),
+            version.partitionStatisticsFiles().stream().map(PartitionStatisticsFile::path))
+        .map(StoreIo::plain)
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   /** Those of the snapshots that have one of these files, which none of the kept ones has. */

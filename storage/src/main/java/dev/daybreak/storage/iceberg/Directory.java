@@ -3,9 +3,11 @@ package dev.daybreak.storage.iceberg;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.view.ViewMetadata;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +19,44 @@ import org.jspecify.annotations.Nullable;
  * <p>Each {@code StoreIo} stands for the caller's grants.
  */
 sealed interface Directory permits Warehouse, RestDirectory {
-  /** The spellings that a name may have here, the best first. */
-  Stream<String> spellings(String name);
+  /** The spellings that a name may have here, the best first. Only the later ones take listings. */
+  default Stream<String> spellings(String name) {
+    String schema = schemaOf(name);
+    return Stream.concat(
+            Stream.of(name, NameCase.fold(name)),
+            Stream.of(schema)
+                .flatMap(_ -> ifAllowed(() -> speltSchema(schema).stream().toList()))
+                .flatMap(
+                    spelt ->
+                        ifAllowed(() -> names(spelt))
+                            .filter(NameCase.sameAs(lastOf(name)))
+                            .map(last -> spelt + "." + last)))
+        .distinct();
+  }
+
+  /** The schema of this name in any letter case, as it is spelt here. */
+  default Optional<String> speltSchema(String name) {
+    Stream<String> listed =
+        Stream.of(name)
+            .flatMap(
+                _ ->
+                    ifAllowed(
+                        () ->
+                            name.contains(".")
+                                ? speltSchema(schemaOf(name)).map(this::schemas).orElse(List.of())
+                                : schemas(null)));
+    return Stream.concat(Stream.of(name, NameCase.fold(name)), listed.filter(NameCase.sameAs(name)))
+        .distinct()
+        .filter(this::hasSchema)
+        .findFirst();
+  }
+
+  /** A pool that may not list names finds only those that are written as they are spelt. */
+  static Stream<String> ifAllowed(Supplier<List<String>> list) {
+    List<String> names = new ArrayList<>();
+    var _ = Races.refusalOf(() -> names.addAll(list.get()));
+    return names.stream().sorted();
+  }
 
   /** The URL by which jobs name a table, with its folder. Empty if there is none. */
   Optional<String> urlOf(String table);

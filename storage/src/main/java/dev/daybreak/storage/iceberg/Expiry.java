@@ -50,6 +50,9 @@ public final class Expiry {
   private final String uuid;
   private final TableHome home;
 
+  /** The version from which this call has removed snapshots. */
+  private @Nullable DeadFiles before;
+
   public Expiry(
       Catalog catalog, ObjectStore store, Consumer<String> check, String url, String uuid) {
     root = IcebergUrl.place(url);
@@ -123,6 +126,7 @@ public final class Expiry {
           NextVersion.uuidOf(attempt.job()),
           attempt);
       attempt.confirm();
+      before = files;
       var _ = home.commit(current, change);
       attempt.accepted();
       return false;
@@ -140,6 +144,9 @@ public final class Expiry {
     // A job that was being planned during the commit has since pinned its files.
     List<Snapshot> pinned = files.holding(needed.files(), gone, table.snapshots());
     files.delete(gone, Nodes.concat(table.snapshots(), pinned));
+    if (before != null) {
+      before.deleteStatistics(table);
+    }
     return true;
   }
 

@@ -82,7 +82,9 @@ record FolderDrop(StoreIo io, String root, String uuid) {
       home.mark(tombstone);
       home.deleteVersions(tombstone, false);
       TableMetadata table = tombstone.metadata();
-      new DeadFiles(io, root, table).delete(table.snapshots(), List.of());
+      var files = new DeadFiles(io, root, table);
+      files.delete(table.snapshots(), List.of());
+      files.deleteStatistics(null);
       home.deleteVersions(tombstone, true);
       home.deleteStaleHint();
     }

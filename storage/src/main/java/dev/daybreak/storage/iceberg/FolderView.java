@@ -6,26 +6,30 @@ import org.apache.iceberg.view.ViewMetadata;
 import org.apache.iceberg.view.ViewMetadataParser;
 
 /**
- * A warehouse's view, which lies in the folder that a table of its name would have.
+ * A warehouse's view or function, which lies in the folder that a table of its name would have.
  *
- * <p>Invariant: a folder never has both. No write can be conditional on another file, so the
- * creator of either first spoils the condition of the other's write, which may be under way. A
- * view's uses up the number of the next table's first version. A table's, if it starts above such a
- * number, writes the view's file again.
+ * <p>Invariant: a folder never has both a view and a table. No write can be conditional on another
+ * file, so the creator of either first spoils the condition of the other's write, which may be
+ * under way. A view's uses up the number of the next table's first version. A table's, if it starts
+ * above such a number, writes the view's file again.
  */
 final class FolderView implements Slot<ViewMetadata> {
+  private final StoredSql.Kind kind;
+  private final FolderSchema schema;
   private final StoreIo io;
   private final String root;
   private final SlotFile<ViewMetadata> file;
   private Content<ViewMetadata> seen = new Content<>(Optional.empty(), Receipts.parse(null));
 
-  FolderView(StoreIo io, String folder) {
+  FolderView(StoredSql.Kind kind, FolderSchema schema, StoreIo io, String folder) {
+    this.kind = kind;
+    this.schema = schema;
     this.io = io;
     root = StoreIo.plain(folder);
-    file = fileOf(StoredSql.Kind.VIEW, io, folder);
+    file = fileOf(kind, io, folder);
   }
 
-  static SlotFile<ViewMetadata> fileOf(StoredSql.Kind kind, StoreIo io, String folder) {
+  private static SlotFile<ViewMetadata> fileOf(StoredSql.Kind kind, StoreIo io, String folder) {
     return new SlotFile<>(
         io,
         "%s/metadata/%s.json".formatted(folder, kind.word()),
@@ -44,21 +48,34 @@ final class FolderView implements Slot<ViewMetadata> {
   public void send(Content<ViewMetadata> next, Attempt attempt) {
     if (seen.value().isEmpty()) {
       file.fence(seen);
-      if (!file.look().equals(seen) || !FolderDrop.useUpNumber(io, root, attempt.job())) {
+      if (!file.look().equals(seen)
+          || (kind == StoredSql.Kind.VIEW && !FolderDrop.useUpNumber(io, root, attempt.job()))) {
         throw new StoreException(
             StoreException.Kind.CONDITION_FAILED, "Another writer has taken %s.".formatted(root));
+      }
+      if (kind == StoredSql.Kind.VIEW) {
+        schema.admit(root, io, attempt);
+      } else {
+        schema.keepOpenFor(root);
       }
     }
     file.send(next, attempt);
   }
 
   /** Fails if there is a view, and stops the creation of one that is under way. */
-  void makeWayForTable() {
-    if (look().value().isPresent()) {
+  static void makeWayForTable(StoreIo io, String root) {
+    if (!stopCreations(StoredSql.Kind.VIEW, io, root)) {
       throw Directory.isView(root);
     }
-    if (file.exists()) {
-      file.fence(seen);
+  }
+
+  /** False if one has landed. */
+  static boolean stopCreations(StoredSql.Kind kind, StoreIo io, String root) {
+    SlotFile<ViewMetadata> file = fileOf(kind, io, root);
+    Content<ViewMetadata> found = file.look();
+    if (found.value().isEmpty() && file.exists()) {
+      file.fence(found);
     }
+    return found.value().isEmpty();
   }
 }

@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNullElse;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.StoreException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -90,6 +92,15 @@ record NameChange(
         });
   }
 
+  /** For a job that has ended: finishes a move that has begun, and begins none. */
+  void finish(CatalogClient client, @Nullable Consumer<Receipts> beforeDrop) {
+    for (Transit transit : Transit.beside(client, this)) {
+      if (transit.change().equals(this)) {
+        var _ = transit.close(beforeDrop);
+      }
+    }
+  }
+
   /** Null unless the catalog has refused a step. */
   private @Nullable JobException move(
       CatalogClient client,
@@ -104,10 +115,19 @@ record NameChange(
       var _ = own.close(null);
       throw deposed;
     }
+    List<Transit> open = new ArrayList<>();
+    if (Races.refusalOf(() -> open.addAll(Transit.beside(client, this)))
+        instanceof StoreException unlisted) {
+      // No later try could find a table that this one had left in its transit.
+      var _ = own.close(null);
+      return needsTransit(unlisted);
+    }
     Transit stuck = null;
-    for (Transit other : Transit.of(client, from, requireNonNullElse(to, from))) {
+    for (Transit other : open) {
       boolean same = other.change().equals(this);
-      if (!other.equals(own) && other.close(same ? beforeDrop : null).stuck() && same) {
+      if (!other.namespace().equals(own.namespace())
+          && other.close(same ? beforeDrop : null).stuck()
+          && same) {
         stuck = other;
       }
     }
@@ -148,7 +168,7 @@ record NameChange(
         ErrorCode.NOT_SUPPORTED,
         """
         Cannot %s %s safely: that goes through a namespace of its own, so that no late request can \
-        take a newer table. Let the pool create and drop namespaces, and rename between them, or \
+        take a newer table. Let the pool create, list and drop namespaces, and rename between them, or \
         use another engine. %s"""
             .formatted(to == null ? "drop" : "rename", from, refusal.getMessage()));
   }

@@ -140,13 +140,11 @@ final class NewEntry {
     try {
       uuid = creation.apply(own).uuid();
     } catch (StoreException e) {
-      // A catalog may allow only one table in a folder.
-      if (Races.isDeclined(e) && attempt.mayHaveActed() && dropUnnoted(attempt)) {
-        throw new StoreException(
-            StoreException.Kind.CONDITION_FAILED, String.valueOf(e.getMessage()), e);
-      }
-      throw e;
+      throw Races.isDeclined(e) ? declined(own, e, attempt) : e;
     }
+    names
+        .client()
+        .awaitSight(() -> names.load(own).or(() -> names.load(withdrawn(own))).isPresent());
     try {
       attempt.confirm();
       io.files().put(url, (uuid + " " + own.name()).getBytes(UTF_8), Condition.IF_ABSENT);
@@ -154,12 +152,44 @@ final class NewEntry {
       if (e.kind() != StoreException.Kind.DOUBTFUL
           && e.kind() != StoreException.Kind.GIVEN_UP
           && noteAt(url).filter(note -> note.name.equals(own)).isEmpty()) {
-        names.drop(own);
+        tidy(own);
       }
       throw e;
     }
     created = new Note(url, uuid, own);
     return Optional.of(uuid);
+  }
+
+  /** Clears the way for the next try, and gives the cause to report. */
+  private RuntimeException declined(TableIdentifier own, StoreException refusal, Attempt attempt) {
+    if (refusal.kind() == StoreException.Kind.CONDITION_FAILED) {
+      // This may have answered a proxy's second copy of a creation that worked.
+      tidy(own);
+      releaseFolder();
+    } else if (new RestSchema(names.client(), name.namespace()).get().isEmpty()) {
+      return Directory.noSchema(name.toString());
+    }
+    // A catalog may allow only one table in a folder.
+    return attempt.mayHaveActed() && dropUnnoted(attempt)
+        ? new StoreException(
+            StoreException.Kind.CONDITION_FAILED, String.valueOf(refusal.getMessage()), refusal)
+        : refusal;
+  }
+
+  /**
+   * The folder was learnt by staging a table of the wanted name. A catalog may keep it for that
+   * table, until the name is staged elsewhere.
+   */
+  private void releaseFolder() {
+    var _ =
+        Races.refusalOf(
+            () ->
+                names.client().stageEmpty(RestDirectory.asUsersName(name), job.root() + "-unused"));
+  }
+
+  /** What the catalog will not drop stays under a name that no list shows, and holds up nothing. */
+  private void tidy(TableIdentifier own) {
+    var _ = Races.refusalOf(() -> names.drop(own));
   }
 
   /** Those of earlier tries that failed before their note. Returns whether there were any. */
@@ -168,8 +198,7 @@ final class NewEntry {
     for (TableIdentifier own : ownNames()) {
       if (notes().noneMatch(note -> own.equals(note.name) || own.equals(withdrawn(note.name)))) {
         attempt.confirm();
-        names.drop(own);
-        any = true;
+        any |= Races.refusalOf(() -> names.drop(own)) == null;
       }
     }
     return any;
@@ -245,7 +274,7 @@ final class NewEntry {
       }
       if (names.has(aside, note.uuid)) {
         job.io().files().put(note.url + WITHDRAWN, new byte[0], Condition.ALWAYS);
-        names.drop(aside);
+        tidy(aside);
       }
     }
   }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.storage.store.StoreException;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -22,11 +21,6 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
 
   private CatalogEntry entry(String name) {
     return new CatalogEntry(client, name);
-  }
-
-  @Override
-  public Stream<String> spellings(String name) {
-    return Stream.of(name, name.toLowerCase(Locale.ROOT)).distinct();
   }
 
   @Override
@@ -97,7 +91,7 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
     return RestNames.allOf(client.get()).stream()
         .flatMap(names -> names.in(namespaceOf(schema)))
         .filter(table -> !NewEntry.isUnpublished(table))
-        .map(table -> table.name().replaceFirst("^" + FUNCTION_PREFIX, ""))
+        .map(table -> asUsersName(table).name())
         .filter(IcebergUrl::isNamePart)
         .distinct()
         .toList();
@@ -113,6 +107,12 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
         .filter(namespace -> !Transit.is(namespace))
         .map(Namespace::toString)
         .toList();
+  }
+
+  /** A function's has no prefix. */
+  static TableIdentifier asUsersName(TableIdentifier name) {
+    return TableIdentifier.of(
+        name.namespace(), name.name().replaceFirst("^" + FUNCTION_PREFIX, ""));
   }
 
   private static Namespace namespaceOf(String schema) {
@@ -143,7 +143,7 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
     return new RestView(client.get(), viewOf(kind, name), io);
   }
 
-  private static TableIdentifier viewOf(StoredSql.Kind kind, String name) {
+  static TableIdentifier viewOf(StoredSql.Kind kind, String name) {
     String prefix = kind == StoredSql.Kind.FUNCTION ? FUNCTION_PREFIX : "";
     return TableIdentifier.of(
         namespaceOf(Directory.schemaOf(name)), prefix + Directory.lastOf(name));

@@ -85,11 +85,13 @@ record RestNames(CatalogClient client, Kind kind) {
             kind == Kind.TABLE ? ResourcePaths::rename : ResourcePaths::renameView,
             RenameTableRequest.builder().withSource(from).withDestination(to).build(),
             CatalogHttp.NoContent.class);
+    client.awaitSight(() -> load(from).isEmpty() || load(to).isPresent());
   }
 
   /** The same holds for a drop, which leaves all files. */
   void drop(TableIdentifier name) {
     client.delete(pathOf(name), kind == Kind.TABLE ? Map.of("purgeRequested", "false") : Map.of());
+    client.awaitSight(() -> load(name).isEmpty());
   }
 
   /** It takes no condition, so it suits only a name that nothing else will ever have. */
@@ -101,5 +103,6 @@ record RestNames(CatalogClient client, Kind kind) {
     Class<? extends RESTResponse> reply =
         kind == Kind.TABLE ? LoadTableResponse.class : LoadViewResponse.class;
     var _ = client.post(pathOf(name), request, reply);
+    client.awaitSight(() -> load(name).stream().allMatch(entry -> entry.receipts.equals(receipts)));
   }
 }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.rest.ResourcePaths;
 import org.apache.iceberg.rest.requests.CreateNamespaceRequest;
@@ -57,9 +58,7 @@ final class RestSchema implements Slot<Map<String, String>> {
     properties.put(Receipts.KEY, next.receipts().text());
     if (seen.isEmpty()) {
       attempt.confirm();
-      var request = CreateNamespaceRequest.builder().withNamespace(name).setProperties(properties);
-      var _ =
-          client.post(ResourcePaths::namespaces, request.build(), CreateNamespaceResponse.class);
+      create(properties);
       return;
     }
     var request = UpdateNamespacePropertiesRequest.builder();
@@ -68,6 +67,29 @@ final class RestSchema implements Slot<Map<String, String>> {
     properties.entrySet().removeAll(old.entrySet());
     announce(attempt);
     update(request.updateAll(properties).remove(SENT + attempt.job()));
+    client.awaitSight(() -> look().receipts().has(attempt.job()) || !has(SENT + attempt.job()));
+  }
+
+  void create(Map<String, String> properties) {
+    var request = CreateNamespaceRequest.builder().withNamespace(name).setProperties(properties);
+    var _ = client.post(ResourcePaths::namespaces, request.build(), CreateNamespaceResponse.class);
+    client.awaitSight(() -> get().isPresent());
+  }
+
+  void set(String key, String value) {
+    update(UpdateNamespacePropertiesRequest.builder().update(key, value));
+    client.awaitSight(() -> get().isEmpty() || has(key));
+  }
+
+  void delete() {
+    client.delete(paths -> paths.namespace(name), Map.of());
+    Optional<Map<String, String>> before = seen;
+    client.awaitSight(() -> get().isEmpty() || (before.isPresent() && !before.equals(seen)));
+  }
+
+  /** As of the last look. */
+  private boolean has(String key) {
+    return seen.orElse(Map.of()).containsKey(key);
   }
 
   /** A creation that came late leaves a table that no list shows, and the schema is not empty. */
@@ -83,13 +105,22 @@ final class RestSchema implements Slot<Map<String, String>> {
   }
 
   private void announce(Attempt attempt) {
-    if (seen.orElseThrow().containsKey(SENT + attempt.job())) {
+    if (has(SENT + attempt.job())) {
       throw new JobException(
           ErrorCode.OUTCOME_UNKNOWN,
           "A request to change the schema %s got no reply, and may still take effect. Look at it before running the statement again."
               .formatted(name));
     }
-    update(UpdateNamespacePropertiesRequest.builder().update(SENT + attempt.job(), "true"));
+    String key = SENT + attempt.job();
+    String thisTry = UUID.randomUUID().toString();
+    try {
+      set(key, thisTry);
+    } catch (StoreException e) {
+      // Only this try knows that nothing has followed its note.
+      if (!thisTry.equals(get().orElse(Map.of()).get(key))) {
+        throw e;
+      }
+    }
     attempt.confirm();
   }
 
@@ -103,7 +134,7 @@ final class RestSchema implements Slot<Map<String, String>> {
 
   private void drop() {
     try {
-      client.delete(paths -> paths.namespace(name), Map.of());
+      delete();
     } catch (StoreException e) {
       if (e.kind() != StoreException.Kind.CONDITION_FAILED) {
         throw e;

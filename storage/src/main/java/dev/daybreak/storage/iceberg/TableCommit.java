@@ -435,10 +435,12 @@ public final class TableCommit {
           requireNonNullElse(written.creationKey(), NextVersion.uuidOf(job)),
           attempt);
     } catch (JobException e) {
-      if (e.code() != ErrorCode.OUTPUT_EXISTS) {
-        throw e;
-      }
-      return new Rejected(e);
+      return switch (e.code()) {
+        case OUTPUT_EXISTS, TABLE_NOT_FOUND -> new Rejected(e);
+        case WRITE_CONFLICT ->
+            new Rejected(NextVersion.changed(written.table(), root, "which table has its name"));
+        default -> throw e;
+      };
     }
     if (current == null && IcebergUrl.isInCatalog(url)) {
       // The next leader withdraws only a table that was noted before it began.

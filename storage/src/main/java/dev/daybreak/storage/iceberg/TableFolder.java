@@ -49,6 +49,7 @@ final class TableFolder implements TableHome {
   private static final Pattern NUMBERED = Pattern.compile("v(\\d{1,9})" + ENDING);
   private static final Pattern OF_CATALOG = Pattern.compile("(\\d{1,9})-" + UUID + ENDING);
   private static final Pattern OF_HADOOP = Pattern.compile(UUID + ENDING);
+  private static final Pattern CREATING = Pattern.compile("creating-(\\d{1,9})");
   private static final Pattern METADATA_FILE = Pattern.compile(".*" + ENDING);
 
   /** How long a bucket is assumed to take, at most, to finish a copy that it has begun. */
@@ -72,6 +73,7 @@ final class TableFolder implements TableHome {
   private final String root;
   private final String folder;
   private final VersionHint hint;
+  private final @Nullable Warehouse warehouse;
 
   // What the last look found.
   private List<ObjectInfo> files = List.of();
@@ -85,6 +87,12 @@ final class TableFolder implements TableHome {
   private long sentBytes;
 
   TableFolder(StoreIo io, String root) {
+    this(io, root, null);
+  }
+
+  /** Takes the pool's warehouse, in which the folder may lie. */
+  TableFolder(StoreIo io, String root, @Nullable Warehouse warehouse) {
+    this.warehouse = warehouse;
     this.io = io;
     this.root = root;
     folder = root + "/metadata/";
@@ -276,6 +284,9 @@ final class TableFolder implements TableHome {
     if (numbered.isEmpty() && !itself) {
       hint.delete();
     }
+    if (itself) {
+      deleteCreationsUpTo(last.number());
+    }
   }
 
   /** A writer's hint may have come after a drop, and would keep other engines from the name. */
@@ -412,8 +423,29 @@ final class TableFolder implements TableHome {
       mark(tombstone);
     }
     if (floor() > 0) {
-      new FolderView(io, root).makeWayForTable();
+      FolderView.makeWayForTable(io, root);
     }
+    if (warehouse != null && warehouse.schemaAround(root) instanceof FolderSchema schema) {
+      io.files().put(io.urlOf(folder + "creating-" + (floor() + 1)), new byte[0], Condition.ALWAYS);
+      schema.admit(root, io, attempt);
+    }
+  }
+
+  /** Stops the creations that {@link FolderSchema} has admitted. False if one may have landed. */
+  boolean stopCreations(String job) {
+    return !io.briefly(root, this::hasTable)
+        && (named(CREATING).stream().noneMatch(name -> name.number > floor())
+            || FolderDrop.useUpNumber(io, root, job));
+  }
+
+  /** No creation can take a number that has been used. */
+  private void deleteCreationsUpTo(int number) {
+    named(CREATING).stream()
+        .filter(name -> name.number <= number)
+        .forEach(
+            name -> {
+              var _ = Races.refusalOf(() -> io.deleteFile(name.file.url()));
+            });
   }
 
   /** A new table starts above this number. */
@@ -488,6 +520,7 @@ final class TableFolder implements TableHome {
         throw e;
       }
     }
+    deleteCreationsUpTo(committed.number());
     // A write that failed, or whose writer died, may have left a name that is not yet durable.
     io.store().syncFolder(io.urlOf(root + "/metadata"));
   }

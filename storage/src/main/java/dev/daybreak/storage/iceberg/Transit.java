@@ -1,22 +1,23 @@
 package dev.daybreak.storage.iceberg;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.StoreException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
-import org.apache.iceberg.rest.ResourcePaths;
-import org.apache.iceberg.rest.requests.CreateNamespaceRequest;
-import org.apache.iceberg.rest.responses.CreateNamespaceResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,14 +26,20 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: its name is never used again. So once it has been dropped, every request of that
  * try fails, however late it comes. And what lies in it is judged by its UUID before it goes on:
- * anything else is put back.
+ * anything else is put back. One that the catalog will not drop is <em>spent</em>, and all that
+ * comes into it is put back.
  *
  * <p>Invariant: a table that has left it has the job's receipt exactly if it got its new name.
  */
-record Transit(CatalogClient client, Namespace namespace, NameChange change) {
+record Transit(CatalogClient client, Namespace namespace, NameChange change, boolean spent) {
+  private static final String SPENT = "daybreak.spent";
   private static final String PREFIX = "daybreak_transit_";
   private static final int DIGITS = 12;
-  private static final Pattern NAME = Pattern.compile(PREFIX + "\\p{XDigit}{" + 3 * DIGITS + "}");
+
+  /**
+   * It has digits for either name, for the try and, since 0.4.0 had none, perhaps for the change.
+   */
+  private static final Pattern NAME = Pattern.compile(PREFIX + "\\p{XDigit}{36}(\\p{XDigit}{8})?");
 
   /**
    * What has come of closing one.
@@ -54,43 +61,61 @@ record Transit(CatalogClient client, Namespace namespace, NameChange change) {
   /** It has yet to be opened. */
   static Transit forTry(CatalogClient client, NameChange change) {
     String name =
-        PREFIX + digitsOf(change.from()) + digitsOf(change.to()) + digitsOf(UUID.randomUUID());
-    return new Transit(client, Namespace.of(name), change);
+        PREFIX
+            + digitsOf(change.from())
+            + digitsOf(change.to())
+            + digitsOf(UUID.randomUUID())
+            + endingFor(change);
+    return new Transit(client, Namespace.of(name), change, false);
+  }
+
+  private static String endingFor(NameChange change) {
+    return digitsOf(change.job() + " " + change.uuid()).substring(0, 8);
   }
 
   void open() {
-    var request =
-        CreateNamespaceRequest.builder()
-            .withNamespace(namespace)
-            .setProperties(change.properties())
-            .build();
-    var _ = client.post(ResourcePaths::namespaces, request, CreateNamespaceResponse.class);
+    schema().create(change.properties());
+  }
+
+  private RestSchema schema() {
+    return new RestSchema(client, namespace);
   }
 
   /** Those that lead from or to any of these names. */
   static List<Transit> of(CatalogClient client, TableIdentifier... names) {
     try {
-      return client.namespaces(Namespace.empty()).orElse(List.of()).stream()
-          .filter(
-              namespace ->
-                  is(namespace)
-                      && Stream.of(names)
-                          .map(Transit::digitsOf)
-                          .anyMatch(namespace.toString()::contains))
-          .flatMap(
-              namespace ->
-                  new RestSchema(client, namespace)
-                          .get()
-                          .flatMap(NameChange::of)
-                          .map(change -> new Transit(client, namespace, change))
-                          .stream())
-          .toList();
+      return list(client, null, names);
     } catch (StoreException e) {
       if (e.kind() != StoreException.Kind.REFUSED) {
         throw e;
       }
       return List.of();
     }
+  }
+
+  /** The same for a change's names. It knows its own even if the catalog keeps no properties. */
+  static List<Transit> beside(CatalogClient client, NameChange change) {
+    return list(client, change, change.from(), requireNonNullElse(change.to(), change.from()));
+  }
+
+  private static List<Transit> list(
+      CatalogClient client, @Nullable NameChange own, TableIdentifier... names) {
+    List<Transit> found = new ArrayList<>();
+    for (Namespace namespace : client.namespaces(Namespace.empty()).orElse(List.of())) {
+      String name = namespace.toString();
+      if (is(namespace)
+          && Stream.of(names).map(Transit::digitsOf).anyMatch(name::contains)
+          && new RestSchema(client, namespace).get().orElse(null)
+              instanceof Map<String, String> properties) {
+        NameChange.of(properties)
+            .or(() -> Optional.ofNullable(own).filter(change -> name.endsWith(endingFor(change))))
+            .ifPresent(
+                change ->
+                    found.add(
+                        new Transit(client, namespace, change, properties.containsKey(SPENT))));
+      }
+    }
+    return found;
   }
 
   private RestNames names() {
@@ -111,7 +136,7 @@ record Transit(CatalogClient client, Namespace namespace, NameChange change) {
   }
 
   boolean isOpen() {
-    return new RestSchema(client, namespace).get().isPresent();
+    return schema().get().isPresent();
   }
 
   boolean isOccupied() {
@@ -119,18 +144,19 @@ record Transit(CatalogClient client, Namespace namespace, NameChange change) {
   }
 
   /**
-   * Sends on whatever it holds, and returns once a look has shown the namespace gone.
+   * Sends on whatever it holds, and returns once a look has shown the namespace gone or spent.
    *
    * @param beforeDrop notes that the job has got its table. Without it, a table that is to be
    *     dropped stays for its own job, and keeps any other out meanwhile
    */
   Closed close(@Nullable Consumer<Receipts> beforeDrop) {
     var closed = new AtomicReference<>(new Closed(null, false, false));
+    var refusals = new AtomicInteger();
     Races.until(
         change.from().toString(),
         () -> {
           if (names().load(place()).orElse(null) instanceof RestNames.Entry held) {
-            boolean another = !held.uuid().equals(change.uuid());
+            boolean another = spent || !held.uuid().equals(change.uuid());
             if (!another && change.to() == null && beforeDrop == null) {
               return true;
             }
@@ -138,7 +164,7 @@ record Transit(CatalogClient client, Namespace namespace, NameChange change) {
                 another ? null : Races.refusalOf(() -> forward(held, beforeDrop));
             boolean stuck =
                 (another || refusal != null)
-                    && staysAt(place(), another ? change.from() : wayBack());
+                    && staysAt(place(), another && !spent ? change.from() : wayBack());
             closed.set(new Closed(refusal, stuck, another));
             return stuck;
           }
@@ -153,8 +179,17 @@ record Transit(CatalogClient client, Namespace namespace, NameChange change) {
             closed.updateAndGet(so -> new Closed(so.refusal, stuck, false));
             return stuck;
           }
-          client.delete(paths -> paths.namespace(namespace), Map.of());
-          return !isOpen();
+          if (Races.refusalOf(schema()::delete) == null) {
+            return !isOpen();
+          }
+          // The first refusal may be for a table that has just come in, and gone on since.
+          if (refusals.incrementAndGet() < 2 && !spent) {
+            return false;
+          }
+          if (!spent) {
+            var _ = Races.refusalOf(() -> schema().set(SPENT, "true"));
+          }
+          return !isOccupied();
         });
     return requireNonNull(closed.get());
   }

@@ -3,9 +3,9 @@ package dev.daybreak.storage.iceberg;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
-import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.ObjectStores;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,22 +32,6 @@ record Warehouse(ObjectStore store, String url) implements Directory {
   @Override
   public String folderOf(String name) {
     return url + "/" + name.replace('.', '/');
-  }
-
-  @Override
-  public Stream<String> spellings(String name) {
-    String schema = Directory.schemaOf(name);
-    return Stream.concat(
-            Stream.of(name),
-            // The folders are listed only if the name is not found as it is.
-            Stream.of(schema, NameCase.fold(schema))
-                .distinct()
-                .flatMap(
-                    spelt ->
-                        names(spelt).stream()
-                            .filter(NameCase.sameAs(Directory.lastOf(name)))
-                            .map(last -> spelt + "." + last)))
-        .distinct();
   }
 
   @Override
@@ -142,17 +126,32 @@ record Warehouse(ObjectStore store, String url) implements Directory {
 
   /** A folder that another engine has made is a schema too. */
   @Override
-  public Slot<Map<String, String>> schema(String name, StoreIo io) {
-    return new SlotFile<>(
+  public FolderSchema schema(String name, StoreIo io) {
+    return new FolderSchema(
+        this,
+        name,
         io,
-        folderOf(name) + SCHEMA_FILE,
-        Warehouse::properties,
-        properties -> JsonUtil.mapper().valueToTree(properties).toString(),
-        () ->
-            name.equals(DEFAULT)
-                    || (!name.contains(".") && store.hasFolder(StoreIo.plain(folderOf(name))))
-                ? Optional.of(Map.of())
-                : Optional.empty());
+        new SlotFile<>(
+            io,
+            folderOf(name) + SCHEMA_FILE,
+            Warehouse::properties,
+            properties -> JsonUtil.mapper().valueToTree(properties).toString(),
+            () ->
+                name.equals(DEFAULT)
+                        || (!name.contains(".") && store.hasFolder(StoreIo.plain(folderOf(name))))
+                    ? Optional.of(Map.of())
+                    : Optional.empty()));
+  }
+
+  /** Null unless a name has this folder. No grant is needed to keep a schema from being dropped. */
+  @Nullable FolderSchema schemaAround(String folder) {
+    String parent = folder.substring(0, folder.lastIndexOf('/'));
+    String schema = parent.substring(parent.lastIndexOf('/') + 1);
+    String name = schema + "." + folder.substring(parent.length() + 1);
+    return IcebergUrl.isName(name)
+            && ObjectStores.real(StoreIo.plain(folderOf(name))).equals(ObjectStores.real(folder))
+        ? schema(schema, unchecked())
+        : null;
   }
 
   private static Map<String, String> properties(JsonNode json) {
@@ -162,9 +161,7 @@ record Warehouse(ObjectStore store, String url) implements Directory {
 
   @Override
   public Slot<ViewMetadata> stored(StoredSql.Kind kind, String name, StoreIo io) {
-    return kind == StoredSql.Kind.VIEW
-        ? new FolderView(io, folderOf(name))
-        : FolderView.fileOf(kind, io, folderOf(name));
+    return new FolderView(kind, schema(Directory.schemaOf(name), unchecked()), io, folderOf(name));
   }
 
   @Override

@@ -1,0 +1,56 @@
+package dev.daybreak.storage.iceberg;
+
+import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.storage.store.ObjectStore;
+import java.util.function.Consumer;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Clears what a statement that has ended may have left half done in a REST catalog. It begins
+ * nothing, and may be repeated at any time. A null kind stands for a table.
+ *
+ * @param check throws for a place that may not be written
+ */
+public record CatalogSweep(Catalog catalog, ObjectStore store, Consumer<String> check, String job) {
+  /** Drops whatever it made and did not publish. */
+  public void afterCreation(StoredSql.@Nullable Kind kind, String name, String url) {
+    if (catalog.directory(name) instanceof RestDirectory(var client)) {
+      new NewEntry(
+              new RestNames(client.get(), kindOf(kind)),
+              nameOf(kind, name),
+              new JobTrace(new StoreIo(store, check), folderOf(url), job))
+          .drop();
+    }
+  }
+
+  /** Drops what has already left its name. */
+  public void afterDrop(StoredSql.@Nullable Kind kind, String name, String url, String uuid) {
+    if (catalog.directory(name) instanceof RestDirectory(var client)) {
+      String note = DropNote.urlInCatalog(folderOf(url), uuid);
+      new NameChange(kindOf(kind), nameOf(kind, name), null, uuid, job)
+          .finish(
+              client.get(), last -> new DropNote(job, last).write(new StoreIo(store, check), note));
+    }
+  }
+
+  /** Gives a name to what has neither. */
+  public void afterRename(StoredSql.@Nullable Kind kind, String from, String to, String uuid) {
+    if (catalog.directory(from) instanceof RestDirectory(var client)) {
+      new NameChange(kindOf(kind), nameOf(kind, from), nameOf(kind, to), uuid, job)
+          .finish(client.get(), null);
+    }
+  }
+
+  private static String folderOf(String url) {
+    return StoreIo.plain(IcebergUrl.place(url));
+  }
+
+  private static RestNames.Kind kindOf(StoredSql.@Nullable Kind kind) {
+    return kind == null ? RestNames.Kind.TABLE : RestNames.Kind.VIEW;
+  }
+
+  private static TableIdentifier nameOf(StoredSql.@Nullable Kind kind, String name) {
+    return kind == null ? TableIdentifier.parse(name) : RestDirectory.viewOf(kind, name);
+  }
+}
