@@ -225,6 +225,9 @@ public sealed interface BlockingCall {
   record ChangeCatalog(String job, String team, Blob intent, boolean again, LoggedPlans others)
       implements BlockingCall {}
 
+  /** Clears what these changes of a script that has ended may have left in the catalog. */
+  record SweepCatalog(String job, String team, List<Blob> intents) implements BlockingCall {}
+
   /** What came of a call. */
   sealed interface Result {}
 

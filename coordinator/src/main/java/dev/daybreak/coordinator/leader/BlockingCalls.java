@@ -108,6 +108,7 @@ public final class BlockingCalls {
             new BlockingCall.Sized(planning.tableBytes(size.submission(), size.grants()));
         case BlockingCall.Bind bind -> scripts().bind(bind, this::failed);
         case BlockingCall.ChangeCatalog change -> scripts().change(change, stillLeads);
+        case BlockingCall.SweepCatalog sweep -> scripts().sweep(sweep);
         case BlockingCall.Load load -> load(load);
         case BlockingCall.Advance advance -> advance(advance);
         case BlockingCall.SeeDisks see ->

@@ -93,10 +93,12 @@ final class Cleanup {
       // The job could never open an upload there, or has published the one that it opened.
       leader.propose(new Change.Cleaned(sweep.job()));
     } else {
-      sweepAfter(
-          ++failures < EAGER_SWEEPS ? JobCalls.pauseMicrosAfter(failures) : PATIENT_SWEEP_MICROS,
-          sweep);
+      sweepAfter(pauseMicrosAfter(++failures), sweep);
     }
+  }
+
+  static long pauseMicrosAfter(int failures) {
+    return failures < EAGER_SWEEPS ? JobCalls.pauseMicrosAfter(failures) : PATIENT_SWEEP_MICROS;
   }
 
   private BlockingCall.Clean call(LoggedJob ended) {

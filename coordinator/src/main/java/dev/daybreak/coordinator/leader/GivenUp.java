@@ -21,7 +21,7 @@ public final class GivenUp {
 
   public static BlockingCall.Result resultOf(BlockingCall call) {
     return switch (call) {
-      case BlockingCall.Clean _ -> new BlockingCall.Cleaned();
+      case BlockingCall.Clean _, BlockingCall.SweepCatalog _ -> new BlockingCall.Cleaned();
       case BlockingCall.Bind bind when bind.look() -> IN_DOUBT;
       case BlockingCall.ChangeCatalog _,
           BlockingCall.Publish _,

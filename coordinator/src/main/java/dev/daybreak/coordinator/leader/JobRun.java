@@ -38,6 +38,8 @@ abstract sealed class JobRun permits QueryRun, ScriptRun {
 
     SharedExchanges exchanges();
 
+    RerunQueues reruns();
+
     /** Whether clients can be told of another job's end. */
     boolean endStands(String job);
 

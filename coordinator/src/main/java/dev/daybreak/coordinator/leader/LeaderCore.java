@@ -74,6 +74,7 @@ public final class LeaderCore {
   private final CallTurns sweeps = new CallTurns(this::start);
   private final CallTurns recalls = new CallTurns(this::start);
   private final CommitQueues commits = new CommitQueues(this::start, host::later);
+  private final RerunQueues reruns;
 
   /** The jobs that are not cleaned yet. */
   private final Map<String, JobRun> runs = new LinkedHashMap<>();
@@ -149,6 +150,7 @@ public final class LeaderCore {
     room = new LogRoom(log, heapBytes);
     history = new History(log, Math.min(History.MAX_BYTES, heapBytes / 16), History.MAX_BYTES);
     admission = new Admission(log, toDrive::add);
+    reruns = new RerunQueues(log, host::drive);
     plans = new PlanMemory(planBytes, toDrive::add);
     limitsAtMicros = now.micros();
     pool = new Pool(name, epoch, tuning, rates, log, now);
@@ -474,7 +476,7 @@ public final class LeaderCore {
   /** Only jobs that have been admitted make the other calls, which bounds those. */
   private @Nullable CallTurns turnsOf(BlockingCall call) {
     return switch (call) {
-      case BlockingCall.Clean _ -> sweeps;
+      case BlockingCall.Clean _, BlockingCall.SweepCatalog _ -> sweeps;
       case BlockingCall.Recall _ -> recalls;
       default -> null;
     };
@@ -532,6 +534,11 @@ public final class LeaderCore {
     @Override
     public SharedExchanges exchanges() {
       return exchanges;
+    }
+
+    @Override
+    public RerunQueues reruns() {
+      return reruns;
     }
 
     @Override

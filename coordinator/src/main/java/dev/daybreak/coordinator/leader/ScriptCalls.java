@@ -280,6 +280,15 @@ public final class ScriptCalls {
     return new BlockingCall.CatalogChanged();
   }
 
+  /** The last change comes first, since only that can have been given up. */
+  BlockingCall.CatalogChanged sweep(BlockingCall.SweepCatalog call) {
+    for (Blob each : call.intents().reversed()) {
+      Intent intent = each.decode(Intent.class);
+      planning.sweep(call.team(), intent.change(), intent.id(), intent.grants());
+    }
+    return new BlockingCall.CatalogChanged();
+  }
+
   /** The jobs of one turn. */
   private final class Jobs {
     final List<Change> changes = new ArrayList<>();

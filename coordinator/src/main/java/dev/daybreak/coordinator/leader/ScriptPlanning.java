@@ -75,6 +75,9 @@ public interface ScriptPlanning {
   /** As {@link ScriptTraces#lastShown}. */
   int lastShown(Job job, String script, SessionState start, int done, ScriptTraces.Pins pins);
 
+  /** As {@link dev.daybreak.script.CatalogChanges#sweep}. */
+  default void sweep(String team, CatalogIntent intent, String job, @Nullable Grants grants) {}
+
   /** Where a statement's job writes its rows. */
   String resultOf(String job, OutputFormat format);
 

@@ -34,6 +34,8 @@ final class ScriptRun extends JobRun {
 
   private final int statements;
   private final boolean mayBeRestored;
+  private final RerunQueues.Place place;
+  private final ScriptCleanup cleanup;
 
   /** Whether the script is known to have done nothing that the log has forgotten. */
   private boolean accountedFor;
@@ -54,12 +56,17 @@ final class ScriptRun extends JobRun {
 
   private boolean cancelPassedOn;
 
+/** Whether the call that is out only binds, so that a cancellation need not wait for it. */
+private boolean binding;
+
   ScriptRun(LoggedJob job, boolean inherited, long restoredUpTo, Context leader) {
     super(job, leader);
     statements = ((Action.RunScript) job.action()).statements();
     mayBeRestored = job.number() <= restoredUpTo;
     accountedFor = !mayBeRestored;
     inDoubt = inherited;
+    place = leader.reruns().placeFor(id);
+    cleanup = new ScriptCleanup(job, calls);
   }
 
   @Override
@@ -73,9 +80,7 @@ final class ScriptRun extends JobRun {
       return;
     }
     Cursor cursor = requireNonNull(job.cursor());
-    if (!calls.areOver()) {
-      return;
-    }
+    if (!calls.areOver() && !(binding && cancelled())) { return; }
     if (!(cursor.turn() instanceof Turn turn)) {
       goOn(0, 1, null);
     } else if (turn.intent() instanceof Blob intent) {
@@ -135,7 +140,8 @@ final class ScriptRun extends JobRun {
     Ending end = ends.get(succeeded);
     var cause = new JobException(requireNonNull(end.code()), String.valueOf(end.reason()));
     int attempts = attemptsOf(turn);
-    if (succeeded == 0 && Failed.mayRunAgain(cause.code(), attempts)) {
+    boolean excused = place.excuses(turn.statement(), leader.log().get(turn.jobs().get(succeeded)));
+    if (succeeded == 0 && (excused || Failed.mayRunAgain(cause.code(), attempts))) {
       goOn(turn.statement(), attempts + 1, null);
     } else {
       JobException told = succeeded == 0 ? cause : Failed.afterOtherInserts(cause);
@@ -161,6 +167,8 @@ final class ScriptRun extends JobRun {
       end(statements, null, JobState.SUCCEEDED, null, null);
     } else if (stop != null && accountedFor) {
       failAt(assigned == null ? statement : assigned.statement(), stop.code(), stop.message());
+    } else if (stop == null && place.awaited(statement) instanceof String first) {
+      calls.heldUpBy("Job %s goes first, since it writes the same table.".formatted(first));
     } else if (stop != null || isAdmitted()) {
       bindOrLook(statement, attempt, assigned);
     }
@@ -178,8 +186,8 @@ final class ScriptRun extends JobRun {
   private void bindOrLook(int statement, int attempt, @Nullable Turn assigned) {
     LoggedJob job = logged();
     Cursor cursor = requireNonNull(job.cursor());
-    calls.run(
-        new BlockingCall.Bind(
+    binding = accountedFor;
+calls.run( new BlockingCall.Bind(
             job.submitted(),
             leader.log().settings().tablesOf(job.team()),
             grantsOf(job),
@@ -197,11 +205,13 @@ final class ScriptRun extends JobRun {
   @Override
   void callDone(BlockingCall call, BlockingCall.Result result) {
     calls.returned(result);
-    if (logged().ending() != null) {
-      return;
+    if (call instanceof BlockingCall.SweepCatalog) {
+      cleanup.swept(result);
+    } else if (call instanceof BlockingCall.ChangeCatalog change
+        && result instanceof BlockingCall.Failed failed) {
+      cleanup.failed(change.intent(), failed.code());
     }
-    if (call instanceof BlockingCall.Bind bind) {
-      bound(bind, result);
+    if (logged().ending() != null || proposing) { return; } if (call instanceof BlockingCall.Bind bind) { bound(bind, result); binding &= !calls.areOver();
     } else if (result instanceof BlockingCall.Failed failed
         && failed.code().fault() != ErrorCode.Fault.USER) {
       changeFailed(failed);
@@ -233,6 +243,7 @@ final class ScriptRun extends JobRun {
       case BlockingCall.NoneForgotten() -> accountedFor = true;
       case BlockingCall.Bound next when next.statement() == statements ->
           end(statements, next.session(), JobState.SUCCEEDED, null, null);
+      case BlockingCall.Bound next when place.givesWay(next.statement(), next.jobs()) -> {}
       case BlockingCall.Bound next -> {
         List<String> jobs =
             next.jobs().stream()
@@ -294,7 +305,13 @@ final class ScriptRun extends JobRun {
       @Nullable ErrorCode code,
       @Nullable String reason) {
     var ended = new Change.Ended(id, leader.ending(this, state, code, reason));
-    if (isAdmitted()) {
+    // A last turn would take a change that may be half done out of the log.
+    boolean unfinished =
+        code == ErrorCode.OUTCOME_UNKNOWN
+            && requireNonNull(logged().cursor()).turn() instanceof Turn turn
+            && turn.statement() == statement
+            && turn.intent() != null;
+    if (isAdmitted() && !unfinished) {
       propose(
           turned(session, Turn.last(statement, leader.now().wall())),
           List.of(ended),
@@ -331,9 +348,10 @@ final class ScriptRun extends JobRun {
 
   /** A script leaves nothing in the store. Its jobs sweep up after themselves. */
   private void windUp() {
+    place.leave();
     if (!endStands()) {
       leader.awaitWitness(this);
-    } else if (calls.areOver()) {
+    } else if (calls.areOver() && !cleanup.goOn(logged())) {
       propose(new Change.Cleaned(id), List.of(), Precondition.NONE);
     }
   }

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param pinnedAt the log's version by which its input was pinned
  * @param exposedAt the log's version after which its output may have been published: that of its
  *     first decision to commit, or of the first cold start that it lived through
- * @param cursor null unless it is a script that has not been stripped
+ * @param cursor null unless it is a script that has not been stripped, or may have a change to
+ *     finish
  */
 public record LoggedJob(
     long number,
@@ -177,7 +178,7 @@ public record LoggedJob(
         cleaned,
         pinnedAt,
         exposedAt,
-        null);
+        cleaned || end.code() != ErrorCode.OUTCOME_UNKNOWN ? null : cursor);
   }
 
   /** The job after a change, or null if the change has come too late. */

@@ -128,6 +128,14 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
   }
 
   @Override
+  public void sweep(String team, CatalogIntent intent, String job, @Nullable Grants grants) {
+    CatalogChanges.sweep(
+        intent,
+        job,
+        new TeamResources(store, planning, places, team, grants, Map.of(), job, Map.of()));
+  }
+
+  @Override
   public String resultOf(String job, OutputFormat format) {
     return results.urlFor(job, format);
   }

@@ -1,0 +1,150 @@
+package dev.daybreak.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.api.JobState;
+import dev.daybreak.api.JobStatus;
+import dev.daybreak.api.Submission;
+import dev.daybreak.bench.cluster.EmbeddedCatalog;
+import dev.daybreak.bench.cluster.RealCluster;
+import dev.daybreak.bench.faults.StoreProxy;
+import dev.daybreak.bench.faults.StoreRequest;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A pool's scripts that race for a table, or leave a change of the catalog half done. */
+@Timeout(value = 3, unit = TimeUnit.MINUTES)
+class ScriptsInCatalogTest {
+  @TempDir static Path folder;
+  private static EmbeddedCatalog catalog;
+  private static StoreProxy proxy;
+  private static RealCluster cluster;
+
+  @BeforeAll
+  static void start() throws Exception {
+    catalog = new EmbeddedCatalog(folder.toRealPath().resolve("warehouse").toString(), "lake", 0);
+    proxy = new StoreProxy(catalog.uri());
+    cluster = new RealCluster(folder.resolve("cluster"), Map.of());
+    up();
+  }
+
+  private static void up() throws Exception {
+    cluster.up(
+        "--coordinators", 1, "--workers", 1, "--memory", "512m", "--catalog", proxy.endpoint());
+  }
+
+  @AfterEach
+  void heal() {
+    proxy.heal();
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    cluster.close();
+    proxy.close();
+    catalog.close();
+  }
+
+  private static JobStatus submit(String script) {
+    return cluster
+        .client()
+        .submit(Submission.of(script, Map.of(), Submission.NO_OUTPUT).inDialect("spark"));
+  }
+
+  private static void succeeds(JobStatus job) {
+    JobStatus end = Waiting.forEnd(cluster.client(), job);
+    assertThat(end.state()).as(end.reason()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  private static List<String> tables() {
+    return catalog.tables().listTables(Namespace.of("lake")).stream()
+        .map(TableIdentifier::name)
+        .toList();
+  }
+
+  @Test
+  void updatesOfOneTableAllSucceed() {
+    succeeds(submit("CREATE TABLE lake.loads AS SELECT id AS team, 0 AS runs FROM range(30)"));
+    var go = new AtomicBoolean();
+    proxy.follow(
+        request -> {
+          Waiting.until(() -> go.get() || request.method().equals("GET"));
+          return request.pass();
+        });
+    List<JobStatus> jobs =
+        IntStream.range(0, 30)
+            .mapToObj(team -> submit("UPDATE lake.loads SET runs = runs + 1 WHERE team = " + team))
+            .toList();
+    go.set(true);
+    jobs.forEach(ScriptsInCatalogTest::succeeds);
+    succeeds(
+        submit(
+            "CREATE TABLE lake.checked AS SELECT 1 AS n FROM lake.loads WHERE assert_true(runs = 1) IS NULL"));
+  }
+
+  @Test
+  void theNextLeaderFinishesARenameThatWasGivenUp() throws Exception {
+    succeeds(submit("CREATE TABLE lake.t (n INT)"));
+    var away = new AtomicBoolean();
+    proxy.follow(
+        request -> {
+          if (away.get()) {
+            return request.reply(503, "Away");
+          }
+          if (request.target().endsWith("/rename")) {
+            away.set(true);
+          }
+          return request.pass();
+        });
+    JobStatus job = submit("ALTER TABLE lake.t RENAME TO u");
+    Waiting.until(away::get);
+    var _ = cluster.client().cancel(job.id());
+    assertThat(Waiting.forEnd(cluster.client(), job).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+    cluster.kill(cluster.leader());
+    assertThat(tables()).doesNotContain("t", "u");
+    proxy.heal();
+    up();
+    Waiting.until(() -> tables().contains("u"));
+  }
+
+  @Test void aCancellationDoesNotWaitForABinding() {
+succeeds(submit("CREATE TABLE lake.slow (n INT)"));
+var asked = new AtomicBoolean();
+var go = new AtomicBoolean();
+proxy.follow(request -> { if (request.target().contains("/hidden")) { asked.set(true); Waiting.until(go::get); } return request.pass(); });
+JobStatus job = submit("INSERT INTO lake.slow SELECT * FROM lake.hidden");
+Waiting.until(asked::get);
+JobState said = cluster.client().cancel(job.id()).state();
+go.set(true);
+assertThat(said).isEqualTo(JobState.CANCELLED);
+}
+
+@Test void aCreationThatLandsAfterItsScriptIsSwept() throws Exception {
+    List<StoreRequest> held = new CopyOnWriteArrayList<>();
+    proxy.follow(
+        request ->
+            new String(request.body(), UTF_8).contains("assert-create")
+                    && held.isEmpty()
+                    && held.add(request)
+                ? request.reply(504, "Late")
+                : request.pass());
+    succeeds(submit("CREATE TABLE lake.late (n INT)"));
+    assertThat(new String(held.getFirst().pass(), UTF_8)).startsWith("HTTP/1.1 200");
+    Waiting.until(() -> tables().stream().noneMatch(name -> name.startsWith("daybreak_new")));
+    assertThat(tables()).contains("late");
+  }
+}

@@ -1,0 +1,14 @@
+# Two drops of one schema both succeeded
+
+- **Harm:** a false statement
+- **Found by:** an independent tester (a model), of the part "promise-check"
+- **Test:** `CreationsTest.ofTwoDropsOfASchemaOneFails`
+
+## How it showed
+Neither had `IF EXISTS`.
+
+## Cause
+An edit that changed nothing counted as done.
+
+## Fix
+A drop that finds no schema, and has sent nothing that could have worked, is bound again.
