@@ -86,7 +86,7 @@ class CatalogTraitsTest {
     rig.proxy.follow(
         request ->
             is(request, "GET .*/namespaces") ? error(request, 403, "Forbidden") : request.pass());
-    rig.refuses("ALTER TABLE lake.t RENAME TO u", "create, list and drop namespaces");
+    rig.refuses("ALTER TABLE lake.t RENAME TO u", "namespaces, list them");
     assertThat(tables()).containsExactly("t");
   }
 

@@ -121,19 +121,28 @@ class ScriptsInCatalogTest {
     Waiting.until(() -> tables().contains("u"));
   }
 
-  @Test void aCancellationDoesNotWaitForABinding() {
-succeeds(submit("CREATE TABLE lake.slow (n INT)"));
-var asked = new AtomicBoolean();
-var go = new AtomicBoolean();
-proxy.follow(request -> { if (request.target().contains("/hidden")) { asked.set(true); Waiting.until(go::get); } return request.pass(); });
-JobStatus job = submit("INSERT INTO lake.slow SELECT * FROM lake.hidden");
-Waiting.until(asked::get);
-JobState said = cluster.client().cancel(job.id()).state();
-go.set(true);
-assertThat(said).isEqualTo(JobState.CANCELLED);
-}
+  @Test
+  void aCancellationDoesNotWaitForABinding() {
+    succeeds(submit("CREATE TABLE lake.slow (n INT)"));
+    var asked = new AtomicBoolean();
+    var go = new AtomicBoolean();
+    proxy.follow(
+        request -> {
+          if (request.target().contains("/hidden")) {
+            asked.set(true);
+            Waiting.until(go::get);
+          }
+          return request.pass();
+        });
+    JobStatus job = submit("INSERT INTO lake.slow SELECT * FROM lake.hidden");
+    Waiting.until(asked::get);
+    JobState said = cluster.client().cancel(job.id()).state();
+    go.set(true);
+    assertThat(said).isEqualTo(JobState.CANCELLED);
+  }
 
-@Test void aCreationThatLandsAfterItsScriptIsSwept() throws Exception {
+  @Test
+  void aCreationThatLandsAfterItsScriptIsSwept() throws Exception {
     List<StoreRequest> held = new CopyOnWriteArrayList<>();
     proxy.follow(
         request ->

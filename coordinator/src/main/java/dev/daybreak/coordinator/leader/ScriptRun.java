@@ -56,8 +56,8 @@ final class ScriptRun extends JobRun {
 
   private boolean cancelPassedOn;
 
-/** Whether the call that is out only binds, so that a cancellation need not wait for it. */
-private boolean binding;
+  /** Whether the call that is out only binds, so that a cancellation need not wait for it. */
+  private boolean binding;
 
   ScriptRun(LoggedJob job, boolean inherited, long restoredUpTo, Context leader) {
     super(job, leader);
@@ -80,7 +80,9 @@ private boolean binding;
       return;
     }
     Cursor cursor = requireNonNull(job.cursor());
-    if (!calls.areOver() && !(binding && cancelled())) { return; }
+    if (!calls.areOver() && !(binding && cancelled())) {
+      return;
+    }
     if (!(cursor.turn() instanceof Turn turn)) {
       goOn(0, 1, null);
     } else if (turn.intent() instanceof Blob intent) {
@@ -187,7 +189,8 @@ private boolean binding;
     LoggedJob job = logged();
     Cursor cursor = requireNonNull(job.cursor());
     binding = accountedFor;
-calls.run( new BlockingCall.Bind(
+    calls.run(
+        new BlockingCall.Bind(
             job.submitted(),
             leader.log().settings().tablesOf(job.team()),
             grantsOf(job),
@@ -211,7 +214,12 @@ calls.run( new BlockingCall.Bind(
         && result instanceof BlockingCall.Failed failed) {
       cleanup.failed(change.intent(), failed.code());
     }
-    if (logged().ending() != null || proposing) { return; } if (call instanceof BlockingCall.Bind bind) { bound(bind, result); binding &= !calls.areOver();
+    if (logged().ending() != null || proposing) {
+      return;
+    }
+    if (call instanceof BlockingCall.Bind bind) {
+      bound(bind, result);
+      binding &= !calls.areOver();
     } else if (result instanceof BlockingCall.Failed failed
         && failed.code().fault() != ErrorCode.Fault.USER) {
       changeFailed(failed);

@@ -168,7 +168,7 @@ record NameChange(
         ErrorCode.NOT_SUPPORTED,
         """
         Cannot %s %s safely: that goes through a namespace of its own, so that no late request can \
-        take a newer table. Let the pool create, list and drop namespaces, and rename between them, or \
+        take a newer table. Let the pool create and drop namespaces, list them, and rename between them, or \
         use another engine. %s"""
             .formatted(to == null ? "drop" : "rename", from, refusal.getMessage()));
   }
