@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param line where it starts in the script
  * @param sql its start, if it is long
  * @param state null if the script has not come to it
- * @param changed whether it has changed a table or the catalog
+ * @param changed whether it has changed a table or the catalog. A CASCADE counts once it has begun
  * @param jobs those that it has run as, of which there are several if it was run again or inserts
  *     into several tables
  */

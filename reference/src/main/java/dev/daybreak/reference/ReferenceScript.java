@@ -16,6 +16,7 @@ import dev.daybreak.script.CatalogChanges;
 import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.script.Discarded;
 import dev.daybreak.script.Failed;
+import dev.daybreak.script.Inserts;
 import dev.daybreak.script.KnownRows;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.script.StatementBinder;
@@ -40,6 +41,10 @@ public final class ReferenceScript {
   private final Path scratch;
   private SessionState session = SessionState.INITIAL;
   private boolean acted;
+
+  /** Of the current statement, once one of its inserts has committed. */
+  private @Nullable Inserts begun;
+
   private final Stopwatch sinceStart = Stopwatch.createStarted();
 
   private ReferenceScript(LocalResources resources, Reference.Options options, Path scratch) {
@@ -82,10 +87,14 @@ public final class ReferenceScript {
 
   private void run(StatementText statement, int number, int count, @Nullable String output)
       throws IOException {
+    begun = null;
     for (int attempt = 1; ; attempt++) {
       try {
         OutputFormat format = output == null ? OutputFormat.PARQUET : OutputFormat.of(output);
-        Bound bound = StatementBinder.bind(statement, session, environment(), resources, format);
+        Bound bound =
+            begun instanceof Inserts rest
+                ? StatementBinder.bindRest(statement, session, environment(), resources, rest)
+                : StatementBinder.bind(statement, session, environment(), resources, format);
         carryOut(output == null ? Discarded.rowsOf(bound, session) : bound, output);
         acted |=
             bound instanceof Bound.Writes
@@ -93,9 +102,11 @@ public final class ReferenceScript {
                 || bound instanceof Bound.CatalogChange;
         return;
       } catch (JobException e) {
-        if (!Failed.mayRunAgain(e.code(), attempt)) {
+        int done = begun == null ? 0 : begun.done();
+        if (!Failed.mayRunAgain(e.code(), attempt - done)) {
+          JobException told = Failed.afterInserts(done, e);
           throw new JobException(
-              e.code(), Failed.reason(number, count, acted, e.code(), e.getMessage()), e);
+              told.code(), Failed.reason(number, count, acted, told.code(), told.getMessage()), e);
         }
       }
     }
@@ -117,9 +128,9 @@ public final class ReferenceScript {
     Path unseen = scratch.resolve("rows.parquet").toAbsolutePath();
     switch (bound) {
       case Bound.SessionChange(SessionState next) -> session = next;
-      case Bound.Assignment(String variable, Query query) -> {
+      case Bound.Assignment(String variable, Query query, Type type) -> {
         execute(query, unseen.toString());
-        Type type = query.select().fields().getFirst().type();
+
         session =
             Variables.assign(
                 session, variable, Variables.read(resources.store(), unseen.toString(), type));
@@ -130,13 +141,10 @@ public final class ReferenceScript {
           execute(KnownRows.queryOf(listing, OutputFormat.of(output)), output);
         }
       }
-      case Bound.Writes(List<Bound.Write> writes) -> {
-        for (Bound.Write write : writes) {
-          try {
-            execute(write.query(), write.output());
-          } catch (JobException e) {
-            throw write.equals(writes.getFirst()) ? e : Failed.afterOtherInserts(e);
-          }
+      case Bound.Writes(var writes, var inserts) -> {
+        for (int n = 0; n < writes.size(); n++) {
+          execute(writes.get(n).query(), writes.get(n).output());
+          begun = inserts == null ? null : inserts.after(n + 1);
         }
       }
       case Bound.Export(var url, var replaces, var query) -> execute(query, url, replaces);

@@ -270,4 +270,43 @@ class AcceptedClausesTest {
                 "CREATE TABLE t AS SELECT now() AS at; INSERT INTO t SELECT now(); SELECT count(DISTINCT at) AS n FROM t"))
         .isEqualTo("n\n2\n");
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+    REFRESH MATERIALIZED VIEW t | materialized view
+    CALL other.system.expire_snapshots('default.t') | another catalog
+    ALTER VIEW t DROP PARTITION (a = 1) | one partition
+    CREATE TABLE u (a INT) TBLPROPERTIES (location = '%s') | property location
+    CREATE VIEW v LOCATION '%s' AS SELECT 1 AS a | Only a table
+    CREATE SCHEMA s USING parquet | Only a table
+    CREATE FUNCTION f(a INT NOT NULL) RETURN a | This clause in a function
+    CREATE FUNCTION f(a INT) LANGUAGE python RETURN a / 2 | other than SQL
+    INSERT OVERWRITE DIRECTORY '%s/a' USING csv OPTIONS (path 'b') SELECT 1 | not both
+    """)
+  void aClauseThatWouldBeIgnoredIsRefusedByName(String sql, String cause) throws IOException {
+    run("CREATE TABLE t (a INT, b INT) PARTITIONED BY (a)");
+    assertThatThrownBy(() -> run(sql.replace("%s", dir.toString()))).hasMessageContaining(cause);
+  }
+
+  @Test
+  void duckDbsAnyValueCannotRespectNulls() {
+    assertThatThrownBy(
+            () -> run("SELECT any_value(1) RESPECT NULLS", Environment.at(Instant.EPOCH)))
+        .hasMessageContaining("in any_value");
+  }
+
+  @Test
+  void aVariableTakesAnyIntervalFromAQuery() throws IOException {
+    String gap = "max(id) * INTERVAL '-1.000001' SECOND";
+    assertThat(
+            run(
+                ("DECLARE a INTERVAL SECOND; DECLARE b INTERVAL SECOND; DECLARE n INT; SET VAR a = (SELECT %s FROM range(3));"
+                        + "SET VAR (b, n) = (SELECT %s, 1 FROM range(2)); SELECT string(a + b) AS s")
+                    .formatted(gap, gap)))
+        .isEqualTo("s\nINTERVAL '-03.000003' SECOND\n");
+  }
 }

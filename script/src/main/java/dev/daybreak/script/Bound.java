@@ -3,6 +3,7 @@ package dev.daybreak.script;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Query;
+import dev.daybreak.plan.Type;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,7 @@ public sealed interface Bound {
   record SessionChange(SessionState next) implements Bound {}
 
   /** Gives a variable the one value of a query, whose format is Parquet. */
-  record Assignment(String variable, Query query) implements Bound {}
+  record Assignment(String variable, Query query, Type type) implements Bound {}
 
   /** A query whose rows are returned or discarded. */
   record Rows(Query query) implements Bound {}
@@ -23,9 +24,9 @@ public sealed interface Bound {
   record Listing(List<Field> columns, List<List<Literal>> rows) implements Bound {}
 
   /** Commits to tables, in order. There are several only for Hive's insert into several tables. */
-  record Writes(List<Write> writes) implements Bound {
+  record Writes(List<Write> writes, @Nullable Inserts inserts) implements Bound {
     public static Writes of(String output, Query query) {
-      return new Writes(List.of(new Write(output, query)));
+      return new Writes(List.of(new Write(output, query)), null);
     }
   }
 

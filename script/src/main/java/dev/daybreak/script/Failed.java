@@ -19,12 +19,19 @@ public final class Failed {
         && attempts < MAX_ATTEMPTS;
   }
 
-  /** An insert into several tables is not run again once one of them has its rows. */
-  public static JobException afterOtherInserts(JobException cause) {
-    ErrorCode code =
-        cause.code() == ErrorCode.WRITE_CONFLICT ? ErrorCode.INPUT_CHANGED : cause.code();
+  /** Of an insert into several tables, so many of which have their rows. */
+  public static JobException afterInserts(int done, JobException cause) {
+    if (done == 0) {
+      return cause;
+    }
+    // Clients repeat a statement that fails with such a code.
+    ErrorCode code = mayRunAgain(cause.code(), 0) ? ErrorCode.INPUT_CHANGED : cause.code();
     return new JobException(
-        code, cause.getMessage() + "\nThe statement's earlier inserts have been committed.", cause);
+        code,
+        "%s\nThe statement's first %d insert(s) have been committed. Leave those out before you run it again, and mind that they may have changed what it reads."
+            .formatted(
+                String.valueOf(cause.getMessage()).replace(" Submit the job again.", ""), done),
+        cause);
   }
 
   /**

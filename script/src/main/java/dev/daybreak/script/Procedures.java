@@ -27,6 +27,7 @@ import dev.daybreak.sql.syntax.Source;
 import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.sql.syntax.SyntaxTrees;
+import dev.daybreak.sql.syntax.TableNames;
 import dev.daybreak.storage.iceberg.Expiry;
 import dev.daybreak.storage.iceberg.TableInfo;
 import dev.daybreak.storage.table.EditedFiles;
@@ -43,6 +44,13 @@ record Procedures(Binding binding) {
     List<String> parts = call.procedure().parts().stream().map(NameCase::fold).toList();
     boolean ofSystem =
         parts.size() == 1 || (parts.size() <= 3 && parts.get(parts.size() - 2).equals("system"));
+    if (parts.size() == 3 && !parts.getFirst().equals(TableNames.CATALOG)) {
+      throw binding
+          .text()
+          .unsupported(
+              call.procedure(),
+              "A procedure of another catalog (for the pool's, write system.NAME)");
+    }
     return switch (ofSystem ? parts.getLast() : "") {
       case "rewrite_data_files" ->
           rewrite(

@@ -13,6 +13,7 @@ import dev.daybreak.plan.table.DeclaredFormat;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.RowEdit;
+import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TableRead;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.plan.table.Transform;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds the statements that write rows. Each target is looked at before any input is pinned, so its
@@ -53,16 +55,38 @@ record RowChanges(Binding binding) {
       String name, String url, TargetTable table, Map<String, String> properties) {}
 
   Bound bind(RowChange statement) {
-    List<Target> targets =
-        statement.changes().stream()
-            .map(change -> binding.text().at(change.table(), () -> look(change.table())))
-            .toList();
+    List<Target> targets = lookAtAll(statement.changes());
+    return writes(
+        statement, targets, targets.size() == 1 ? null : Inserts.of(queriesOf(statement), binding));
+  }
+
+  /** The inserts that are left, for their targets as those are now. */
+  Bound bindRest(RowChange statement, Inserts begun) {
+    List<Change> all = statement.changes();
+    List<Target> targets = lookAtAll(all.subList(begun.done(), all.size()));
+    return writes(statement, targets, begun.recorded(queriesOf(statement), binding));
+  }
+
+  private List<Script> queriesOf(RowChange inserts) {
+    return inserts.changes().stream()
+        .map(change -> binding.scriptOf(inserts.queryOf(((Change.Insert) change).rows())))
+        .toList();
+  }
+
+  private Bound writes(RowChange statement, List<Target> targets, @Nullable Inserts inserts) {
     return new Bound.Writes(
         Streams.zip(
-                statement.changes().stream(),
+                statement.changes().stream().skip(inserts == null ? 0 : inserts.done()),
                 targets.stream(),
-                (change, target) -> write(statement, change, target))
-            .toList());
+                (change, target) -> write(statement, change, target, inserts))
+            .toList(),
+        inserts);
+  }
+
+  private List<Target> lookAtAll(List<Change> changes) {
+    return changes.stream()
+        .map(change -> binding.text().at(change.table(), () -> look(change.table())))
+        .toList();
   }
 
   private Target look(Name name) {
@@ -99,7 +123,8 @@ record RowChanges(Binding binding) {
     return binding.locate(given, null);
   }
 
-  private Bound.Write write(RowChange statement, Change change, Target target) {
+  private Bound.Write write(
+      RowChange statement, Change change, Target target, @Nullable Inserts inserts) {
     List<Field> added =
         change instanceof Change.Merge merge && merge.evolves()
             ? columnsAddedBy(statement, merge, target.table)
@@ -115,14 +140,22 @@ record RowChanges(Binding binding) {
     Script script = binding.scriptOf(statement.queryOf(changed));
     Map<String, PinnedTable> tables = binding.pin(script);
     String folder = IcebergUrl.place(target.url) + "/";
+    boolean begun = inserts != null && inserts.done() > 0;
+    if (inserts != null && begun) {
+      tables.replaceAll((name, now) -> inserts.asRead(name, now, resources));
+    }
+    // The statement has read at the time of its first commit. Only what it replaces must not change
+    // later.
     Set<String> own =
-        Set.copyOf(
-            Maps.filterEntries(
-                    tables,
-                    each ->
-                        NameCase.same(each.getKey(), target.name)
-                            || liesIn(folder, each.getValue()))
-                .keySet());
+        begun
+            ? Set.of()
+            : Set.copyOf(
+                Maps.filterEntries(
+                        tables,
+                        each ->
+                            NameCase.same(each.getKey(), target.name)
+                                || liesIn(folder, each.getValue()))
+                    .keySet());
     if (changed.readsRows()) {
       PinnedTable rows = requireNonNull(binding.pin(Set.of(target.name)).get(target.name));
       target.table.requireSameColumns(rows);
@@ -132,10 +165,20 @@ record RowChanges(Binding binding) {
         && read.uuid().equals(table.version().uuid())) {
       target.table.requireSameColumns(input);
     }
+    var query =
+        binding.plan(
+            script, tables, new TableStatement(table, changed.mode(), own, added)::queryOf);
+    if (inserts == null) {
+      return new Bound.Write(target.url, query);
+    }
+    TableOutput output = requireNonNull(query.output());
     return new Bound.Write(
         target.url,
-        binding.plan(
-            script, tables, new TableStatement(table, changed.mode(), own, added)::queryOf));
+        new dev.daybreak.plan.Query(
+            query.select(),
+            query.tables(),
+            query.format(),
+            output.with(requireNonNull(output.edit()).partOf(inserts.id()))));
   }
 
   /**

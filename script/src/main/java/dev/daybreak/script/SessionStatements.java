@@ -94,7 +94,7 @@ final class SessionStatements {
         ? new Bound.SessionChange(
             Variables.assign(
                 binding.session(), variable.name(), known.rows().getFirst().getFirst()))
-        : new Bound.Assignment(variable.name(), query);
+        : Variables.assignment(variable.name(), query);
   }
 
   /** They get one struct, of values that are cast to their types. With no row, each is null. */
@@ -135,7 +135,7 @@ final class SessionStatements {
     Query query =
         Query.selecting(
             at, List.of(new Expression.Aliased(at, value, new Expression.Name(at, "value"))), null);
-    return new Bound.Assignment(
+    return Variables.assignment(
         Variables.SEVERAL,
         binding.plan(binding.scriptOf(query), new QueryTarget(OutputFormat.PARQUET, null, null)));
   }

@@ -15,6 +15,7 @@ import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.storage.store.StoreException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 
 /** The way into this module. */
 public final class StatementBinder {
@@ -87,13 +88,43 @@ public final class StatementBinder {
       Environment environment,
       Resources resources,
       OutputFormat format) {
+    return bindWith(written, session, environment, resources, format, StatementBinder::bind);
+  }
+
+  /** Binds what is left of an insert into several tables. */
+  public static Bound bindRest(
+      StatementText written,
+      SessionState session,
+      Environment environment,
+      Resources resources,
+      Inserts begun) {
+    var then =
+        new Environment(
+            begun.clock(), environment.zone(), environment.parameters(), environment.language());
+    return bindWith(
+        written,
+        session,
+        then,
+        resources,
+        OutputFormat.PARQUET,
+        (statement, binding) -> new RowChanges(binding).bindRest((RowChange) statement, begun));
+  }
+
+  private static Bound bindWith(
+      StatementText written,
+      SessionState session,
+      Environment environment,
+      Resources resources,
+      OutputFormat format,
+      BiFunction<Statement, Binding, Bound> binder) {
     StatementText source = Settings.fill(written, session, environment);
     Statement statement =
         resources.withinBudget(
             List.of(), () -> source.parse(environment.language(), environment.parameters()));
     for (int attempts = 1; ; attempts++) {
       try {
-        return bind(statement, new Binding(source, session, environment, resources, format));
+        return binder.apply(
+            statement, new Binding(source, session, environment, resources, format));
       } catch (StoreException e) {
         throw e.asJobException();
       } catch (JobException e) {

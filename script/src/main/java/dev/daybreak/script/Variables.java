@@ -6,13 +6,19 @@ import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.engine.memory.MemoryPool;
 import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Field;
+import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Ids;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Query;
+import dev.daybreak.plan.Select;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.FilePiece;
@@ -24,6 +30,7 @@ import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.table.Tables;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Gives variables their values. */
@@ -73,8 +80,57 @@ public final class Variables {
     return next;
   }
 
+  /** Takes a query of one value. */
+  static Bound.Assignment assignment(String name, Query query) {
+    Select select = query.select();
+    Symbol value = select.columns().getFirst();
+    Type carrier = carrierOf(value.type());
+    if (carrier.equals(value.type())) {
+      return new Bound.Assignment(name, query, carrier);
+    }
+    var ids = new Ids(select.nextId());
+    Symbol carried = ids.symbol(value.name(), carrier);
+    var converted =
+        new Select(
+            Nodes.extend(select.root(), Map.of(carried, retyped(value, carrier))),
+            List.of(carried),
+            select.names(),
+            List.of(),
+            ids.next());
+    return new Bound.Assignment(
+        name, new Query(converted, query.tables(), query.format()), value.type());
+  }
+
+  /** Parquet's interval has no sign and no microseconds, so one travels as its number. */
+  private static Type carrierOf(Type type) {
+    return type.interval()
+        ? Type.BIGINT
+        : new Type(
+            type.kind(),
+            type.precision(),
+            type.scale(),
+            type.variant(),
+            type.children().stream()
+                .map(part -> new Field(part.name(), carrierOf(part.type())))
+                .toList());
+  }
+
+  private static Expr retyped(Expr value, Type type) {
+    if (value.type().equals(type)) {
+      return value;
+    }
+    return type.nested()
+        ? NestedExprs.convert(value, type, Variables::retyped)
+        : Call.of(Function.REINTERPRET, type, value);
+  }
+
   /** The value that an assignment's query has written to this object. */
   public static Literal read(ObjectStore store, String url, Type type) {
+    Literal carried = readCarried(store, url, carrierOf(type));
+    return carried.type().equals(type) ? carried : Constants.evaluate(retyped(carried, type));
+  }
+
+  private static Literal readCarried(ObjectStore store, String url, Type type) {
     PinnedTable table =
         new Tables(store)
             .pin(

@@ -21,6 +21,7 @@ import dev.daybreak.plan.stage.Step;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.TargetTable;
+import dev.daybreak.script.Inserts;
 import dev.daybreak.storage.iceberg.WrittenFiles;
 import dev.daybreak.wire.Transport;
 import java.time.Instant;
@@ -196,6 +197,7 @@ public sealed interface BlockingCall {
    * @param tables the team's named ones
    * @param attempt from 1: how often this statement has been bound, with this time
    * @param assigned the turn before, if its job has left the value of a variable
+   * @param begun null unless some of the statement's inserts have committed
    * @param look whether only to look for statements that a restore has forgotten
    * @param mayBeRestored whether jobs that a restore has forgotten may have had the plain ids
    */
@@ -207,6 +209,7 @@ public sealed interface BlockingCall {
       int statement,
       int attempt,
       @Nullable Turn assigned,
+      @Nullable Inserts begun,
       boolean look,
       boolean mayBeRestored,
       Instant now)
@@ -245,7 +248,8 @@ public sealed interface BlockingCall {
       @Nullable Blob session,
       List<Change> jobs,
       @Nullable Blob assignment,
-      @Nullable Blob intent)
+      @Nullable Blob intent,
+      @Nullable Blob inserts)
       implements OfScript {}
 
   /** The statements before this one have only changed the session, and this one cannot be run. */

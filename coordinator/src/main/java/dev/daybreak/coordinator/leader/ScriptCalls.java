@@ -25,6 +25,7 @@ import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.script.Bound;
 import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.script.Discarded;
+import dev.daybreak.script.Inserts;
 import dev.daybreak.script.KnownRows;
 import dev.daybreak.script.ScriptTraces;
 import dev.daybreak.script.SessionState;
@@ -108,8 +109,8 @@ public final class ScriptCalls {
     return switch (bound) {
       case Bound.Rows(Query query) -> List.of(query);
       case Bound.Export export -> List.of(export.query());
-      case Bound.Assignment(var _, Query query) -> List.of(query);
-      case Bound.Writes(var writes) -> writes.stream().map(Bound.Write::query).toList();
+      case Bound.Assignment(var _, Query query, var _) -> List.of(query);
+      case Bound.Writes(var writes, var _) -> writes.stream().map(Bound.Write::query).toList();
       case Bound.SessionChange _, Bound.Listing _, Bound.CatalogChange _ -> List.of();
     };
   }
@@ -141,7 +142,7 @@ public final class ScriptCalls {
       BlockingCall.Bind call, Function<JobException, BlockingCall.Failed> judge) {
     var job =
         new ScriptPlanning.Job(
-            call.script().submission(), call.now(), call.tables(), call.grants());
+            call.script().submission(), call.now(), call.tables(), call.grants(), call.begun());
     List<StatementText> statements = planning.statements(job);
     if (statements.size() != requireNonNull(call.script().script()).statements()) {
       return new BlockingCall.Unbound(
@@ -234,6 +235,7 @@ public final class ScriptCalls {
             call, job.listed().values(), n, n < statements.size() ? statements.get(n).sql() : "");
     Blob assignment = null;
     Blob intent = null;
+    Blob inserts = null;
     switch (next.work()) {
       case null -> {}
       case Bound.SessionChange _ ->
@@ -242,16 +244,20 @@ public final class ScriptCalls {
           jobs.returning(Returned.of(query, call.script().submission(), next.session()));
       case Bound.Listing listing ->
           jobs.returning(KnownRows.queryOf(listing, formatOf(call.script().submission())));
-      case Bound.Assignment(String variable, Query query) -> {
+      case Bound.Assignment(String variable, Query query, Type type) -> {
         jobs.returning(query);
-        assignment = Blob.of(new Variable(variable, query.select().fields().getFirst().type()));
+        assignment = Blob.of(new Variable(variable, type));
       }
-      case Bound.Writes(List<Bound.Write> writes) -> writes.forEach(jobs::writing);
+      case Bound.Writes(var writes, var several) -> {
+        writes.forEach(jobs::writing);
+        inserts = several == null ? null : Blob.of(several);
+      }
       case Bound.Export export -> jobs.add(export.url(), export.replaces(), export.query(), null);
       case Bound.CatalogChange(CatalogIntent change) ->
           intent = Blob.of(new Intent(jobs.nextId(), change, call.grants()));
     }
-    var bound = new BlockingCall.Bound(n, session, List.copyOf(jobs.changes), assignment, intent);
+    var bound =
+        new BlockingCall.Bound(n, session, List.copyOf(jobs.changes), assignment, intent, inserts);
     Batch.requireLoggable(
         Nodes.concat(
             bound.jobs(),
@@ -260,8 +266,14 @@ public final class ScriptCalls {
                     call.job(),
                     0,
                     session,
-                    new Turn(n, List.of(), assignment, intent, Instant.EPOCH)))));
+                    new Turn(n, List.of(), assignment, intent, Instant.EPOCH, inserts, false)))));
     return bound;
+  }
+
+  static boolean cascades(@Nullable Blob intent) {
+    return intent != null
+        && intent.decode(Intent.class).change() instanceof CatalogIntent.DropSchema drop
+        && !drop.drops().isEmpty();
   }
 
   /** The format in which a submission's rows are returned. */
@@ -320,7 +332,12 @@ public final class ScriptCalls {
           || (call.assigned() instanceof Turn turn && turn.statement() + 1 == number)) {
         id.add(Long.toString(call.now().toEpochMilli(), Character.MAX_RADIX));
       }
-      return (ids.isEmpty() ? id : id.add("insert" + (ids.size() + 1))).toString();
+      return (before() == 0 ? id : id.add("insert" + (before() + 1))).toString();
+    }
+
+    /** How many of the statement's inserts come before the next. */
+    private int before() {
+      return ids.size() + (call.begun() instanceof Inserts begun ? begun.done() : 0);
     }
 
     void returning(Query query) {
@@ -363,7 +380,7 @@ public final class ScriptCalls {
           whole.key() == null
               ? null
               : "%s %s %d.%d %s"
-                  .formatted(whole.team(), script.fingerprint(), number, ids.size(), whole.key());
+                  .formatted(whole.team(), script.fingerprint(), number, before(), whole.key());
       changes.add(
           new Change.Submitted(
               id,

@@ -13,6 +13,7 @@ import dev.daybreak.plan.Query;
 import dev.daybreak.plan.Type;
 import dev.daybreak.script.Bound;
 import dev.daybreak.script.CatalogIntent;
+import dev.daybreak.script.Inserts;
 import dev.daybreak.script.ScriptTraces;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.sql.syntax.StatementText;
@@ -39,13 +40,24 @@ public interface ScriptPlanning {
       Instant at,
       Map<String, TableDefinition> namedTables,
       @Nullable Grants grants,
-      Map<String, TableDigest> listed) {
+      Map<String, TableDigest> listed,
+      @Nullable Inserts begun) {
     public Job(
         Submission submission,
         Instant at,
         Map<String, TableDefinition> namedTables,
         @Nullable Grants grants) {
-      this(submission, at, namedTables, grants, Collections.synchronizedMap(new TreeMap<>()));
+      this(submission, at, namedTables, grants, null);
+    }
+
+    public Job(
+        Submission submission,
+        Instant at,
+        Map<String, TableDefinition> namedTables,
+        @Nullable Grants grants,
+        @Nullable Inserts begun) {
+      this(
+          submission, at, namedTables, grants, Collections.synchronizedMap(new TreeMap<>()), begun);
     }
 
     public String team() {

@@ -44,7 +44,10 @@ public final class ScriptReports {
                 n < at ? JobState.SUCCEEDED : n == at ? state : null,
                 own.stream()
                     .anyMatch(
-                        turn -> turn.jobs().isEmpty() ? turn.statement() < at : hasWritten(turn)),
+                        turn ->
+                            turn.jobs().isEmpty()
+                                ? turn.statement() < at || turn.cascades()
+                                : hasWritten(turn)),
                 own.isEmpty() ? null : own.getFirst().at(),
                 over ? turns.get(Math.min(end, turns.size() - 1)).at() : null,
                 own.stream()

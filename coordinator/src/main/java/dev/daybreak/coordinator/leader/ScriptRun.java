@@ -13,9 +13,11 @@ import dev.daybreak.coordinator.log.Turn;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.script.Failed;
+import dev.daybreak.script.Inserts;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.interceptor.Context;
@@ -132,23 +134,48 @@ final class ScriptRun extends JobRun {
       }
       return;
     }
-    List<Ending> ends =
-        turn.jobs().stream().map(job -> requireNonNull(leader.log().get(job).ending())).toList();
-    int succeeded = (int) ends.stream().takeWhile(end -> end.state() == JobState.SUCCEEDED).count();
-    if (succeeded == ends.size()) {
+    int succeeded = succeededIn(turn);
+    if (succeeded == turn.jobs().size()) {
       goOn(turn.statement() + 1, 1, turn.assignment() == null ? null : turn);
       return;
     }
-    Ending end = ends.get(succeeded);
+    Ending end = requireNonNull(leader.log().get(turn.jobs().get(succeeded)).ending());
     var cause = new JobException(requireNonNull(end.code()), String.valueOf(end.reason()));
     int attempts = attemptsOf(turn);
     boolean excused = place.excuses(turn.statement(), leader.log().get(turn.jobs().get(succeeded)));
-    if (succeeded == 0 && (excused || Failed.mayRunAgain(cause.code(), attempts))) {
+
+    Inserts begun = begun();
+    if (excused
+        || Failed.mayRunAgain(cause.code(), attempts - (begun == null ? 0 : begun.done()))) {
       goOn(turn.statement(), attempts + 1, null);
     } else {
-      JobException told = succeeded == 0 ? cause : Failed.afterOtherInserts(cause);
-      failedIn(turn, told.code(), told.getMessage());
+      failedIn(turn, cause.code(), cause.getMessage());
     }
+  }
+
+  /** Null unless the last turn has left an insert into several tables half done. */
+  private @Nullable Inserts begun() {
+    Turn turn = requireNonNull(logged().cursor()).turn();
+    if (turn == null || succeededIn(turn) == turn.jobs().size()) {
+      return null;
+    }
+    Inserts inserts =
+        (turn.inserts() instanceof Blob known
+                ? known.decode(Inserts.class)
+                : Inserts.unrecorded(logged().submitted().at()))
+            .after(succeededIn(turn));
+    return inserts.done() == 0 ? null : inserts;
+  }
+
+  private int succeededIn(Turn turn) {
+    return (int)
+        turn.jobs().stream()
+            .takeWhile(
+                job ->
+                    leader.log().find(job) instanceof LoggedJob found
+                        && found.ending() instanceof Ending end
+                        && end.state() == JobState.SUCCEEDED)
+            .count();
   }
 
   private int attemptsOf(Turn turn) {
@@ -200,6 +227,7 @@ final class ScriptRun extends JobRun {
             statement,
             attempt,
             assigned,
+            begun(),
             !accountedFor,
             mayBeRestored,
             leader.now().wall()));
@@ -252,6 +280,10 @@ final class ScriptRun extends JobRun {
       case BlockingCall.Bound next when next.statement() == statements ->
           end(statements, next.session(), JobState.SUCCEEDED, null, null);
       case BlockingCall.Bound next when place.givesWay(next.statement(), next.jobs()) -> {}
+      case BlockingCall.Bound next when bind.begun() != null && !readsAsBefore(next) -> {
+        JobException cause = Inserts.changed("A table");
+        failAt(next.statement(), cause.code(), cause.getMessage());
+      }
       case BlockingCall.Bound next -> {
         List<String> jobs =
             next.jobs().stream()
@@ -259,7 +291,14 @@ final class ScriptRun extends JobRun {
                 .map(job -> ((Change.Submitted) job).job())
                 .toList();
         var turn =
-            new Turn(next.statement(), jobs, next.assignment(), next.intent(), leader.now().wall());
+            new Turn(
+                next.statement(),
+                jobs,
+                next.assignment(),
+                next.intent(),
+                leader.now().wall(),
+                next.inserts(),
+                ScriptCalls.cascades(next.intent()));
         propose(turned(next.session(), turn), next.jobs(), granted);
       }
       case BlockingCall.Unbound(int statement, BlockingCall.Failed cause, var session) ->
@@ -277,6 +316,21 @@ final class ScriptRun extends JobRun {
     }
   }
 
+  /** Of the inserts that are left. The binder has seen to it, unless 0.4.0 logged the last turn. */
+  private boolean readsAsBefore(BlockingCall.Bound next) {
+    Turn turn = requireNonNull(requireNonNull(logged().cursor()).turn());
+    return turn.inserts() != null
+        || turn.jobs().stream()
+            .skip(succeededIn(turn))
+            .map(job -> Optional.ofNullable(leader.log().get(job).input()))
+            .toList()
+            .equals(
+                next.jobs().stream()
+                    .filter(Change.Pinned.class::isInstance)
+                    .map(job -> Optional.ofNullable(((Change.Pinned) job).input()))
+                    .toList());
+  }
+
   private boolean cancelled() {
     return requireNonNull(logged().cursor()).cancelled() != null;
   }
@@ -290,20 +344,37 @@ final class ScriptRun extends JobRun {
       int statement, @Nullable Blob session, ErrorCode code, @Nullable String cause) {
     JobState state = code == ErrorCode.CANCELLED ? JobState.CANCELLED : JobState.FAILED;
     int at = Math.min(statement, statements - 1);
+    JobException told =
+        Failed.afterInserts(insertsDoneOf(at), new JobException(code, String.valueOf(cause)));
     end(
         at,
         session,
         state,
-        code,
+        told.code(),
         isAdmitted()
-            ? Failed.reason(at + 1, statements, mayHaveActedBefore(at), code, cause)
+            ? Failed.reason(at + 1, statements, mayHaveActedBefore(at), code, told.getMessage())
             : cause);
+  }
+
+  private int insertsDoneOf(int statement) {
+    return requireNonNull(logged().cursor()).turns().stream()
+        .filter(turn -> turn.statement() == statement && turn.jobs().size() > 1)
+        .mapToInt(this::succeededIn)
+        .sum();
   }
 
   private boolean mayHaveActedBefore(int statement) {
     return mayBeRestored
         || requireNonNull(logged().cursor()).turns().stream()
-            .anyMatch(turn -> turn.statement() < statement);
+            .anyMatch(turn -> turn.statement() < statement && !onlyReads(turn));
+  }
+
+  private boolean onlyReads(Turn turn) {
+    return turn.jobs().stream()
+        .anyMatch(
+            job ->
+                leader.log().find(job) instanceof LoggedJob found
+                    && found.action() instanceof Action.ReturnRows);
   }
 
   private void end(

@@ -45,7 +45,14 @@ public record Cursor(@Nullable Blob session, List<Turn> turns, @Nullable String 
         turns.stream()
             .map(
                 turn ->
-                    new Turn(turn.statement(), turn.jobs(), turn.assignment(), null, turn.at()));
+                    new Turn(
+                        turn.statement(),
+                        turn.jobs(),
+                        turn.assignment(),
+                        null,
+                        turn.at(),
+                        null,
+                        turn.cascades()));
     return new Cursor(
         change.session() == null ? session : change.session(),
         Stream.concat(past, Stream.of(change.turn())).toList(),

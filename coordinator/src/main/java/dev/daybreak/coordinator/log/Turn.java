@@ -1,6 +1,8 @@
 package dev.daybreak.coordinator.log;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param jobs those that the statement is run as, each after the one before
  * @param assignment the variable that takes its job's value
  * @param intent the change that it makes to the catalog. Only the last turn keeps it
+ * @param inserts how far an insert into several tables had got before these jobs. Likewise
+ * @param cascades whether its change has several parts, of which a failure may leave some done
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Turn(
@@ -19,7 +23,19 @@ public record Turn(
     List<String> jobs,
     @Nullable Blob assignment,
     @Nullable Blob intent,
-    Instant at) {
+    Instant at,
+    @Nullable Blob inserts,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean cascades) {
+  public Turn(
+      int statement,
+      List<String> jobs,
+      @Nullable Blob assignment,
+      @Nullable Blob intent,
+      Instant at) {
+    this(statement, jobs, assignment, intent, at, null, false);
+  }
+
   /** The turn of a statement that is not run, or of the script's end. */
   public static Turn last(int statement, Instant at) {
     return new Turn(statement, List.of(), null, null, at);

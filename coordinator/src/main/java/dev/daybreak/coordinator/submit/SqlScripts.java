@@ -21,6 +21,7 @@ import dev.daybreak.scheduler.lineage.Job;
 import dev.daybreak.script.Bound;
 import dev.daybreak.script.CatalogChanges;
 import dev.daybreak.script.CatalogIntent;
+import dev.daybreak.script.Inserts;
 import dev.daybreak.script.ScriptTraces;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.script.StatementBinder;
@@ -63,6 +64,10 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
 
   @Override
   public Bound bind(Job job, StatementText statement, SessionState session) {
+    if (job.begun() instanceof Inserts begun) {
+      return StatementBinder.bindRest(
+          statement, session, environmentOf(job), resourcesOf(job, statement.sql()), begun);
+    }
     return StatementBinder.bind(
         statement,
         session,

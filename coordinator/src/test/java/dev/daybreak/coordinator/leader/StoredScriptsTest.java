@@ -24,6 +24,7 @@ import dev.daybreak.script.SessionState;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.storage.iceberg.NameHistory;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -161,5 +162,27 @@ class StoredScriptsTest {
             0,
             SlotSeconds.NONE,
             null));
+  }
+
+  @Test
+  void aScriptThatIsNowCutOtherwiseGoesNoFurther() {
+    var planning =
+        (ScriptPlanning)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ScriptPlanning.class},
+                (_, method, _) -> {
+                  assertThat(method.getName()).isEqualTo("statements");
+                  return List.of(
+                      new StatementText("SELECT 1", 1, 1), new StatementText("SELECT 3", 3, 1));
+                });
+    var ofThree = (Change.Submitted) changes().getFirst();
+    var call =
+        new BlockingCall.Bind(
+            ofThree, Map.of(), null, null, 1, 1, null, null, false, false, Instant.EPOCH);
+    assertThat(new ScriptCalls(planning, null).bind(call, _ -> null))
+        .isInstanceOfSatisfying(
+            BlockingCall.Unbound.class,
+            end -> assertThat(end.cause().message()).contains("other statements"));
   }
 }

@@ -15,13 +15,20 @@ import org.jspecify.annotations.Nullable;
 public sealed interface AsOf {
   Pattern SUFFIX =
       Pattern.compile(
-          "#(?:snapshot_id_(-?\\d{1,19})|at_timestamp_(-?\\d{1,18})|(?:tag|branch)_([-.\\w]+))$");
+          "#(?:snapshot_id_(-?\\d{1,19})|at_timestamp_(-?\\d{1,18})|(?:tag|branch)_([-.\\w]+)|rows_of_(-?\\d{1,19}|none))$");
 
   record Id(long snapshot) implements AsOf {}
 
   record Time(long millis) implements AsOf {}
 
   record Ref(String name) implements AsOf {}
+
+  /** The rows of a snapshot, or none, under the table's present columns. */
+  record Rows(@Nullable Long snapshot) implements AsOf {
+    public String suffix() {
+      return "#rows_of_" + (snapshot == null ? "none" : snapshot);
+    }
+  }
 
   /** Null if the text names none. */
   static @Nullable AsOf in(String text) {
@@ -31,6 +38,9 @@ public sealed interface AsOf {
     }
     if (suffix.group(1) instanceof String id) {
       return new Id(new BigInteger(id).longValue());
+    }
+    if (suffix.group(4) instanceof String id) {
+      return new Rows(id.equals("none") ? null : new BigInteger(id).longValue());
     }
     return suffix.group(2) instanceof String millis
         ? new Time(Long.parseLong(millis))

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param blind whether it is known to read none of the table's rows, so that a change which has
  *     been undone is no conflict
  * @param added the columns that the table gains in the same commit
+ * @param statement what the commits of one insert into several tables have in common
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record RowEdit(
@@ -36,7 +37,8 @@ public record RowEdit(
         boolean keepsRows,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) boolean blind,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Field> added) {
+        List<Field> added,
+    @Nullable String statement) {
   /** The name under which a statement reads the rows that it may remove. */
   public static final String ROWS = "rows to change";
 
@@ -49,6 +51,21 @@ public record RowEdit(
       @Nullable TableSchema rewritten,
       @Nullable Map<String, String> properties) {
     this(dependsOn, dropped, rewritten, properties, false, false, List.of());
+  }
+
+  public RowEdit(
+      Expr dependsOn,
+      List<String> dropped,
+      @Nullable TableSchema rewritten,
+      @Nullable Map<String, String> properties,
+      boolean keepsRows,
+      boolean blind,
+      List<Field> added) {
+    this(dependsOn, dropped, rewritten, properties, keepsRows, blind, added, null);
+  }
+
+  public RowEdit partOf(String whole) {
+    return new RowEdit(dependsOn, dropped, rewritten, properties, keepsRows, blind, added, whole);
   }
 
   /** Of a compaction of these files. */

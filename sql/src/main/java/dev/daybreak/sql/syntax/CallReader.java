@@ -89,11 +89,15 @@ final class CallReader {
         args.add(new Text(at, ""));
       }
     }
-    boolean ignoreNulls =
+    var treatments =
         Stream.concat(
                 Stream.ofNullable(inside.nullTreatment()),
                 options == null ? Stream.empty() : options.nullTreatment().stream())
-            .anyMatch(nulls -> nulls.IGNORE() != null);
+            .toList();
+    boolean ignoreNulls = treatments.stream().anyMatch(nulls -> nulls.IGNORE() != null);
+    if (!treatments.isEmpty() && !ignoreNulls && name.equals("any_value")) {
+      terminals.require(Language.SPARK, treatments.getFirst(), "RESPECT NULLS in any_value");
+    }
     return normalised(
         withWordedArguments(
             inside,

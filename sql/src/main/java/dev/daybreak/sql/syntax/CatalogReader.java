@@ -50,6 +50,13 @@ record CatalogReader(Terminals terminals, QueryReader queries) {
             || !requireNonNullElse(options.format, "iceberg").equals("iceberg"))) {
       throw terminals.text().unsupported(at, "A table over files (name them with --table)");
     }
+    for (String key : List.of("location", "provider")) {
+      if (options.properties.containsKey(key)) {
+        throw terminals
+            .text()
+            .unsupported(at, "The property %s (write LOCATION or USING)".formatted(key));
+      }
+    }
     List<ColumnDefinition> columns = new ArrayList<>();
     if (rule.columnDefinitions() != null) {
       for (var column : rule.columnDefinitions().columnDefinition()) {
@@ -88,6 +95,7 @@ record CatalogReader(Terminals terminals, QueryReader queries) {
   Statement createView(CreateViewContext rule) {
     Position at = Position.of(rule);
     TableOptions options = options(rule.tableOption());
+    requireOnlyProperties(rule.tableOption().stream());
     return new CatalogStatement.CreateView(
         at,
         queries.target(rule.target()),
@@ -131,6 +139,7 @@ record CatalogReader(Terminals terminals, QueryReader queries) {
     if (options.location != null) {
       options.properties.put("location", options.location);
     }
+    requireOnlyProperties(rule.tableOption().stream().filter(each -> each.LOCATION() == null));
     return new CatalogStatement.CreateSchema(
         at,
         queries.target(rule.target()),
@@ -265,6 +274,18 @@ record CatalogReader(Terminals terminals, QueryReader queries) {
         Position.of(rule),
         terminals.path(rule.path()),
         queries.exprs.calls.arguments(rule.arguments()));
+  }
+
+  private void requireOnlyProperties(Stream<TableOptionContext> clauses) {
+    clauses
+        .filter(clause -> clause.comment() == null && clause.properties() == null)
+        .findFirst()
+        .ifPresent(
+            clause -> {
+              throw terminals
+                  .text()
+                  .malformed(Position.of(clause), "Only a table has this clause.");
+            });
   }
 
   private TableOptions options(List<TableOptionContext> rules) {

@@ -30,6 +30,7 @@ record RowChangeReader(Terminals terminals, QueryReader queries) {
     return rule.change() != null
         || rule.command() instanceof TruncateContext
         || (rule.command() instanceof AlterContext alter
+            && alter.TABLE() != null
             && alter.partition() == null
             && alter.alteration() instanceof DropPartitionsContext)
         || (rule.queryTerm() != null
@@ -92,6 +93,9 @@ record RowChangeReader(Terminals terminals, QueryReader queries) {
       }
     }
     String path = options.remove("path");
+    if (path != null && rule.string() != null) {
+      throw terminals.text().malformed(at, "Give the DIRECTORY or the option path, not both.");
+    }
     String folder = rule.string() == null ? path : terminals.string(rule.string()).value();
     if (folder == null || rule.LOCAL() != null || !format.matches("parquet|csv|json")) {
       throw terminals

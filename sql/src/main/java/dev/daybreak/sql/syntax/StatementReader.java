@@ -89,6 +89,10 @@ final class StatementReader {
               view.viewColumn().stream().map(column -> terminals.name(column.name())).toList(),
               queries.query(view.query()));
       case CacheContext cache when cache.query() != null -> cached(cache);
+      case RefreshContext refresh
+          when refresh.getText().matches("(?is)REFRESH(MATERIALIZEDVIEW|STREAMINGTABLE).*") ->
+          new Statement.Command(at, "REFRESH of a materialized view");
+
       case CacheContext _, UncacheContext _, RefreshContext _ -> new Statement.Tuning(at);
       case DropContext drop
           when drop.VIEW() != null && drop.target().getStart().equals(drop.target().getStop()) ->
@@ -246,6 +250,22 @@ final class StatementReader {
 
   private Statement.Temporary function(CreateFunctionContext rule, String name) {
     Position at = Position.of(rule);
+    if (rule.functionOption().stream()
+        .anyMatch(
+            option ->
+                option.LANGUAGE() != null
+                    && !Ascii.equalsIgnoreCase(option.word().getText(), "SQL"))) {
+      throw terminals.text().unsupported(at, "A LANGUAGE other than SQL");
+    }
+    rule.columnDefinitions().stream()
+        .flatMap(list -> list.columnDefinition().stream())
+        .flatMap(slot -> slot.columnOption().stream())
+        .filter(option -> option.DEFAULT() == null && option.comment() == null)
+        .findAny()
+        .ifPresent(
+            option -> {
+              throw terminals.text().unsupported(Position.of(option), "This clause in a function");
+            });
     Expression body =
         rule.expr() == null
             ? new Subquery(Position.of(rule.bareQuery()), queries.query(rule.bareQuery()))

@@ -27,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -61,6 +62,9 @@ final class NextVersion {
 
   /** The key, in a snapshot's summary, of {@link WrittenFiles#request}. */
   private static final String REQUEST_KEY = "daybreak.request";
+
+  /** The key, in a snapshot's summary, of {@link RowEdit#statement}. */
+  private static final String STATEMENT_KEY = "daybreak.statement";
 
   /** A pool remembers a job's key for so long, unless it is restored from a backup. */
   private static final Duration KEY_KEPT_FOR = Duration.ofDays(35);
@@ -162,6 +166,9 @@ final class NextVersion {
       update.scanManifestsWith(io.visit().threads);
       update.writeManifestsWith(io.visit().threads, TableWork.THREADS);
       update.set(JOB_KEY, job);
+      if (statement() instanceof String statement) {
+        update.set(STATEMENT_KEY, statement);
+      }
       if (written.request() instanceof String request) {
         update.set(REQUEST_KEY, request);
       }
@@ -197,19 +204,37 @@ final class NextVersion {
             .equals(ObjectStores.real(root + "/metadata"));
   }
 
+  private @Nullable String statement() {
+    return output.edit() == null ? null : output.edit().statement();
+  }
+
+  /**
+   * A statement's inserts all read the table as it was before the first, so their commits change
+   * nothing that was read. They may change which files an overwrite must remove, which the base
+   * decided.
+   */
+  private boolean areAsIn(ReplacedRows rows, @Nullable Long planned) {
+    return rows.areAsIn(planned)
+        || (statement() instanceof String own
+            && !Objects.equals(planned, snapshotsSeen().getFirst())
+            && rows.changedOnlyBy(
+                each -> each.summary() != null && own.equals(each.summary().get(STATEMENT_KEY)),
+                planned));
+  }
+
   private void requireSameRows(TableMetadata base, List<DataFile> files, @Nullable Long planned) {
     if (output.mode() == TableWrite.Mode.OVERWRITE
-        && !ReplacedRows.all(io, base).areAsIn(planned)) {
+        && !areAsIn(ReplacedRows.all(io, base), planned)) {
       throw changed("its rows");
     }
     if (output.mode() == TableWrite.Mode.OVERWRITE_PARTITIONS
         && !files.isEmpty()
-        && !ReplacedRows.inPartitionsOf(files, io, base).areAsIn(planned)) {
+        && !areAsIn(ReplacedRows.inPartitionsOf(files, io, base), planned)) {
       throw changed(REPLACED);
     }
     if (output.edit() instanceof RowEdit edit && !edit.dependsOn().equals(Exprs.FALSE)) {
       ReplacedRows rows = ReplacedRows.meeting(edit.dependsOn(), output, io, base);
-      if (!(edit.blind() && rows.endAsIn(planned)) && !rows.areAsIn(planned)) {
+      if (!(edit.blind() && rows.endAsIn(planned)) && !areAsIn(rows, planned)) {
         throw changed("rows that it has read or replaces");
       }
     }

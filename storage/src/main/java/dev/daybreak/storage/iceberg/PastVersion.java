@@ -25,9 +25,13 @@ final class PastVersion {
     if (asOf == null) {
       return table;
     }
+    if (asOf instanceof AsOf.Rows rows && rows.snapshot() == null) {
+      return TableMetadata.buildFrom(table).removeRef(SnapshotRef.MAIN_BRANCH).build();
+    }
     Long id =
         switch (asOf) {
           case AsOf.Id(long snapshot) -> snapshot;
+          case AsOf.Rows rows -> rows.snapshot();
           case AsOf.Time(long millis) ->
               SnapshotUtil.nullableSnapshotIdAsOfTime(new Draft(io, table).table(), millis);
           case AsOf.Ref(String name) ->
@@ -43,6 +47,7 @@ final class PastVersion {
         TableMetadata.buildFrom(table).setBranchSnapshot(id, SnapshotRef.MAIN_BRANCH);
     boolean ofBranch = asOf instanceof AsOf.Ref(String name) && table.ref(name).isBranch();
     if (!ofBranch
+        && !(asOf instanceof AsOf.Rows)
         && table.snapshot(id).schemaId() instanceof Integer schema
         && schema != table.currentSchemaId()) {
       TableMetadata plain =
@@ -63,6 +68,7 @@ final class PastVersion {
   private static String words(AsOf asOf) {
     return switch (asOf) {
       case AsOf.Id(long snapshot) -> String.valueOf(snapshot);
+      case AsOf.Rows rows -> String.valueOf(rows.snapshot());
       case AsOf.Time(long millis) -> "as of " + Instant.ofEpochMilli(millis);
       case AsOf.Ref(String name) -> "named " + name;
     };

@@ -123,6 +123,23 @@ record ReplacedRows(
                         || each.summary().containsKey(SnapshotSummary.REPLACE_PARTITIONS_PROP)));
   }
 
+  /** Whether no other snapshot has changed them since this one, or since the table was empty. */
+  boolean changedOnlyBy(Predicate<Snapshot> own, @Nullable Long base) {
+    if (table.currentSnapshot() == null) {
+      return false;
+    }
+    for (Snapshot each :
+        SnapshotUtil.ancestorsOf(table.currentSnapshot().snapshotId(), table::snapshot)) {
+      if (!own.test(each) && !areKeptBy(each)) {
+        return false;
+      }
+      if (Objects.equals(each.parentId(), base)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Whether they lie in the same files as in this snapshot. It reads none of those between. */
   boolean endAsIn(@Nullable Long base) {
     Snapshot kept = base == null ? null : table.snapshot(base);

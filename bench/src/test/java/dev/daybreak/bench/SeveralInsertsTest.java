@@ -1,0 +1,58 @@
+package dev.daybreak.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Another writer comes between the commits of an insert into several tables. */
+class SeveralInsertsTest {
+  private ScriptRig rig;
+
+  @BeforeEach
+  void start(@TempDir Path scratch) throws Exception {
+    rig = new ScriptRig(ScriptRig.Kind.REST, scratch);
+    rig.run(
+        "USE lake; CREATE TABLE s AS SELECT 1 AS v; CREATE TABLE a (v INT); CREATE TABLE b AS SELECT 8 AS v");
+  }
+
+  @AfterEach
+  void stop() {
+    rig.close();
+  }
+
+  private void atFirstCommit(String rival) {
+    var came = new AtomicBoolean();
+    rig.proxy.follow(
+        request -> {
+          if (new String(request.body(), UTF_8).contains("add-snapshot") && !came.getAndSet(true)) {
+            rig.run("USE lake; " + rival);
+          }
+          return request.pass();
+        });
+  }
+
+  @Test
+  void theInsertsThatAreLeftReadTheSameRows() {
+    atFirstCommit("INSERT INTO b VALUES (9); INSERT INTO s VALUES (2)");
+    assertThat(
+            rig.run(
+                "USE lake; FROM s INSERT INTO a SELECT v INSERT OVERWRITE b SELECT v; SELECT * FROM a, b"))
+        .containsExactly("1,1");
+    assertThat(rig.run("SELECT * FROM lake.s")).containsExactly("1", "2");
+  }
+
+  @Test
+  void anOverwriteOfTheSourceLosesNoRowThatItHasNotRead() {
+    atFirstCommit("INSERT INTO s VALUES (2)");
+    rig.refuses(
+        "USE lake; FROM s INSERT INTO a SELECT v INSERT OVERWRITE s SELECT v + 10",
+        "first 1 insert(s) have been committed");
+    assertThat(rig.run("SELECT * FROM lake.a, lake.s")).containsExactly("1,1", "1,2");
+  }
+}
