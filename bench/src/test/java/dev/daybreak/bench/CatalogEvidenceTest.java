@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.AfterEach;
@@ -64,6 +65,30 @@ class CatalogEvidenceTest {
     rig.run("INSERT INTO lake.t VALUES (2)");
     assertThat(rig.run("SELECT * FROM lake.old")).containsExactly("1", "2");
     assertThat(rig.run("SELECT * FROM lake.t")).containsExactly("7");
+  }
+
+  @Test
+  void anUpdateThatIsSentTwiceActsOnceThoughAReplyIsOlderThanItsBase() {
+    var old = new AtomicReference<byte[]>();
+    var stale = new AtomicBoolean();
+    due.set(false);
+    rig.proxy.follow(
+        request -> {
+          if (isFirstCommit(request)) {
+            var _ = request.pass();
+            stale.set(true);
+          } else if (request.method().equals("GET") && request.target().contains("/tables/t")) {
+            old.compareAndSet(null, request.pass());
+            if (stale.getAndSet(false)) {
+              return old.get();
+            }
+          }
+          return request.pass();
+        });
+    rig.run("INSERT INTO lake.t VALUES (2)");
+    due.set(true);
+    rig.run("UPDATE lake.t SET n = n + 10");
+    assertThat(rig.run("SELECT * FROM lake.t")).containsExactly("11", "12");
   }
 
   @Test

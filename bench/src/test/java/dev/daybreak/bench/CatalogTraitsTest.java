@@ -9,6 +9,7 @@ import dev.daybreak.bench.faults.StoreRequest;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.script.CatalogIntent;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.iceberg.GenericStatisticsFile;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.util.JsonUtil;
@@ -143,6 +146,40 @@ CREATE FUNCTION lake.f(x INT) RETURNS INT RETURN x * 3;
 CREATE VIEW lake.v AS SELECT lake.f(n) AS n FROM lake.a;
 SELECT * FROM lake.v"""))
         .containsExactly("6");
+  }
+
+  @Test
+  void racingCreatorsGetOneFolderThoughTheCatalogDrawsThem() {
+    var drawn = new AtomicInteger();
+    rig.proxy.follow(
+        request ->
+            is(request, "POST .*/tables") && !new String(request.body(), UTF_8).contains("/lake/a")
+                ? request.reply(
+                    200,
+                    bodyOf(request.pass())
+                        .replace("/lake/a\"", "/lake/a-" + drawn.incrementAndGet() + "\""))
+                : request.pass());
+    String first = rig.catalog.locate("lake.a");
+    assertThat(rig.catalog.locate("lake.a")).isEqualTo(first).endsWith("/a-1");
+    rig.run("CREATE TABLE lake.a (n INT); DROP TABLE lake.a");
+    assertThat(rig.catalog.locate("lake.a")).isNotEqualTo(first);
+  }
+
+  @Test
+  void anExpiryDeletesTheStatisticsOfItsSnapshotsAlone() throws IOException {
+    for (String name : List.of("old.stats", "new.stats")) {
+      rig.run("INSERT INTO lake.t VALUES (2)");
+      Table table = rig.server.tables().loadTable(TableIdentifier.of("lake", "t"));
+      Path file = Files.createFile(Path.of(rig.folder, "lake/t/metadata", name));
+      table
+          .updateStatistics()
+          .setStatistics(
+              new GenericStatisticsFile(
+                  table.currentSnapshot().snapshotId(), file.toString(), 0, 0, List.of()))
+          .commit();
+    }
+    rig.run("CALL system.expire_snapshots('lake.t', TIMESTAMP '2100-01-01 00:00:00')");
+    assertThat(rig.files("t")).contains("new.stats").doesNotContain("old.stats");
   }
 
   @Test

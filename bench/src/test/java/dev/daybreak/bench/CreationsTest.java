@@ -3,7 +3,9 @@ package dev.daybreak.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +59,22 @@ WAREHOUSE | CREATE FUNCTION lake.f() RETURNS INT RETURN 1 | put .*function.json 
           .hasMessageContaining("has created something");
       assertThat(rig.run("SHOW TABLES IN lake")).hasSize(1);
       assertThat(rig.files("t")).noneMatch(name -> name.startsWith("creating"));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WAREHOUSE", "REST"})
+  void aListHasTablesWhoseNamesOnlyOtherEnginesAllow(ScriptRig.Kind kind) throws Exception {
+    try (var rig = new ScriptRig(kind, scratch)) {
+      rig.run("CREATE TABLE lake.t (n INT)");
+      if (rig.server == null) {
+        Files.move(Path.of(rig.folder, "lake/t"), Path.of(rig.folder, "lake/old rates"));
+      } else {
+        rig.server
+            .tables()
+            .renameTable(TableIdentifier.of("lake", "t"), TableIdentifier.of("lake", "old rates"));
+      }
+      assertThat(rig.run("SHOW TABLES IN lake")).containsExactly("lake,old rates,false");
     }
   }
 

@@ -32,6 +32,12 @@ final class Interrupted {
 
   /** The fault meets the nth call whose name and URL match. */
   static void run(ScriptRig rig, String script, String pattern, int nth, Fault fault) {
+    run(rig, rig.stores, script, pattern, nth, fault);
+  }
+
+  /** The same through another store than the rig's own. */
+  static void run(
+      ScriptRig rig, ObjectStore inner, String script, String pattern, int nth, Fault fault) {
     var left = new AtomicInteger(nth);
     var store =
         (ObjectStore)
@@ -39,7 +45,7 @@ final class Interrupted {
                 ObjectStore.class.getClassLoader(),
                 new Class<?>[] {ObjectStore.class},
                 (_, method, arguments) -> {
-                  Callable<Object> call = () -> method.invoke(rig.stores, arguments);
+                  Callable<Object> call = () -> method.invoke(inner, arguments);
                   try {
                     return arguments != null
                             && (method.getName() + " " + arguments[0]).matches(pattern)

@@ -143,10 +143,29 @@ final class Listings {
         Stream.concat(
             withTables ? binding.resources().tableNames().stream().sorted() : Stream.empty(),
             temporary(SessionState.Kind.VIEW));
-    List<String> names =
-        Stream.concat(stored.sorted(), temporary).filter(name -> wanted.test(last(name))).toList();
+    record Listed(String schema, String last) {}
+    Stream<Listed> unusable =
+        withTables && binding.resources().catalog().exists()
+            ? lookup
+                .schema(schema == null ? binding.session().namespace() : TableNames.schema(schema))
+                .stream()
+                .flatMap(
+                    in ->
+                        lookup.unusableTables(in.name()).stream()
+                            .map(last -> new Listed(in.name(), last)))
+            : Stream.empty();
+    List<Listed> names =
+        Stream.concat(
+                Stream.concat(stored.sorted(), temporary)
+                    .map(
+                        each ->
+                            new Listed(
+                                each.substring(0, Math.max(0, each.lastIndexOf('.'))), last(each))),
+                unusable)
+            .filter(each -> wanted.test(each.last()))
+            .toList();
     if (!spelling.spark()) {
-      return column("name", names.stream().map(Listings::last));
+      return column("name", names.stream().map(Listed::last));
     }
     boolean namesFirst = binding.setting(NAMES_FIRST).filter("true"::equals).isPresent();
     var name = new Field(withTables ? "tableName" : "viewName", Type.VARCHAR);
@@ -157,9 +176,9 @@ final class Listings {
                 namesFirst ? name : namespace,
                 namesFirst ? namespace : name,
                 new Field("isTemporary", Type.BOOLEAN)));
-    for (String each : names) {
-      String in = each.substring(0, Math.max(0, each.lastIndexOf('.')));
-      rows.add(namesFirst ? last(each) : in, namesFirst ? in : last(each), in.isEmpty());
+    for (Listed each : names) {
+      String in = each.schema();
+      rows.add(namesFirst ? each.last() : in, namesFirst ? in : each.last(), in.isEmpty());
     }
     return rows;
   }

@@ -1,10 +1,12 @@
 package dev.daybreak.storage.iceberg;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.storage.source.Partitions;
 import dev.daybreak.storage.store.HeapBudget;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.storage.store.StoreException.Kind;
@@ -142,6 +144,10 @@ final class CatalogClient {
   private final Cache<String, Boolean> superseded =
       Caffeine.newBuilder().maximumSize(10_000).expireAfterWrite(MAX_LAG.multipliedBy(2)).build();
 
+  /** The folders that were given for tables that have yet to be seen. */
+  private final Cache<TableIdentifier, String> offered =
+      Caffeine.newBuilder().maximumSize(10_000).expireAfterAccess(Duration.ofDays(1)).build();
+
   private volatile @Nullable Session session;
 
   CatalogClient(CatalogSettings settings) {
@@ -197,6 +203,7 @@ final class CatalogClient {
     for (long start = System.nanoTime(); ; ) {
       Optional<LoadedTable> found =
           get(paths -> paths.table(table), Map.of("snapshots", "all"), LoadedTable.class);
+      found.ifPresent(_ -> forgetOffer(table));
       String file = found.map(each -> noted(each.metadata()).metadataFileLocation()).orElse("");
       if (superseded.getIfPresent(file) == null || !pausesForReplica(start)) {
         superseded.invalidate(file);
@@ -242,6 +249,26 @@ final class CatalogClient {
     var anyColumns = new Schema(Types.NestedField.optional(1, "id", Types.LongType.get()));
     return stage(name, CreateTableRequest.builder().withSchema(anyColumns).withLocation(location))
         .location();
+  }
+
+  /**
+   * A catalog may give a new table another folder each time. Jobs that race to create one must
+   * agree, since the losers then commit their files to the winner's table.
+   */
+  String firstOffer(TableIdentifier table, String folder) {
+    return requireNonNull(
+        offered
+            .asMap()
+            .merge(
+                table,
+                folder,
+                (first, next) ->
+                    Partitions.folderOf(first).equals(Partitions.folderOf(next)) ? first : next));
+  }
+
+  /** The folder may be in use. */
+  void forgetOffer(TableIdentifier table) {
+    offered.invalidate(table);
   }
 
   /** Makes a request that changes no table. */

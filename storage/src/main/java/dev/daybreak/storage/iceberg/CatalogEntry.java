@@ -200,7 +200,11 @@ final class CatalogEntry implements TableHome {
       if (created == null) {
         throw gone();
       }
-      created.publish();
+      try {
+        created.publish();
+      } finally {
+        client.get().forgetOffer(name);
+      }
       return false;
     }
     TableMetadata reply = client.get().commit(name, update(base.metadata(), next));

@@ -241,6 +241,18 @@ public final class CatalogLookup {
         each(names, hide, name -> storedSpelt(StoredSql.Kind.FUNCTION, name)));
   }
 
+  /** The last names of other engines' tables that the caller may see, and no statement can use. */
+  public List<String> unusableTables(String schema) {
+    Map<String, String> folders = catalog.directory(schema + ".any").unusableTables(schema);
+    return each(
+        folders.keySet().stream().sorted().toList(),
+        true,
+        last -> {
+          check.accept(folders.get(last) + "/metadata");
+          return Optional.of(last);
+        });
+  }
+
   private static <T> List<T> each(
       List<String> names, boolean hide, Function<String, Optional<T>> look) {
     return SideBySide.map(

@@ -75,6 +75,9 @@ sealed interface Directory permits Warehouse, RestDirectory {
   /** The names in a schema, without its own, that may be those of tables, views or functions. */
   List<String> names(String schema);
 
+  /** The folders of a schema's tables whose names no statement can use, by those names. */
+  Map<String, String> unusableTables(String schema);
+
   List<String> schemas(@Nullable String parent);
 
   /** A schema's properties. */

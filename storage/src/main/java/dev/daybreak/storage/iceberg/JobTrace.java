@@ -103,6 +103,10 @@ record JobTrace(StoreIo io, String root, String job) {
 
   /** Whether the table still has every receipt, or every snapshot, that came after the base. */
   static boolean isWholeSince(TargetTable.@Nullable Version base, TableMetadata table) {
+    if (base != null && table.lastSequenceNumber() < base.sequence()) {
+      // A replica may give a version from before the base.
+      return false;
+    }
     if (base != null && Receipts.of(table).has(base.receipt())) {
       return true;
     }

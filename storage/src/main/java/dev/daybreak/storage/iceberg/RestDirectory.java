@@ -7,6 +7,7 @@ import dev.daybreak.storage.store.StoreException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -53,7 +54,11 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
     if (Stream.of(table, Directory.viewOf(table)).distinct().anyMatch(this::isView)) {
       throw Directory.isView(table);
     }
-    return urlAt(table, location == null ? entry(table).newLocation() : location);
+    return urlAt(
+        table,
+        location == null
+            ? client.get().firstOffer(TableIdentifier.parse(table), entry(table).newLocation())
+            : location);
   }
 
   /** If the catalog hides one, the commit meets it. */
@@ -95,6 +100,26 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
         .filter(IcebergUrl::isNamePart)
         .distinct()
         .toList();
+  }
+
+  @Override
+  public Map<String, String> unusableTables(String schema) {
+    Map<String, String> folders = new TreeMap<>();
+    new RestNames(client.get(), RestNames.Kind.TABLE)
+        .in(namespaceOf(schema))
+        .filter(table -> !IcebergUrl.isNamePart(table.name()))
+        .forEach(
+            table ->
+                Directory.ifAllowed(
+                        () ->
+                            client
+                                .get()
+                                .load(table)
+                                .map(found -> StoreIo.folderOf(found.metadata()))
+                                .stream()
+                                .toList())
+                    .forEach(folder -> folders.put(table.name(), folder)));
+    return folders;
   }
 
   @Override

@@ -96,6 +96,17 @@ record Warehouse(ObjectStore store, String url) implements Directory {
     return namesIn(folderOf(schema));
   }
 
+  @Override
+  public Map<String, String> unusableTables(String schema) {
+    String folder = StoreIo.plain(folderOf(schema));
+    return store.folders(folder).stream()
+        .filter(
+            last ->
+                !IcebergUrl.isNamePart(last)
+                    && new TableFolder(unchecked(), folder + "/" + last).hasTable())
+        .collect(Collectors.toMap(last -> last, last -> folder + "/" + last));
+  }
+
   private List<String> namesIn(String folder) {
     return store.folders(StoreIo.plain(folder)).stream().filter(IcebergUrl::isNamePart).toList();
   }

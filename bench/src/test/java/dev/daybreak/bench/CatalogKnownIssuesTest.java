@@ -1,0 +1,165 @@
+package dev.daybreak.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import dev.daybreak.bench.faults.StoreRequest;
+import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.script.Bound;
+import dev.daybreak.script.CatalogIntent;
+import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.testkit.KnownIssue;
+import java.lang.reflect.InvocationTargetException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The open bugs of tables and catalogs. */
+class CatalogKnownIssuesTest {
+
+  @TempDir Path scratch;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"DROP SCHEMA lake", "ALTER SCHEMA lake SET DBPROPERTIES ('a' = 'pricing')"})
+  void aLostRequestToChangeASchemaIsSentAgain(String statement) throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
+      CatalogIntent change = rig.intent(statement);
+      rig.proxy.follow(
+          request ->
+              request.method().equals("DELETE")
+                      || new String(request.body(), UTF_8).contains("pricing")
+                  ? request.reply(502, "Lost")
+                  : request.pass());
+      assertThatThrownBy(() -> rig.apply(change, "job", false)).hasMessageContaining("502");
+      rig.proxy.heal();
+      KnownIssue.shows(
+          "lost-schema-request-is-unknown", "got no reply", () -> rig.apply(change, "job", true));
+    }
+  }
+
+  @Test
+  void aDroppedSchemaStaysDropped() throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
+      List<StoreRequest> held = new CopyOnWriteArrayList<>();
+      CatalogIntent creation = rig.intent("CREATE SCHEMA staging");
+      rig.proxy.follow(
+          request ->
+              request.method().equals("POST") && held.add(request)
+                  ? request.reply(504, "Late")
+                  : request.pass());
+      assertThatThrownBy(() -> rig.apply(creation, "job", false)).hasMessageContaining("504");
+      rig.proxy.heal();
+      rig.apply(creation, "job", true);
+      rig.run("DROP SCHEMA staging");
+      var _ = held.getFirst().pass();
+      KnownIssue.shows(
+          "late-request-revives-schema",
+          "not to contain",
+          () -> assertThat(rig.run("SHOW SCHEMAS")).doesNotContain("staging"));
+    }
+  }
+
+  @Test
+  void aDynamicOverwriteRewritesFilesOfAnOlderPartitioning() throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.WAREHOUSE, scratch)) {
+      rig.run(
+          "CREATE TABLE lake.t AS SELECT * FROM VALUES (1, 0), (2, 1) AS v(k, p); ALTER TABLE lake.t ADD PARTITION FIELD p");
+      String script =
+"""
+SET spark.sql.sources.partitionOverwriteMode = dynamic;
+INSERT OVERWRITE lake.t VALUES (3, 0);
+SELECT * FROM lake.t""";
+      KnownIssue.shows(
+          "dynamic-overwrite-after-new-partitioning",
+          "Rewrite them first",
+          () -> assertThat(rig.run(script)).containsExactly("2,1", "3,0"));
+    }
+  }
+
+  @Test
+  void aDropSparesTheFilesThatAJobHasPinned() throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.WAREHOUSE, scratch)) {
+      rig.run("CREATE TABLE lake.t AS SELECT 1 AS n");
+      var reader = (Bound.Rows) rig.bind("SELECT * FROM lake.t");
+      rig.apply(rig.intent("DROP TABLE lake.t"), "job", false, reader.query());
+      KnownIssue.shows(
+          "drop-fails-reader",
+          "any element",
+          () -> assertThat(rig.files("t")).anyMatch(name -> name.endsWith(".parquet")));
+    }
+  }
+
+  @Test
+  void aHardLinkLeavesAPinnedFileAsItWas() throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.WAREHOUSE, scratch)) {
+      Path file = Files.writeString(scratch.resolve("input.csv"), "n\n1\n");
+      rig.tables.put("t", TableSpec.of(file.toString()));
+      Supplier<String> pin =
+          () ->
+              ((Bound.Rows) rig.bind("SELECT * FROM t"))
+                  .query()
+                  .tables()
+                  .get("t")
+                  .files()
+                  .getFirst()
+                  .etag();
+      String pinned = pin.get();
+      assertThat(pin.get()).isEqualTo(pinned);
+
+      Files.createLink(scratch.resolve("backup"), file);
+      KnownIssue.shows(
+          "chmod-fails-reader", "expected", () -> assertThat(pin.get()).isEqualTo(pinned));
+    }
+  }
+
+  @Test
+  void aFailedJobsVersionGoesInAStoreThatDeletesOnNoCondition() throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.BUCKET, scratch)) {
+      rig.run("CREATE TABLE lake.t AS SELECT 1 AS n");
+      Interrupted.Fault emptying =
+          call -> {
+            rig.stores
+                .list(rig.folder + "/lake/t/", 100)
+                .forEach(file -> rig.stores.delete(file.url()));
+            return call.call();
+          };
+      ObjectStore heedless =
+          Reflection.newProxy(
+              ObjectStore.class,
+              (_, method, arguments) -> {
+                if (method.getName().equals("delete")) {
+                  rig.stores.delete((String) arguments[0]);
+                  return null;
+                }
+                try {
+                  return method.invoke(rig.stores, arguments);
+                } catch (InvocationTargetException e) {
+                  throw e.getCause();
+                }
+              });
+      assertThatThrownBy(
+              () ->
+                  Interrupted.run(
+                      rig,
+                      heedless,
+                      "INSERT INTO lake.t VALUES (2)",
+                      Interrupted.COMMIT,
+                      1,
+                      emptying))
+          .hasMessageContaining("no table");
+      KnownIssue.shows(
+          "failed-jobs-version-stays",
+          "v2.metadata.json",
+          () -> assertThat(rig.files("t")).isEmpty());
+    }
+  }
+}
