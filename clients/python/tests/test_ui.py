@@ -390,3 +390,71 @@ def test_every_page_fits_the_window_whatever_the_names(night: Night, tab: Tab, w
             "return [...document.querySelectorAll('svg text')].map((t) => t.getBoundingClientRect().height)"
         )
         assert all(height >= 11 for height in heights), name
+
+
+def script(night: Night, name: str, sql: str, **options: Any) -> str:
+    tables = {"sales": night.pool.sales, "numbers": night.pool.folder / "numbers.csv"}
+    return night.client.submit(sql, tables=tables, name=name, **options).id
+
+
+def test_a_scripts_wait_is_shown_and_is_no_part_of_its_next_forecast(night: Night, tab: Tab) -> None:
+    sql = f"{QUICK}; {QUICK}"
+    for worker in WORKERS:
+        night.pool.api(f"/v1/nodes/{worker}/drain", "POST")
+    try:
+        first = script(night, "waits", sql)
+        until(lambda: night.pool.api(f"/v1/jobs/{first}/detail")["time"]["slot_wait_s"] > 8)
+    finally:
+        for worker in WORKERS:
+            night.pool.api(f"/v1/nodes/{worker}/drain", "DELETE")
+    night.client.wait(first)
+    tab.open(f"#/job/{first}")
+    assert seconds(tab.fact("Waiting for slots")) >= 8
+    tab.sees("for a free slot")
+
+    ahead = night.submit("ahead", ENDLESS)
+    ids = [ahead, script(night, "waits", sql, after=[ahead])]
+
+    def forecasts() -> list[datetime]:
+        ends = [job["forecast"] for job in night.pool.api("/v1/watch", "POST", {"ids": ids})["jobs"]]
+        return [datetime.fromisoformat(end) for end in ends] if all(ends) else []
+
+    start, end = until(forecasts)
+    assert 0 < (end - start).total_seconds() < seconds(tab.fact("Running")) + 7
+
+
+def test_a_script_counts_once_and_shows_what_a_loss_cost_it(night: Night, tab: Tab) -> None:
+    job = script(night, "long", f"{ENDLESS}; {QUICK}", team="scripted", deadline=soon(seconds=2))
+    assert tab.verdict("Missed the deadline: 1 job.", "Unfinished: 1 job.") == RED
+    until(lambda: "More would not help 1 late job" in tab.fact("Workers needed"))
+    assert [row["Unfinished jobs"] for row in tab.rows("Teams") if row["Team"] == "scripted"] == ["1"]
+
+    until(lambda: used(night.job(job)) > 2)
+    busy = until(lambda: [worker for worker in WORKERS if night.pool.node(worker)["tasks_running"]])
+    night.pool.kill(busy[0])
+    tab.open(f"#/job/{job}")
+    assert "of this job's tasks" in tab.rows("What losses made it redo")[0]["Cost"]
+    tab.follow("long #1")
+    assert tab.fact("Script") == job
+    tab.open(f"#/jobs?name={tab.fact('Id')}")
+    assert [row["Job"] for row in tab.rows("Newest first")] == ["long #1"]
+
+
+def test_each_insert_of_a_statement_has_a_link_and_a_state(night: Night, tab: Tab) -> None:
+    into = f"INSERT OVERWRITE DIRECTORY '{night.pool.folder / 'out' / str(uuid.uuid4())}"
+    sql = f"FROM sales {into}/a' USING csv SELECT city {into}/b' USING csv SELECT CAST(city AS INT) AS n"
+    job = night.client.wait(script(night, "two", sql, dialect="spark")).id
+    tab.open(f"#/job/{job}")
+    (row,) = tab.rows("Statements")
+    assert (row["Number"], re.findall(r"\((\w+)\)", row["Job"])) == ("1", ["succeeded", "failed"])
+    assert row["SQL"].endswith("…")
+
+
+def test_a_typo_at_a_prompt_leaves_a_fresh_night_green(night: Night, tab: Tab) -> None:
+    typo = night.pool.api("/v1/jobs", "POST", {"sql": "INSERT INTO ops.typo VALUES (1)", "output": "rows:"})
+    until(lambda: night.job(typo["id"])["state"] == "failed")
+    tab.open("#/job/[exit%202]")
+    tab.sees("There is no job")
+    tab.follow("Night")
+    assert tab.verdict("No deadline is missed.") == GREEN
+    assert tab.run("return location.hash") == night.page

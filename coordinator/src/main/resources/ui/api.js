@@ -46,7 +46,8 @@ export async function call(path, method = "GET") {
         return body;
       }
       if (reply.status !== UNAVAILABLE) throw new Refused(reply.status, body.message);
-      trouble = body.message;
+      // A follower may still name a leader that has died.
+      trouble = body.leader ? "The leader does not answer." : body.message;
     } catch (error) {
       if (error instanceof Refused) throw error;
     }

@@ -29,7 +29,10 @@ async function show() {
 
   const [, name = "", argument = "", query] = /^#\/([a-z]*)\/?([^?]*)(.*)/.exec(location.hash) ?? [];
   for (const link of document.querySelectorAll("nav a")) {
-    link.ariaCurrent = link.getAttribute("href") === `#/${name}` ? "page" : null;
+    const isShown = link.getAttribute("href")?.split("?")[0] === `#/${name}`;
+    link.ariaCurrent = isShown ? "page" : null;
+    // A night that was started afresh stays so.
+    if (isShown && !name) link.setAttribute("href", `#/${query ?? ""}`);
   }
   let wake = () => {};
   const place = { argument, query: new URLSearchParams(query), refresh: () => wake() };

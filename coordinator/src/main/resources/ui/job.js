@@ -6,6 +6,7 @@ import {
   bytes,
   clock,
   count,
+  cut,
   facts,
   fill,
   jobEnd,
@@ -22,6 +23,7 @@ import {
 /** A stage whose longest task takes this many times its median is flagged as uneven. */
 const UNEVEN = 4;
 const FORBIDDEN = 403;
+const NOT_FOUND = 404;
 const SHOWN_SQL = 100;
 
 /** @type {Page} */
@@ -38,6 +40,8 @@ export function jobPage(main, { argument: id, refresh }) {
 
   let ended = false;
   return async () => {
+    // The server refuses some paths before its API sees them.
+    if (!/^[\w.-]+$/.test(id)) throw new Refused(NOT_FOUND, `There is no job ${id}.`);
     // An ended job does not change, but the token may be revoked.
     if (ended) return void (await call(`/v1/jobs/${id}`));
     /** @type {JobDetail | null} */
@@ -59,6 +63,7 @@ export function jobPage(main, { argument: id, refresh }) {
       Recomputed: seconds(recomputed),
       Discarded: seconds(discarded),
       Id: status.id,
+      ...(detail?.script ? { Script: jobLink({ id: detail.script, name: null }) } : {}),
       ...(status.name && status.name !== jobLink(status).text ? { Name: status.name } : {}),
       ...(status.output ? { Output: status.output } : {}),
     });
@@ -78,12 +83,13 @@ function details(main) {
   const showTime = facts(spent);
   const showAfter = jobTable(main, "The jobs that it comes after");
   const showStatements = table(main, "Statements", (/** @type {Statement} */ statement) => String(statement.number), {
+    Number: (statement) => String(statement.number),
     Line: (statement) => String(statement.line),
-    State: (statement) => statement.state ?? "not run",
+    State: ({ state }) => ({ text: state ?? "not run", tone: state ?? "" }),
     Took: ({ started_at: start, finished_at: end }) =>
       start && end ? seconds((Date.parse(end) - Date.parse(start)) / 1000) : "",
-    Job: ({ jobs }) => jobs.slice(-1).map(jobLink)[0] ?? "",
-    SQL: (statement) => statement.sql.replaceAll(/\s+/g, " ").slice(0, SHOWN_SQL),
+    Job: ({ jobs }) => jobs.flatMap((job) => [jobLink(job), jobs.length > 1 ? ` (${job.state}) ` : ""]),
+    SQL: (statement) => cut(statement.sql.replaceAll(/\s+/g, " "), SHOWN_SQL),
   });
   const showRedone = table(main, "What losses made it redo", (/** @type {Redo} */ redo) => redo.at + redo.text, {
     Time: (redo) => clock(redo.at),

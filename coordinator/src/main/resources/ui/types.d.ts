@@ -81,6 +81,7 @@ interface Statement {
 
 interface JobDetail {
   statements: Statement[];
+  script: string | null;
   findings: string[];
   status: JobStatus;
   submission: { sql: string; tables: Record<string, { path: string }>; parameters: Record<string, string> };

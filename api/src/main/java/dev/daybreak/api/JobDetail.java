@@ -3,6 +3,7 @@ package dev.daybreak.api;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that is known of a job, running or finished.
@@ -10,6 +11,7 @@ import java.util.List;
  * @param after the jobs that it comes after, as far as the history has them
  * @param findings sentences that say what took most of its time
  * @param statements empty unless it is a script
+ * @param script the id of the script whose statement it is, if any
  */
 public record JobDetail(
     JobStatus status,
@@ -18,14 +20,15 @@ public record JobDetail(
     List<JobStatus> after,
     Time time,
     List<String> findings,
-    List<StatementStatus> statements) {
+    List<StatementStatus> statements,
+    @Nullable String script) {
 
   public JobDetail withAfter(List<JobStatus> jobs) {
-    return new JobDetail(status, submission, profile, jobs, time, findings, statements);
+    return new JobDetail(status, submission, profile, jobs, time, findings, statements, script);
   }
 
   public JobDetail withStatements(List<StatementStatus> all) {
-    return new JobDetail(status, submission, profile, after, time, findings, all);
+    return new JobDetail(status, submission, profile, after, time, findings, all, script);
   }
 
   /**

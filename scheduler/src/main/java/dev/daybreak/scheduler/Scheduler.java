@@ -186,6 +186,11 @@ public final class Scheduler {
     return state.pool.shape();
   }
 
+  /** Those of the workers that may be given tasks. */
+  public int usableSlots() {
+    return state.pool.usable.isEmpty() ? 0 : state.pool.slots();
+  }
+
   public PoolView pool() {
     return views.pool();
   }

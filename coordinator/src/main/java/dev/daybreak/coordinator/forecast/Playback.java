@@ -28,10 +28,16 @@ public final class Playback {
    * @param after the positions of the jobs that it waits for
    * @param dueS infinite if it has no deadline
    * @param notBeforeS a time before which it is known not to end on today's pool
+   * @param statement whether it is a script's, and so is not counted by itself
    */
-  public record Job(Demand demand, List<Integer> after, double dueS, double notBeforeS) {
+  public record Job(
+      Demand demand, List<Integer> after, double dueS, double notBeforeS, boolean statement) {
+    Job(Demand demand, List<Integer> after, double dueS, double notBeforeS) {
+      this(demand, after, dueS, notBeforeS, false);
+    }
+
     private Job needing(Demand other) {
-      return new Job(other, after, dueS, notBeforeS);
+      return new Job(other, after, dueS, notBeforeS, statement);
     }
   }
 

@@ -26,7 +26,7 @@ public final class PoolSizing {
       double due = jobs.get(i).dueS();
       if (best[i] > due) {
         // It asks for no more workers, but must not lose those that it is using.
-        beyondHelp++;
+        beyondHelp += jobs.get(i).statement() ? 0 : 1;
         targets[i] = Math.max(today[i], best[i] / USABLE);
       } else {
         targets[i] = best[i] + USABLE * (due - best[i]);

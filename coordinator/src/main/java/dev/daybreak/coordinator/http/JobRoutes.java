@@ -246,7 +246,7 @@ final class JobRoutes {
           List<LoggedJob> found =
               reports.log().jobs().headMap(before, false).descendingMap().values().stream()
                   .filter(job -> team == null || team.equals(job.team()))
-                  .filter(job -> Objects.equals(job.parent(), script))
+                  .filter(job -> Objects.equals(job.parent(), script) || job.id().equals(name))
                   .filter(job -> key == null || key.equals(job.submission().key()))
                   .filter(
                       job ->

@@ -2,6 +2,8 @@ package dev.daybreak.coordinator.leader;
 
 import dev.daybreak.api.JobDetail;
 import dev.daybreak.api.JobProfile;
+import dev.daybreak.api.JobState;
+import dev.daybreak.api.JobStatus;
 import dev.daybreak.api.SlotSeconds;
 import dev.daybreak.api.StageProfile;
 import java.time.Duration;
@@ -9,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /** Says in words what took most of a job's time. */
 final class Findings {
@@ -23,7 +26,9 @@ final class Findings {
 
   private Findings() {}
 
-  static List<String> of(JobDetail.Time time, JobProfile profile, SlotSeconds slotS) {
+  /** Takes the time for which each of a script's statements ran, by its number. */
+  static List<String> of(
+      JobDetail.Time time, JobProfile profile, JobStatus status, Map<Integer, Double> statementS) {
     double totalS = time.upstreamS() + time.queuedS() + time.slotWaitS() + time.runningS();
     double notableS = Math.max(1, NOTABLE * totalS);
     List<String> found = new ArrayList<>();
@@ -54,7 +59,17 @@ final class Findings {
                         stage ->
                             "Stage %d took %s.".formatted(stage.id(), part(tookS(stage), totalS))))
         .ifPresent(found::add);
-    double wastedS = slotS.recomputed() + slotS.discarded();
+    statementS.entrySet().stream()
+        .filter(each -> each.getValue() >= notableS)
+        .max(Map.Entry.comparingByValue())
+        .map(
+            each ->
+                "Statement %d ran for %s.".formatted(each.getKey(), part(each.getValue(), totalS)))
+        .ifPresent(found::add);
+    SlotSeconds slotS = status.slotS();
+    // A job that stops early discards its work, though nothing was lost.
+    boolean stopped = status.state().ended() && status.state() != JobState.SUCCEEDED;
+    double wastedS = slotS.recomputed() + (stopped ? 0 : slotS.discarded());
     if (wastedS >= Math.max(1, NOTABLE * slotS.used())) {
       found.add(
           "Work that was lost or done twice took %s of slot time."

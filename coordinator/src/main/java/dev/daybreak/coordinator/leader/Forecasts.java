@@ -1,9 +1,11 @@
 package dev.daybreak.coordinator.leader;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.function.Function.identity;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.daybreak.api.JobState;
 import dev.daybreak.api.StageProfile;
 import dev.daybreak.api.WorkersNeeded;
 import dev.daybreak.coordinator.forecast.Demand;
@@ -12,10 +14,12 @@ import dev.daybreak.coordinator.forecast.NightPace;
 import dev.daybreak.coordinator.forecast.PastNight;
 import dev.daybreak.coordinator.forecast.Playback;
 import dev.daybreak.coordinator.forecast.PoolSizing;
+import dev.daybreak.coordinator.log.Cursor;
 import dev.daybreak.coordinator.log.Ending;
 import dev.daybreak.coordinator.log.Entry;
 import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.LoggedJob;
+import dev.daybreak.coordinator.log.Turn;
 import dev.daybreak.plan.stage.PoolShape;
 import dev.daybreak.scheduler.JobView;
 import java.time.Duration;
@@ -214,18 +218,36 @@ final class Forecasts {
   }
 
   private int slots() {
-    return pool.shape() instanceof PoolShape shape ? shape.slots() : 0;
+    if (!(pool.shape() instanceof PoolShape shape)) {
+      return 0;
+    }
+    // With no usable worker every job is stalled, which has a rule of its own.
+    return pool.usableSlots() > 0 ? pool.usableSlots() : shape.slots();
   }
 
   private void playIfDue(Moment now) {
     long keptMicros =
         Math.max(costMicros > TRIFLING_MICROS ? costMicros : 0, outdated ? 0 : KEPT_MICROS);
     if (now.micros() - playedMicros >= keptMicros) {
-      play(unfinished().toList(), now);
+      play(unfinished().sorted(comparingLong(this::placeOf)).toList(), now);
     }
   }
 
-  /** Takes the jobs in the order of their submission, so each comes after only earlier ones. */
+  /** The order of submission, but that a script's statements come just before it. */
+  private long placeOf(JobRun run) {
+    return run.logged().parent() instanceof String id && log.find(id) instanceof LoggedJob script
+        ? 2 * script.number() - 1
+        : 2 * run.logged().number();
+  }
+
+  /** The rest of a script comes after the jobs of its current statement. */
+  private static List<String> awaitedBy(LoggedJob job) {
+    return job.cursor() instanceof Cursor cursor && cursor.turn() instanceof Turn turn
+        ? turn.jobs()
+        : job.submission().after();
+  }
+
+  /** Takes the jobs in an order in which each comes after only earlier ones. */
   private void play(List<JobRun> all, Moment now) {
     Map<String, JobView> views = new HashMap<>();
     for (JobRun run : all) {
@@ -246,7 +268,7 @@ final class Forecasts {
     for (JobRun run : all) {
       int position = jobs.size();
       JobView view = views.get(run.id());
-      List<String> links = run.logged().submission().after();
+      List<String> links = awaitedBy(run.logged());
       List<Integer> after =
           links.stream().flatMap(id -> Stream.ofNullable(positions.get(id))).toList();
       insights[position] = Insight.of(run, view);
@@ -258,7 +280,9 @@ final class Forecasts {
       known[position] = slots > 0 && need.known() && after.stream().allMatch(i -> known[i]);
       double dueS =
           run.deadline() instanceof Instant due ? secondsTo(due, now) : Double.POSITIVE_INFINITY;
-      jobs.add(new Playback.Job(need.demand(), after, dueS, need.notBeforeS()));
+      jobs.add(
+          new Playback.Job(
+              need.demand(), after, dueS, need.notBeforeS(), run.logged().parent() != null));
       positions.put(run.id(), position);
       costMicros +=
           (view == null ? MICROS_A_JOB : MICROS_A_PLANNED_JOB) + MICROS_A_LINK * links.size();
@@ -273,11 +297,6 @@ final class Forecasts {
     for (int i = 0; i < ends.length; i++) {
       Instant at = now.wall().plusMillis((long) (Math.min(ends[i], FURTHEST_S) * 1e3));
       played.put(all.get(i).id(), new Played(insights[i], new End(at, known[i])));
-      if (all.get(i).logged().parent() instanceof String script
-          && played.get(script) instanceof Played(Insight insight, End end)
-          && at.isAfter(end.at())) {
-        played.put(script, new Played(insight, new End(at, end.known())));
-      }
     }
     playedMicros = now.micros();
     outdated = false;
@@ -344,26 +363,28 @@ final class Forecasts {
             demands.put(run.id(), left);
           }
         });
-    addScripts(all, demands);
+    for (JobRun run : all) {
+      if (run.logged().cursor() instanceof Cursor cursor
+          && lastRuns.ofScript(run.logged()) instanceof LastScript last) {
+        boolean hasJobs = cursor.turn() instanceof Turn turn && !turn.jobs().isEmpty();
+        double soFarS = cursor.jobs().mapToDouble(id -> slotSOf(id, reruns)).sum();
+        demands.put(run.id(), last.from(cursor.done() + (hasJobs ? 1 : 0), soFarS));
+      }
+    }
     return demands;
   }
 
-  private void addScripts(List<JobRun> all, Map<String, Demand> demands) {
-    Map<String, Double> ofStatements = new HashMap<>();
-    for (JobRun run : all) {
-      if (run.logged().parent() instanceof String script
-          && demands.get(run.id()) instanceof Demand left) {
-        ofStatements.merge(script, left.workS(), Double::sum);
-      }
+  /** What a statement's job has taken, or will by the size of its input. */
+  private double slotSOf(String id, Map<JobRun, Rerun> reruns) {
+    if (reruns.get(runs.get(id)) instanceof Rerun rerun) {
+      double usedS = rerun.today().values().stream().mapToDouble(StageProfile::slotS).sum();
+      return Math.max(usedS, rerun.growth() * rerun.last().slotS());
     }
-    for (JobRun run : all) {
-      if (run instanceof ScriptRun
-          && lastRuns.of(run.logged()) instanceof LastRun last
-          && last.leftOfScript(run.secondsRun(), ofStatements.getOrDefault(run.id(), 0.0))
-              instanceof Demand left) {
-        demands.put(run.id(), left);
-      }
-    }
+    return log.find(id) instanceof LoggedJob job
+            && job.ending() instanceof Ending end
+            && end.state() == JobState.SUCCEEDED
+        ? end.slotS().used()
+        : 0;
   }
 
   private Need needOf(JobRun run, @Nullable JobView view, @Nullable Demand asLastTime, Moment now) {

@@ -209,20 +209,6 @@ record LastRun(
     return unmatchedS > workS && isOnItsOwn ? null : new Demand(workS, left);
   }
 
-  /**
-   * What a script like it has left, by the clock; null once it has taken clearly longer.
-   *
-   * @param countedS the work of its running statements, which are jobs of their own
-   */
-  @Nullable Demand leftOfScript(double secondsRun, double countedS) {
-    double tookS = stages.getFirst().leastS();
-    if (secondsRun > 1 + (1 + OVERRUN_OF_JOB) * tookS) {
-      return null;
-    }
-    double leftS = Math.max(0, tookS - secondsRun);
-    return Demand.of(leftS > 0 ? Math.max(0, slotS() * leftS / tookS - countedS) : 0, leftS);
-  }
-
   /** A stage whose splits are being done shows its own pace, unless one of them has no end. */
   private static boolean hasOverrun(Stage stage, StageProfile run, double allowedS) {
     return (isMeasured(stage, run) ? run.maxTaskS() : run.slotS()) > allowedS;

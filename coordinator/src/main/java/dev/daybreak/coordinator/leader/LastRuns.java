@@ -3,15 +3,22 @@ package dev.daybreak.coordinator.leader;
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
+import dev.daybreak.coordinator.forecast.Demand;
 import dev.daybreak.coordinator.forecast.NightPace;
+import dev.daybreak.coordinator.log.Cursor;
 import dev.daybreak.coordinator.log.Ending;
 import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.LoggedJob;
+import dev.daybreak.coordinator.log.Turn;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds each job's last success in the history. */
@@ -36,6 +43,9 @@ final class LastRuns {
   /** By the id of the run. Decoding a profile is too slow to do for every forecast. */
   private final Map<String, LastRun> decoded = new HashMap<>();
 
+  /** By the id of the unfinished script that it is the ground for. */
+  private final Map<String, LastScript> scripts = new HashMap<>();
+
   LastRuns(JobLog log) {
     this.log = log;
     log.jobs().values().forEach(this::ended);
@@ -48,6 +58,7 @@ final class LastRuns {
         decoded.remove(ids.sequencedValues().removeFirst());
       }
     }
+    scripts.remove(job.id());
     if (log.unfinished() == 0) {
       decoded.clear();
     }
@@ -80,6 +91,50 @@ final class LastRuns {
             && last.ending() instanceof Ending end
         ? decode(last, end)
         : null;
+  }
+
+  /** Null unless the history has the script's last run, with all of its jobs. */
+  @Nullable LastScript ofScript(LoggedJob script) {
+    if (!scripts.containsKey(script.id())
+        && ids.get(Kind.of(script)) instanceof String id
+        && log.find(id) instanceof LoggedJob last
+        && last.cursor() instanceof Cursor cursor
+        && cursor.jobs().allMatch(job -> log.find(job) != null)) {
+      scripts.put(script.id(), stepsOf(cursor.turns()));
+    }
+    return scripts.get(script.id());
+  }
+
+  private LastScript stepsOf(List<Turn> turns) {
+    List<LastScript.Step> steps = new ArrayList<>();
+    for (int i = 0; i + 1 < turns.size(); i++) {
+      Turn turn = turns.get(i);
+      Instant computed = turn.at();
+      for (String id : turn.jobs()) {
+        LoggedJob job = log.get(id);
+        if (job.ending() instanceof Ending end) {
+          LastRun run = LastRun.of(job, end);
+          if (end.state() == JobState.SUCCEEDED
+              && run.left(1, Map.of(), 0, Map.of()) instanceof Demand all) {
+            steps.add(
+                new LastScript.Step(
+                    turn.statement(), run.slotS(), all.workS(), all.chainS(Integer.MAX_VALUE)));
+          }
+          computed = endOfTasks(end);
+        }
+      }
+      // Its commit, and the binding of the next statement.
+      long restMillis = Duration.between(computed, turns.get(i + 1).at()).toMillis();
+      steps.add(new LastScript.Step(turn.statement(), 0, 0, Math.max(0, restMillis) / 1e3));
+    }
+    return new LastScript(steps);
+  }
+
+  private static Instant endOfTasks(Ending end) {
+    return Profiles.kept(end).stages().stream()
+        .flatMap(stage -> Stream.ofNullable(stage.finishedAt()))
+        .max(Instant::compareTo)
+        .orElse(end.at());
   }
 
   LastRun decode(LoggedJob job, Ending end) {

@@ -129,6 +129,10 @@ final class Pool {
     return shape == null || shape.workers() == 0 ? null : shape;
   }
 
+  int usableSlots() {
+    return scheduler == null ? 0 : scheduler.usableSlots();
+  }
+
   @Nullable JobView job(String id) {
     return scheduler == null ? null : scheduler.job(id).orElse(null);
   }

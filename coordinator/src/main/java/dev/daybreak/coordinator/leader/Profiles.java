@@ -7,6 +7,8 @@ import dev.daybreak.api.JobState;
 import dev.daybreak.api.SlotSeconds;
 import dev.daybreak.api.StageProfile;
 import dev.daybreak.api.StageTail;
+import dev.daybreak.coordinator.log.Blob;
+import dev.daybreak.coordinator.log.Ending;
 import dev.daybreak.coordinator.log.Entry;
 import dev.daybreak.plan.stage.PoolShape;
 import dev.daybreak.scheduler.JobView;
@@ -48,6 +50,16 @@ final class Profiles {
             .toList();
     return new JobProfile(
         staging.plan(), stages, run.figures().redone(), run.figures().slotWaitS(view));
+  }
+
+  static JobProfile kept(Ending ending) {
+    return ending.profile() instanceof Blob kept
+        ? kept.decode(JobProfile.class)
+        : new JobProfile(
+            "The history had no room to keep this job's SQL, tables and plan.",
+            List.of(),
+            List.of(),
+            0);
   }
 
   static JobProfile ended(JobProfile profile, JobState state, IntPredicate toBlame) {

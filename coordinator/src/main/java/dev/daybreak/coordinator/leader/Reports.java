@@ -3,6 +3,7 @@ package dev.daybreak.coordinator.leader;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.MapMaker;
 import dev.daybreak.api.DeadlineState;
 import dev.daybreak.api.JobDetail;
 import dev.daybreak.api.JobProfile;
@@ -14,21 +15,26 @@ import dev.daybreak.api.PoolEvent;
 import dev.daybreak.api.PoolStatus;
 import dev.daybreak.api.SlotSeconds;
 import dev.daybreak.api.StageProfile;
+import dev.daybreak.coordinator.log.Action;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Cursor;
 import dev.daybreak.coordinator.log.Ending;
 import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.log.Tally;
+import dev.daybreak.coordinator.log.Turn;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.scheduler.JobView;
 import dev.daybreak.scheduler.PoolView;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +44,11 @@ public final class Reports {
 
   private static final int MAX_PROFILE_BYTES = 256 << 10;
   private static final int MAX_JOBS_OF_EVENT = 10;
+
+  private record Spent(JobDetail.Time time, List<JobProfile.Redo> redone) {}
+
+  /** Kept as long as the history has the end, since a script's page asks for all each second. */
+  private static final Map<Ending, Spent> SPENT = new MapMaker().weakKeys().makeMap();
 
   private final JobLog log;
   private final Map<String, JobRun> runs;
@@ -212,26 +223,46 @@ public final class Reports {
   }
 
   public JobDetail detail(LoggedJob job) {
-    Ending ending = job.ending();
-    // A profile that version 0.1.0 stored does not say what became of its stages.
-    JobProfile profile =
-        ending == null
-            ? profile(requireNonNull(runs.get(job.id())))
-            : Profiles.ended(profileOf(ending), ending.state(), _ -> false);
+    JobProfile profile = profileOf(job);
+    Map<Integer, Double> statementS = new TreeMap<>();
+    if (job.cursor() instanceof Cursor cursor) {
+      List<JobProfile.Redo> redone = new ArrayList<>();
+      double slotWaitS = 0;
+      for (Turn turn : cursor.turns()) {
+        for (String id : turn.jobs()) {
+          if (log.find(id) instanceof LoggedJob part) {
+            Spent spent = spentBy(part);
+            redone.addAll(spent.redone());
+            slotWaitS += spent.time().slotWaitS();
+            statementS.merge(turn.statement() + 1, spent.time().runningS(), Double::sum);
+          }
+        }
+      }
+      profile = new JobProfile(profile.plan(), List.of(), redone, slotWaitS);
+    }
     List<JobStatus> after = upstreamOf(job).map(this::status).toList();
     JobDetail.Time time = timeOf(job, profile);
-    List<String> findings = Findings.of(time, profile, status(job).slotS());
-    return new JobDetail(status(job), job.submission(), profile, after, time, findings, List.of());
+    List<String> findings = Findings.of(time, profile, status(job), statementS);
+    return new JobDetail(
+        status(job), job.submission(), profile, after, time, findings, List.of(), job.parent());
   }
 
-  private static JobProfile profileOf(Ending ending) {
-    return ending.profile() instanceof Blob kept
-        ? kept.decode(JobProfile.class)
-        : new JobProfile(
-            "The history had no room to keep this job's SQL, tables and plan.",
-            List.of(),
-            List.of(),
-            0);
+  private Spent spentBy(LoggedJob job) {
+    Supplier<Spent> spent =
+        () -> {
+          JobProfile profile = profileOf(job);
+          return new Spent(timeOf(job, profile), profile.redone());
+        };
+    return job.ending() instanceof Ending end
+        ? SPENT.computeIfAbsent(end, _ -> spent.get())
+        : spent.get();
+  }
+
+  private JobProfile profileOf(LoggedJob job) {
+    // A profile that version 0.1.0 stored does not say what became of its stages.
+    return job.ending() instanceof Ending end
+        ? Profiles.ended(Profiles.kept(end), end.state(), _ -> false)
+        : profile(requireNonNull(runs.get(job.id())));
   }
 
   private Stream<LoggedJob> upstreamOf(LoggedJob job) {
@@ -330,7 +361,7 @@ public final class Reports {
         usable.stream().mapToInt(PoolView.WorkerView::slots).sum(),
         usable.stream().mapToInt(PoolView.WorkerView::slotsInUse).sum(),
         view.workers().stream().mapToInt(PoolView.WorkerView::tasksRunning).sum(),
-        log.unfinished(),
+        (int) wholeJobsUnfinished().count(),
         lasting.slotS().plus(new SlotSeconds(0, 0, 0, 0, pool.idleSince(lasting, tally, log))),
         tally.movedBytes(),
         requireNonNull(tally.account()),
@@ -349,11 +380,19 @@ public final class Reports {
     return pool.events().stream().map(event -> event.naming(MAX_JOBS_OF_EVENT)).toList();
   }
 
+  /** A script counts once, whatever its statement runs. */
+  private Stream<LoggedJob> wholeJobsUnfinished() {
+    return runs.values().stream()
+        .map(JobRun::logged)
+        .filter(job -> job.parent() == null && job.ending() == null);
+  }
+
   private List<PoolStatus.TeamShare> shares(PoolView view, Tally tally) {
+    Map<String, Integer> unfinished = new HashMap<>();
+    wholeJobsUnfinished().forEach(job -> unfinished.merge(job.team(), 1, Integer::sum));
     Map<String, Integer> running = new HashMap<>();
     view.teams().forEach(team -> running.put(team.team(), team.tasksRunning()));
-    return Stream.concat(
-            tally.teamSlotS().keySet().stream(), log.unfinishedByTeam().keySet().stream())
+    return Stream.concat(tally.teamSlotS().keySet().stream(), unfinished.keySet().stream())
         .distinct()
         .sorted()
         .map(
@@ -361,7 +400,7 @@ public final class Reports {
                 new PoolStatus.TeamShare(
                     team,
                     log.settings().weight(team),
-                    log.unfinishedByTeam().getOrDefault(team, 0),
+                    unfinished.getOrDefault(team, 0),
                     running.getOrDefault(team, 0),
                     tally.teamSlotS().getOrDefault(team, 0.0)))
         .toList();
@@ -372,7 +411,7 @@ public final class Reports {
     Instant since = requireNonNullElse(asked, now.wall().minus(Outlook.DEFAULT_SPAN));
     List<JobStatus> jobs =
         log.jobs().descendingMap().values().stream()
-            .filter(job -> job.parent() == null)
+            .filter(job -> job.parent() == null && !failedAtAPrompt(job))
             .filter(job -> job.ending() == null || !job.ending().at().isBefore(since))
             .map(this::status)
             .toList();
@@ -385,6 +424,17 @@ public final class Reports {
         usable(pool.view()).size(),
         awaitsWorkers(),
         events());
+  }
+
+  /**
+   * SQL whose client waits for rows has told that client of its failure, and is no part of the
+   * night.
+   */
+  private static boolean failedAtAPrompt(LoggedJob job) {
+    boolean givesRows =
+        job.action() instanceof Action.ReturnRows
+            || (job.action() instanceof Action.RunScript && !job.output().isEmpty());
+    return job.state() == JobState.FAILED && job.submission().deadline() == null && givesRows;
   }
 
   /** The statuses of the jobs that have not ended. */

@@ -13,6 +13,7 @@ import dev.daybreak.api.StageProfile;
 import dev.daybreak.api.Submission;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Tally;
+import dev.daybreak.scheduler.Event;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import java.nio.file.Path;
@@ -237,5 +238,24 @@ class ReportsTest {
     assertThat(outlook().attention()).singleElement().matches(job -> job.id().equals("late"));
     assertThat(outlook().summary())
         .isEqualTo("No worker is up. Missed the deadline: 1 job. No job is running.");
+  }
+
+  @Test
+  void aCancelledJobTellsOfNoLoss() {
+    submitStuck("a");
+    pass(9 * SECOND);
+    world.answerTo(world.askToCancel("a"));
+    world.runUntil(() -> world.status("a").state().ended());
+    assertThat(world.detail("a").findings()).noneMatch(finding -> finding.contains("lost"));
+  }
+
+  @Test
+  void aDrainedWorkersSlotsAreNoGroundForAForecast() {
+    world.propose(new Change.DrainSet("spare", true));
+    world.tell(new Input.FromPool(new Event.WorkerConnected("spare")));
+    submit("a", "a", null);
+    world.runUntil(() -> world.status("a").state().ended());
+    assertThat(world.reports().workers()).hasSize(2);
+    assertThat(world.logged("a").ending().conditions().slots()).isEqualTo(pool().slots());
   }
 }
