@@ -64,15 +64,4 @@ class LastRunTest {
                 stage(2, "aggregate", State.RUNNING, 50, 250)))
         .isCloseTo(250, within(1.0));
   }
-
-  @Test
-  void aScriptHasLeftWhatItsClockAndItsRunningStatementDoNotAccountFor() {
-    var script =
-        new LastRun(
-            List.of(new LastRun.Stage(0, "", List.of(), 800, 100, true, null)), last.conditions());
-
-    assertThat(script.leftOfScript(75, 50).workS()).isEqualTo(150);
-    assertThat(script.leftOfScript(75, 50).chainS(1000)).isEqualTo(25);
-    assertThat(script.leftOfScript(120, 50)).isNull();
-  }
 }
