@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from browsing import Tab
 from conftest import DAYBREAK, until
-from test_ui import AMBER, ENDLESS, Night, browser, night, pool, soon, tab, used
+from test_ui import AMBER, ENDLESS, Night, browser, night, pool, seconds_between, soon, tab, used
 from tls_pool import SLOTS, WORKERS
 
 __all__ = ["browser", "night", "pool", "tab"]
@@ -134,3 +134,17 @@ def test_the_example_autoscaler_grows_for_a_deadline_and_shrinks_again(night: Ni
             until(lambda: night.client.pool().workers == 1)
         finally:
             autoscaler.terminate()
+
+
+def test_a_drained_workers_slots_are_not_counted_on(night: Night) -> None:
+    source = table(night, [1500] * FILES)
+    slot_seconds(night, "halved", source)
+    ahead = night.submit("ahead", ENDLESS)
+    job = submit(night, "halved", source, after=[ahead])
+    whole_s = seconds_between(night, ahead, job)
+    idle = min(WORKERS, key=lambda worker: night.pool.node(worker)["tasks_running"])
+    night.pool.api(f"/v1/nodes/{idle}/drain", "PUT")
+    try:
+        until(lambda: seconds_between(night, ahead, job) > 1.4 * whole_s)
+    finally:
+        night.pool.api(f"/v1/nodes/{idle}/drain", "DELETE")

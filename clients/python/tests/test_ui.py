@@ -392,6 +392,17 @@ def test_every_page_fits_the_window_whatever_the_names(night: Night, tab: Tab, w
         assert all(height >= 11 for height in heights), name
 
 
+def seconds_between(night: Night, first: str, second: str) -> float:
+    """From one job's expected end to the other's, once both have one."""
+
+    def forecasts() -> list[datetime]:
+        ends = [job["forecast"] for job in night.pool.api("/v1/watch", "POST", {"ids": [first, second]})["jobs"]]
+        return [datetime.fromisoformat(end) for end in ends] if all(ends) else []
+
+    start, end = until(forecasts)
+    return float((end - start).total_seconds())
+
+
 def script(night: Night, name: str, sql: str, **options: Any) -> str:
     tables = {"sales": night.pool.sales, "numbers": night.pool.folder / "numbers.csv"}
     return night.client.submit(sql, tables=tables, name=name, **options).id
@@ -400,7 +411,7 @@ def script(night: Night, name: str, sql: str, **options: Any) -> str:
 def test_a_scripts_wait_is_shown_and_is_no_part_of_its_next_forecast(night: Night, tab: Tab) -> None:
     sql = f"{QUICK}; {QUICK}"
     for worker in WORKERS:
-        night.pool.api(f"/v1/nodes/{worker}/drain", "POST")
+        night.pool.api(f"/v1/nodes/{worker}/drain", "PUT")
     try:
         first = script(night, "waits", sql)
         until(lambda: night.pool.api(f"/v1/jobs/{first}/detail")["time"]["slot_wait_s"] > 8)
@@ -413,14 +424,8 @@ def test_a_scripts_wait_is_shown_and_is_no_part_of_its_next_forecast(night: Nigh
     tab.sees("for a free slot")
 
     ahead = night.submit("ahead", ENDLESS)
-    ids = [ahead, script(night, "waits", sql, after=[ahead])]
-
-    def forecasts() -> list[datetime]:
-        ends = [job["forecast"] for job in night.pool.api("/v1/watch", "POST", {"ids": ids})["jobs"]]
-        return [datetime.fromisoformat(end) for end in ends] if all(ends) else []
-
-    start, end = until(forecasts)
-    assert 0 < (end - start).total_seconds() < seconds(tab.fact("Running")) + 7
+    again = script(night, "waits", sql, after=[ahead])
+    assert 0 < seconds_between(night, ahead, again) < seconds(tab.fact("Running")) + 7
 
 
 def test_a_script_counts_once_and_shows_what_a_loss_cost_it(night: Night, tab: Tab) -> None:
@@ -441,12 +446,12 @@ def test_a_script_counts_once_and_shows_what_a_loss_cost_it(night: Night, tab: T
 
 
 def test_each_insert_of_a_statement_has_a_link_and_a_state(night: Night, tab: Tab) -> None:
-    into = f"INSERT OVERWRITE DIRECTORY '{night.pool.folder / 'out' / str(uuid.uuid4())}"
-    sql = f"FROM sales {into}/a' USING csv SELECT city {into}/b' USING csv SELECT CAST(city AS INT) AS n"
+    sql = """CREATE TABLE cities_as_text (city STRING); CREATE TABLE cities_as_numbers (n INT);
+        FROM sales INSERT INTO cities_as_text SELECT city INSERT INTO cities_as_numbers SELECT CAST(city AS INT)"""
     job = night.client.wait(script(night, "two", sql, dialect="spark")).id
     tab.open(f"#/job/{job}")
-    (row,) = tab.rows("Statements")
-    assert (row["Number"], re.findall(r"\((\w+)\)", row["Job"])) == ("1", ["succeeded", "failed"])
+    row = tab.rows("Statements")[-1]
+    assert (row["Number"], re.findall(r"\((\w+)\)", row["Job"])) == ("3", ["succeeded", "failed"])
     assert row["SQL"].endswith("…")
 
 

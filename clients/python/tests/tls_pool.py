@@ -45,6 +45,7 @@ class TlsPool(Cluster):
             "coordinators": coordinators,
             "workers": {"slots": SLOTS, "memory": "512m"},
             "allowed": [str(folder)],
+            "warehouse": str(folder / "warehouse"),
         }
         self.config.write_text(json.dumps(pool))
         self.command("credentials", "--config", self.config)

@@ -33,7 +33,9 @@ public final class ScriptReports {
         while (end < turns.size() && turns.get(end).statement() == n) {
           end++;
         }
-        List<Turn> own = turns.subList(first, end);
+        // The turn that only ends a cancelled script begins no statement.
+        boolean spared = n == at && state == JobState.CANCELLED && end - first == 1;
+        List<Turn> own = spared ? List.of() : turns.subList(first, end);
         boolean over = !own.isEmpty() && (n < at || state.ended());
         String sql = statements.get(n).sql();
         all.add(
@@ -41,7 +43,7 @@ public final class ScriptReports {
                 n + 1,
                 statements.get(n).line(),
                 sql.length() <= MAX_SHOWN_SQL ? sql : sql.substring(0, MAX_SHOWN_SQL) + "...",
-                n < at ? JobState.SUCCEEDED : n == at ? state : null,
+                n < at ? JobState.SUCCEEDED : n == at && !spared ? state : null,
                 own.stream()
                     .anyMatch(
                         turn ->

@@ -10,16 +10,19 @@ import dev.daybreak.api.Outlook;
 import dev.daybreak.api.PoolEvent;
 import dev.daybreak.api.PoolStatus;
 import dev.daybreak.api.StageProfile;
+import dev.daybreak.api.StatementStatus;
 import dev.daybreak.api.Submission;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Tally;
-import dev.daybreak.scheduler.Event;
+import dev.daybreak.coordinator.log.Turn;
+import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -250,12 +253,13 @@ class ReportsTest {
   }
 
   @Test
-  void aDrainedWorkersSlotsAreNoGroundForAForecast() {
-    world.propose(new Change.DrainSet("spare", true));
-    world.tell(new Input.FromPool(new Event.WorkerConnected("spare")));
-    submit("a", "a", null);
-    world.runUntil(() -> world.status("a").state().ended());
-    assertThat(world.reports().workers()).hasSize(2);
-    assertThat(world.logged("a").ending().conditions().slots()).isEqualTo(pool().slots());
+  void theStatementBeforeWhichAScriptWasCancelledHasNotRun() {
+    var script =
+        new ScriptReports.Snapshot(
+            JobState.CANCELLED, List.of(Turn.last(1, Instant.EPOCH)), Map.of(), Set.of());
+    var text = new StatementText("SELECT 1", 1, 1);
+    assertThat(script.describe(List.of(text, text)))
+        .extracting(StatementStatus::state)
+        .containsExactly(JobState.SUCCEEDED, null);
   }
 }

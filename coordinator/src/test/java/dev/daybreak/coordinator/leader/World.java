@@ -318,7 +318,7 @@ final class World {
     }
   }
 
-  void tell(Input... inputs) {
+  private void tell(Input... inputs) {
     List<Effect> effects = new ArrayList<>(leader.step(now(), List.of(inputs)));
     if (effects.remove(new Effect.PollLinks())) {
       effects.addAll(leader.step(now(), List.of(new Input.FromPool(new Event.LinksPolled()))));
