@@ -63,7 +63,8 @@ def connect(pool, transport="binary", token=None, **options):
     server, token = follower(pool), token or pool.description["token"]
     if transport == "binary":
         return hive.connect(server["host"], server["port"], username="token", password=token, auth="CUSTOM", **options)
-    return over_http(THttpClient(f"http://{server['host']}:{server['http_port']}/sql/protocolv1/o/0/pool"), token)
+    path = "sql/protocolv1/o/0/pool" if transport == "dbt" else "sql"
+    return over_http(THttpClient(f"http://{server['host']}:{server['http_port']}/{path}"), token)
 
 
 def over_http(transport, token):
@@ -440,6 +441,32 @@ def test_a_copy_of_a_close_succeeds(pool):
     assert {reply.status.statusCode for reply in replies} == {TStatusCode.SUCCESS_STATUS}
     handle.operationId.guid = bytes(16)
     assert connection.client.CloseOperation(TCloseOperationReq(handle)).status.statusCode == TStatusCode.ERROR_STATUS
+
+
+def test_dbts_retry_over_http_needs_no_comment(pool):
+    connection = connect(pool, "dbt")
+    run(connection, "CREATE TABLE uncommented (n INT)")
+    for cursor in [start(connection, "insert into uncommented select 1") for _ in range(2)]:
+        assert end_of(cursor, 0) == TOperationState.FINISHED_STATE
+    assert run(connection, "SELECT count(*) FROM uncommented") == [(1,)]
+
+
+def test_dbts_retry_of_a_hook_that_failed_halfway_runs_nothing(pool):
+    connection = connect(pool, "dbt")
+    run(connection, "CREATE TABLE halfway (n INT)")
+    for _ in range(2):
+        hook = start(connection, f"{FROM_DBT}insert into halfway select 1; select assert_true(false)")
+        assert end_of(hook, 0) == TOperationState.ERROR_STATE
+    assert run(connection, "SELECT count(*) FROM halfway") == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue: equal-hooks-fail-over-http")
+def test_two_equal_hooks_both_run_over_http(pool):
+    connection = connect(pool, "dbt")
+    run(connection, "CREATE TABLE twice (n INT)")
+    for _ in range(2):
+        end_of(start(connection, f"{FROM_DBT}insert into twice select 1"), 0)
+    assert run(connection, "SELECT count(*) FROM twice") == [(2,)]
 
 
 def test_dbts_comment_in_a_string_marks_no_retry(pool):

@@ -1,8 +1,8 @@
 # A fetch failed after a minute without a leader
 
 - **Harm:** unjust failure
-- **Found by:** an independent tester (a model), testing the fixes to clients and connectors, by reading
-- **Test:** None: it takes over a minute. It was tried by hand
+- **Found by:** an independent tester (a model), testing the fixes to clients and connectors
+- **Test:** `StatementRunTest`
 
 ## How it showed
 

@@ -105,3 +105,23 @@ def test_the_input_of_a_query_that_returns_rows_is_compared(cluster: Cluster) ->
     assert cluster.client.compare(job, ALL, **request) == []
     cluster.sales.write_text("city,day,amount\nOslo,2026-01-01,50\n")
     assert cluster.client.compare(job, ALL, **request) == ["input"]
+
+
+def test_a_job_has_changed_once_a_view_or_function_that_it_used_is_replaced(cluster: Cluster) -> None:
+    client = cluster.client
+
+    def run(sql: str, output: str | None = None) -> str:
+        return client.wait(client.submit(sql, output=output, dialect="spark").id).check().id
+
+    for name, definition, query in (
+        ("v", "CREATE OR REPLACE VIEW lake.rated AS SELECT {} AS n", "SELECT n FROM lake.rated"),
+        ("f", "CREATE OR REPLACE FUNCTION lake.rate() RETURNS INT RETURN {}", "SELECT lake.rate() AS n"),
+    ):
+        run(definition.format(1))
+        requests = (query, str(cluster.folder / f"{name}.csv")), (f"CREATE TABLE lake.of_{name} AS {query}", None)
+        jobs = [(run(sql, output), sql, output) for sql, output in requests]
+        assert [client.compare(job, sql, output=out, dialect="spark") for job, sql, out in jobs] == [[]] * 2
+        run(definition.format(250))
+        assert [client.compare(job, sql, output=out, dialect="spark") for job, sql, out in jobs] == [["input"]] * 2
+    own = "CREATE VIEW lake.own AS SELECT 1 AS n; CREATE TABLE lake.of_own AS FROM lake.own; DROP VIEW lake.own"
+    assert client.compare(run(own), own, dialect="spark") == []

@@ -30,6 +30,12 @@ def schema(pool: Cluster, name: str) -> Path:
     return Path({row[0]: row[1] for row in run(pool.client, f"DESCRIBE EXTENDED {name}.t")}["Location"]).parent
 
 
+def plain_files(folder: Path) -> Path:
+    (folder / "files").mkdir()
+    (folder / "files" / "a.csv").write_text("n\n1\n")
+    return folder / "files"
+
+
 def team(pool: Cluster, name: str, *grants: object) -> Client:
     pool.command("team", "grant", name, *grants)
     pool.command("token", "create", name, "--output", pool.folder / f"{name}.json")
@@ -60,9 +66,9 @@ def test_a_table_that_a_team_has_named_keeps_its_rights_in_an_operators_job(pool
     pool.command("team", "grant", "namer", "--read", pay)
     refuses("DELETE FROM rates")
     # The rest of the job has the operator's rights.
-    do(pool.client, "FROM rates", team="namer", output=output)
+    do(pool.client, "FROM rates VERSION AS OF 'main'", team="namer", output=output)
     assert output.read_text() == "s\npay\n"
-    name(namer, str(pay / "t" / "data"))
+    name(namer, str(plain_files(pay)))
     pool.command("team", "revoke", "namer", "--read", pay)
     refuses("CREATE TABLE namer.copy AS FROM rates")
     assert "grants" not in pool.command("table", "list", "--team", "namer", "--json")
@@ -73,8 +79,8 @@ def test_a_table_that_a_team_has_named_keeps_its_rights_in_an_operators_job(pool
 def test_a_revoked_read_fails_the_jobs_that_have_pinned_files_there(pool: Cluster) -> None:
     (reader, own), lent = owner(pool, "reader"), schema(pool, "lent")
     pool.command("team", "grant", "reader", "--read", lent)
-    (own / "to_lent").symlink_to(lent / "t" / "data")
-    (lent / "to_own").symlink_to(own / "t" / "data")
+    (own / "to_lent").symlink_to(plain_files(lent))
+    (lent / "to_own").symlink_to(plain_files(own))
     pool.hold_work()
     try:
         jobs = [
@@ -128,3 +134,18 @@ def test_a_location_is_free_only_once_its_table_is_dropped(pool: Cluster) -> Non
     do(client, f"CREATE OR REPLACE TABLE sited.u LOCATION '{own}/t' AS SELECT 2 AS n")
     with pytest.raises(DaybreakError, match="another table"):
         do(client, f"CREATE TABLE sited.w (n INT) LOCATION '{own}/t'")
+
+
+def test_scripts_with_large_sessions_take_turns_at_the_heap(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("DAYBREAK_COORDINATOR_OPTS", "-Xmx384m")
+    small = Cluster(tmp_path)
+    small.command("up", "--dir", small.file.parent, "--coordinators", 1, "--workers", 1, "--memory", "512m")
+    text = "".join(f"DECLARE v{n} = repeat('x', 999990) || '€';" for n in range(8)) + "FROM range(2);" * 2
+    try:
+        small.hold_work()
+        first = small.client.submit("FROM range(2)", dialect="spark")
+        jobs = [small.client.submit(text, dialect="spark", after=[first.id]) for _ in range(48)]
+        small.release_work()
+        assert all(small.client.wait(job.id, timeout_s=120).state is State.SUCCEEDED for job in jobs)
+    finally:
+        small.command("down", "--dir", small.file.parent)

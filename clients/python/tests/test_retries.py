@@ -7,7 +7,13 @@ from types import SimpleNamespace
 from typing import Any
 
 import pytest
-from airflow.exceptions import AirflowFailException, AirflowTaskTimeout, TaskDeferralTimeout, TaskDeferred
+from airflow.exceptions import (
+    AirflowFailException,
+    AirflowTaskTimeout,
+    TaskDeferralError,
+    TaskDeferralTimeout,
+    TaskDeferred,
+)
 from conftest import Cluster
 
 from daybreak import Client, Job, JobFailed, Refused, State, Statement, Table
@@ -280,6 +286,16 @@ def test_a_deferred_task_keeps_its_timeout_and_cancels_its_job_at_it(pool: Pool)
     with pytest.raises(TaskDeferralTimeout):
         operator.resume_execution("__fail__", {"error": "Trigger timeout"}, context)
     assert pool.cancelled == ["j1"]
+
+
+def test_a_trigger_that_fails_leaves_its_job_to_the_retry(pool: Pool) -> None:
+    pool.state = State.RUNNING
+    defer(1)
+    operator, context = a_try(1)
+    with pytest.raises(TaskDeferralError):
+        operator.resume_execution("__fail__", {"error": "Trigger failure"}, context)
+    defer(2)
+    assert (len(pool.by_key), pool.cancelled) == (1, [])
 
 
 def test_a_table_is_rendered_as_a_copy() -> None:

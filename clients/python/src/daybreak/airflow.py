@@ -6,7 +6,7 @@ from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from typing import Any
 
-from airflow.exceptions import AirflowException, AirflowFailException, TaskDeferralError, TaskDeferralTimeout
+from airflow.exceptions import AirflowException, AirflowFailException, TaskDeferralTimeout
 from airflow.sdk import BaseOperator, Context
 from airflow.sdk.execution_time.task_runner import RuntimeTaskInstance
 from airflow.triggers.base import BaseTrigger, TriggerEvent
@@ -95,8 +95,8 @@ class DaybreakOperator(BaseOperator):
     def resume_execution(self, next_method: str, next_kwargs: dict[str, Any] | None, context: Context) -> Any:
         try:
             return super().resume_execution(next_method, next_kwargs, context)
-        except (TaskDeferralError, TaskDeferralTimeout):
-            # No triggerer may be running to do this.
+        except TaskDeferralTimeout:
+            # No triggerer may be running to do this. A trigger that has only failed leaves its job to the retry.
             self._tries = self._tries_of(Client.from_file(self.cluster_file), context)
             self.on_kill()
             raise

@@ -17,13 +17,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columns SQL types by column name, in order
  * @param options how its text files are written
+ * @param grants set by the pool if a team's token has named the table. They hold for it in an
+ *     operator's job too
  */
 public record TableDefinition(
     String path,
     @Nullable TableFormat format,
     Map<String, String> columns,
     Map<String, String> partitionColumns,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TextOptions options) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TextOptions options,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Grants grants) {
+
+  public TableDefinition(
+      String path,
+      @Nullable TableFormat format,
+      Map<String, String> columns,
+      Map<String, String> partitionColumns,
+      @Nullable TextOptions options) {
+    this(path, format, columns, partitionColumns, options, null);
+  }
 
   public TableDefinition(
       String path,
@@ -42,7 +54,16 @@ public record TableDefinition(
     TextOptions declared = options == null ? TextOptions.NONE : options;
     return IcebergUrl.is(path)
         ? this
-        : new TableDefinition(path, format, columns, partitionColumns, declared.forSpark());
+        : new TableDefinition(path, format, columns, partitionColumns, declared.forSpark(), grants);
+  }
+
+  public TableDefinition confinedTo(@Nullable Grants others) {
+    return new TableDefinition(path, format, columns, partitionColumns, options, others);
+  }
+
+  /** Those under which a job uses it. An operator's job has none of its own. */
+  public @Nullable Grants grantsIn(@Nullable Grants ofJob) {
+    return ofJob == null ? grants : ofJob;
   }
 
   /** The table as the planner takes it, given a reader of SQL type names. */

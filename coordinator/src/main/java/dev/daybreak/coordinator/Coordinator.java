@@ -14,6 +14,8 @@ import dev.daybreak.coordinator.host.NotLeading;
 import dev.daybreak.coordinator.host.Peers;
 import dev.daybreak.coordinator.host.ResultSweeper;
 import dev.daybreak.coordinator.host.Supervisor;
+import dev.daybreak.coordinator.host.Sweeps;
+import dev.daybreak.coordinator.host.TrialSweeper;
 import dev.daybreak.coordinator.host.WorkerFooters;
 import dev.daybreak.coordinator.host.WorkerLinks;
 import dev.daybreak.coordinator.http.ApiServer;
@@ -52,7 +54,6 @@ import java.time.ZoneId;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -172,13 +173,7 @@ public final class Coordinator implements AutoCloseable {
       PrivateFolders.make(Path.of(config.state()));
     }
     PathGuard guard = config.guard();
-    var trial =
-        new StoreTrial(
-            store,
-            ".daybreak-trial-"
-                + self.name()
-                + "-"
-                + Integer.toHexString(Objects.hash(config.state(), self)));
+    var trial = new StoreTrial(store, TrialSweeper.nameOfTrial(config.state(), self));
     try {
       trial.requireIn(config.state());
     } catch (StoreException _) {
@@ -232,7 +227,24 @@ public final class Coordinator implements AutoCloseable {
             self, credentials.tls(), authentication, supervisor, submitter, guard, results);
     closers.push(api::close);
     supervisor.start();
-    closers.push(Thread.startVirtualThread(new ResultSweeper(supervisor, results))::interrupt);
+    repeat("Expired results", new ResultSweeper(supervisor, results)::sweep);
+    if (!ObjectStores.isLocal(config.state())) {
+      var trials =
+          new TrialSweeper(
+              store,
+              config.state(),
+              config.members().stream().filter(member -> !member.equals(self)).toList());
+      repeat(
+          "Uploads of trials",
+          () -> {
+            var _ = supervisor.leadership();
+            trials.sweep();
+          });
+    }
+  }
+
+  private void repeat(String litter, Runnable sweep) {
+    closers.push(Thread.startVirtualThread(new Sweeps(litter, sweep))::interrupt);
   }
 
   @Override

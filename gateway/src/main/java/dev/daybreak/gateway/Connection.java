@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,10 @@ final class Connection {
   final UUID id = UUID.randomUUID();
   final Login login;
   final SharedSession session;
+
+  /** False once the gateway has stopped. */
+  final BooleanSupplier isServed;
+
   final Replies replies = new Replies(this::hold);
   private final @Nullable String team;
   private final Quota bytes;
@@ -30,6 +35,7 @@ final class Connection {
   private final Map<UUID, Operation> operations = new LinkedHashMap<>();
   private @Nullable Operation last;
   private boolean closed;
+  private boolean ofDbt;
   private volatile long usedNanos;
 
   /** The team is null for the token's own. */
@@ -38,7 +44,9 @@ final class Connection {
       @Nullable String team,
       Quota bytes,
       Map<UUID, Connection> byOperation,
-      LongSupplier clockNanos) {
+      LongSupplier clockNanos,
+      BooleanSupplier isServed) {
+    this.isServed = isServed;
     this.login = login;
     this.team = team;
     this.bytes = bytes;
@@ -82,6 +90,11 @@ final class Connection {
         "spark");
   }
 
+  /** Its statements are dbt's from now on, whatever their comments say. */
+  synchronized void openedByDbt() {
+    ofDbt = true;
+  }
+
   /** Starts a statement, unless it is dbt's retry of the last one. */
   synchronized UUID execute(String sql, Heard heard) {
     Function<StatementRun, Result> work = run -> run.execute(Dbt.withOwnStagingView(sql));
@@ -107,7 +120,8 @@ final class Connection {
       throw new JobException(ErrorCode.CANCELLED, "The session is closed.");
     }
     makeRoomFor(1);
-    var operation = new Operation(sql, Dbt.nodeOf(sql, last == null ? null : last.node), this);
+    String node = Dbt.nodeOf(sql, last == null ? null : last.node);
+    var operation = new Operation(sql, node == null && ofDbt ? "" : node, this);
     last = operation;
     operation.start(work);
     return add(operation);

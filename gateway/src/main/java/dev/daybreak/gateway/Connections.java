@@ -37,6 +37,7 @@ final class Connections {
   private final LongSupplier clockNanos;
   private final Duration checkEvery;
   private final Thread expiry = Thread.ofVirtual().unstarted(this::expire);
+  private volatile boolean stopped;
 
   Connections(long heapBytes, LongSupplier clockNanos, Duration checkEvery) {
     this.clockNanos = clockNanos;
@@ -50,7 +51,7 @@ final class Connections {
 
   Connection open(Login login, @Nullable String team) {
     count.take(login.payer(), 1);
-    var connection = new Connection(login, team, bytes, byOperation, clockNanos);
+    var connection = new Connection(login, team, bytes, byOperation, clockNanos, () -> !stopped);
     open.put(connection.id, connection);
     return connection;
   }
@@ -122,6 +123,7 @@ final class Connections {
   }
 
   void close() {
+    stopped = true;
     expiry.interrupt();
     open.values().forEach(this::close);
   }

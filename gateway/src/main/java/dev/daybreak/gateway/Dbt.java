@@ -57,6 +57,11 @@ final class Dbt {
         : Collections.min(List.of(age.dividedBy(4), LONGEST_HOLD));
   }
 
+  /** Its method {@code http} always posts to such a path. A project can replace its comments. */
+  static boolean postsTo(String path) {
+    return path.startsWith("/sql/protocolv1/o/");
+  }
+
   /** The model, test or seed that a statement is for. */
   static Optional<String> nodeOf(String sql) {
     return COMMENT_OR_QUOTED

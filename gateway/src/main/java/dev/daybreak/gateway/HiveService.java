@@ -167,6 +167,11 @@ final class HiveService implements TCLIService.Iface {
     return leftRunning;
   }
 
+  /** The request has come from dbt, and so have any sessions that it has opened. */
+  void cameFromDbt() {
+    opened.forEach(Connection::openedByDbt);
+  }
+
   /** Its socket is closed, so nobody is left to use the sessions. */
   void closeSessions() {
     opened.forEach(connections::close);

@@ -101,6 +101,9 @@ final class HttpPort implements Closeable {
     }
     var service = new HiveService(login, connections, heardBy(exchange));
     byte[] reply = service.processOnce(message);
+    if (Dbt.postsTo(exchange.getRequestURI().getPath())) {
+      service.cameFromDbt();
+    }
     exchange
         .getResponseHeaders()
         .set("Set-Cookie", service.leftRunning() ? RUNNING_COOKIE : END_COOKIE);

@@ -103,7 +103,9 @@ final class Operation {
   }
 
   boolean mayHaveActed() {
-    return !(failure() instanceof Failure failure) || failure.is(ErrorCode.OUTCOME_UNKNOWN);
+    return !(failure() instanceof Failure failure)
+        || failure.is(ErrorCode.OUTCOME_UNKNOWN)
+        || run.failedHalfway();
   }
 
   /** Waits for its rows, or throws its failure. */

@@ -120,8 +120,9 @@ final class SharedSession {
       }
     }
 
-    void cancel() {
-      cancelled.complete(true);
+    /** False if it had been cancelled before. */
+    boolean cancel() {
+      return cancelled.complete(true);
     }
 
     boolean isCancelled() {

@@ -7,7 +7,7 @@ import dev.daybreak.api.JobState;
 import dev.daybreak.api.JobStatus;
 import dev.daybreak.api.Outcome;
 import dev.daybreak.api.Rows;
-import dev.daybreak.api.SessionMerge;
+import dev.daybreak.api.StatementStatus;
 import dev.daybreak.api.client.Client;
 import dev.daybreak.api.client.RefusedException;
 import dev.daybreak.api.client.UnreachableException;
@@ -16,6 +16,7 @@ import dev.daybreak.plan.JobException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ final class StatementRun {
   private final Connection connection;
   private final Client client;
   private final SharedSession.Call call;
+  private volatile boolean failedHalfway;
   private volatile @Nullable String job;
   private volatile @Nullable Cancellation cancellation;
 
@@ -64,13 +66,16 @@ final class StatementRun {
     String id = outcome.job() instanceof JobStatus status ? status.id() : null;
     job = id;
     while (outcome.job() instanceof JobStatus status && !status.state().ended()) {
-      outcome = follow(status.id(), outcome);
+      outcome = ask(() -> follow(status.id()));
     }
     // The statements before one that has failed are not undone, and neither are their settings.
     if (outcome.session() instanceof String next) {
-      call.adopt(found, next, outcome.touched(), this::merge);
+      call.adopt(found, next, outcome.touched(), sessions -> ask(() -> client.merge(sessions)));
     }
     if (outcome.job() instanceof JobStatus status && status.state() != JobState.SUCCEEDED) {
+      failedHalfway =
+          ask(() -> client.detail(status.id())).statements().stream()
+              .anyMatch(StatementStatus::changed);
       throw new Failure.Raised(
           new Failure(String.valueOf(status.errorCode()), String.valueOf(status.reason())));
     }
@@ -91,41 +96,31 @@ final class StatementRun {
         throw inDoubt && e.code().equals(ErrorCode.UNAUTHENTICATED.name()) ? unknown(e) : e;
       }
     }
-    try {
-      return client.outcome(
-          client.cancel(byKey).orElseThrow(StatementRun::neverRan).id(), Duration.ZERO);
-    } catch (UnreachableException | RefusedException e) {
-      throw unknown(e);
-    }
+    return ask(
+        () ->
+            client.outcome(
+                client.cancel(byKey).orElseThrow(StatementRun::neverRan).id(), Duration.ZERO));
   }
 
-  private String merge(SessionMerge sessions) {
+  private Outcome follow(String id) {
+    if (call.isCancelled()) {
+      var _ = client.cancel(id);
+    }
+    return client.outcome(id, POLL);
+  }
+
+  /** Waits for a leader however long that takes, since the next one would run the job. */
+  private <T> T ask(Supplier<T> question) {
     while (true) {
       try {
-        return client.merge(sessions);
+        return question.get();
       } catch (UnreachableException e) {
-        if (call.isCancelled()) {
+        if (!connection.isServed.getAsBoolean()) {
           throw unknown(e);
         }
       } catch (RefusedException e) {
         throw unknown(e);
       }
-    }
-  }
-
-  private Outcome follow(String id, Outcome last) {
-    try {
-      if (call.isCancelled()) {
-        var _ = client.cancel(id);
-      }
-      return client.outcome(id, POLL);
-    } catch (UnreachableException e) {
-      if (call.isCancelled()) {
-        throw unknown(e);
-      }
-      return last;
-    } catch (RefusedException e) {
-      throw unknown(e);
     }
   }
 
@@ -139,17 +134,21 @@ final class StatementRun {
 
   /** It ends as cancelled, unless it is already committing. */
   void cancel() {
-    call.cancel();
-    if (cancellation instanceof Cancellation byKey) {
+    if (call.cancel() && cancellation instanceof Cancellation byKey) {
       Thread.startVirtualThread(
           () -> {
             try {
-              var _ = client.cancel(byKey);
-            } catch (UnreachableException | RefusedException _) {
+              var _ = ask(() -> client.cancel(byKey));
+            } catch (JobException _) {
               // Whoever follows the job tries again, and reports it.
             }
           });
     }
+  }
+
+  /** Whether it has failed after one of its statements had changed something. */
+  boolean failedHalfway() {
+    return failedHalfway;
   }
 
   /** The last job that it has started, if any. */

@@ -10,13 +10,27 @@ import org.jspecify.annotations.Nullable;
  * An optimised query with its pinned input: all that decides a job's answer.
  *
  * @param output null if the answer is one object
+ * @param definitions a digest of the stored views and functions in a job of its own, if it has any
  */
 public record Query(
     Select select,
     Map<String, PinnedTable> tables,
     OutputFormat format,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TableOutput output) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TableOutput output,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String definitions) {
+  public Query(
+      Select select,
+      Map<String, PinnedTable> tables,
+      OutputFormat format,
+      @Nullable TableOutput output) {
+    this(select, tables, format, output, null);
+  }
+
   public Query(Select select, Map<String, PinnedTable> tables, OutputFormat format) {
     this(select, tables, format, null);
+  }
+
+  public Query madeFrom(String digest) {
+    return new Query(select, tables, format, output, digest);
   }
 }

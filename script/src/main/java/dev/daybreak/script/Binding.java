@@ -27,6 +27,7 @@ import dev.daybreak.sql.syntax.Substitution;
 import dev.daybreak.sql.syntax.TableNames;
 import dev.daybreak.sql.syntax.TypeName;
 import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.iceberg.ChosenFolders;
 import dev.daybreak.storage.iceberg.Targets;
 import dev.daybreak.storage.store.ObjectStores;
 import java.time.Instant;
@@ -126,6 +127,7 @@ public final class Binding {
     if (location != null) {
       // A folder of its own must not give a team a name in another's schema.
       var _ = locate(url, null);
+      new ChosenFolders(resources.catalog(), resources.store()).requireOwn(located);
     }
     return granted;
   }

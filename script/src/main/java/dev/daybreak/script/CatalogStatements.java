@@ -15,6 +15,7 @@ import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.TableNames;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.CatalogLookup;
+import dev.daybreak.storage.iceberg.FilePlaces;
 import dev.daybreak.storage.iceberg.StoredSql;
 import dev.daybreak.storage.iceberg.TableInfo;
 import dev.daybreak.storage.iceberg.Targets;
@@ -82,9 +83,29 @@ final class CatalogStatements {
   }
 
   private Bound bound(@Nullable CatalogIntent intent) {
+    // A REST catalog writes the metadata there, with its own rights.
+    if (FilePlaces.ofMetadata(propertiesSetBy(intent)) instanceof String folder) {
+      resources.checkWrite(folder);
+    }
     return intent == null
         ? new Bound.SessionChange(binding.session())
         : new Bound.CatalogChange(intent);
+  }
+
+  private static Map<String, String> propertiesSetBy(@Nullable CatalogIntent intent) {
+    return switch (intent) {
+      case CatalogIntent.CreateTable create -> propertiesSetBy(create.definition());
+      case CatalogIntent.AlterTable alter -> propertiesSetBy(alter.edits());
+      case CatalogIntent.AlterView alter -> propertiesSetBy(alter.edits());
+      case CatalogIntent.CreateStored create -> create.sql().properties();
+      case CatalogIntent.ReplaceStored replace -> replace.sql().properties();
+      case null, default -> Map.of();
+    };
+  }
+
+  private static Map<String, String> propertiesSetBy(List<TableEdit> edits) {
+    return CatalogChanges.edited(
+        Map.of(), edits.stream().filter(TableEdit.SetProperties.class::isInstance).toList());
   }
 
   private @Nullable CatalogIntent create(CatalogStatement.CreateTable create) {

@@ -4,6 +4,8 @@ import dev.daybreak.plan.Query;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.iceberg.CatalogLookup;
+import dev.daybreak.storage.iceberg.StoredSql;
 import dev.daybreak.storage.store.ObjectStore;
 import java.util.Collection;
 import java.util.Map;
@@ -23,6 +25,14 @@ public interface Resources {
    * The tables that have names outside the catalog: those that the job was given, and its team's.
    */
   Set<String> tableNames();
+
+  /** Hears of each stored view and function that a statement uses. */
+  default void used(StoredSql.Kind kind, CatalogLookup.Stored definition) {}
+
+  /** These resources, with only the rights of whoever has named that table. */
+  default Resources forTable(String name) {
+    return this;
+  }
 
   /** One of {@link #tableNames}. */
   TableSpec table(String name);

@@ -28,6 +28,7 @@ import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.RowChange;
 import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.WriteSettings;
+import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.DescribedTarget;
 import dev.daybreak.storage.iceberg.FilePlaces;
 import dev.daybreak.storage.iceberg.ReplacedTable;
@@ -102,8 +103,10 @@ record RowChanges(Binding binding) {
             .findFirst()
             .orElse(null);
     String url = given == null ? binding.locate(name) : locate(resources.table(given).url());
+    Resources rights = given == null ? resources : resources.forTable(given);
+    var _ = Catalog.checkFolder(url, "write", () -> rights.writable(url));
     DescribedTarget found =
-        DescribedTarget.look(resources.store(), resources.catalog(), url, resources::checkWrite);
+        DescribedTarget.look(resources.store(), resources.catalog(), url, rights::checkWrite);
     if (found == null) {
       throw new JobException(
           ErrorCode.TABLE_NOT_FOUND,

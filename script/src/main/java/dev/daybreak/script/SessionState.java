@@ -188,7 +188,7 @@ public record SessionState(
     return this;
   }
 
-  private long characters() {
+  public long characters() {
     long sum = 0;
     for (var setting : settings.entrySet()) {
       sum += setting.getKey().length() + setting.getValue().length();

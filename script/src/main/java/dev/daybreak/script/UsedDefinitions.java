@@ -112,8 +112,11 @@ final class UsedDefinitions {
               CatalogNames.forReading(resources)
                   .stored(stored, name)
                   .map(
-                      found ->
-                          StoredDefinitions.read(stored, unambiguous(stored, found, name), user))
+                      found -> {
+                        resources.used(stored, found);
+                        return StoredDefinitions.read(
+                            stored, unambiguous(stored, found, name), user);
+                      })
                   .or(
                       () ->
                           stored == StoredSql.Kind.VIEW

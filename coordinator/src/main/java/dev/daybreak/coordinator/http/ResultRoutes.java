@@ -22,6 +22,7 @@ import dev.daybreak.coordinator.submit.Sessions;
 import dev.daybreak.coordinator.submit.Submitter;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.storage.store.HeapBudget;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
@@ -79,7 +80,9 @@ final class ResultRoutes {
 
   private Outcome merge(Request request) {
     SessionMerge asked = request.body(SessionMerge.class);
-    return new Outcome(null, sessions.merge(request.team(asked.team()), asked), null);
+    String team = request.team(asked.team());
+    return new Outcome(
+        null, HeapBudget.OF_PROCESS.keeping(team, () -> sessions.merge(team, asked)), null);
   }
 
   private Route.Raw execute(Request request) {
@@ -109,14 +112,17 @@ final class ResultRoutes {
                   job.cursor() instanceof Cursor cursor ? cursor.session() : null,
                   status.state() == JobState.SUCCEEDED ? resultOf(job, reports) : null);
             });
+    Outcome ended =
+        HeapBudget.OF_PROCESS.keeping(
+            status.team(),
+            () ->
+                sessions.outcome(status.team(), status, ScriptCalls.unpack(left.session()), null));
     return bounded(
         request,
         () ->
-            sessions.outcome(
-                status.team(),
-                status,
-                ScriptCalls.unpack(left.session()),
-                left.result() instanceof Action.ReturnRows result ? results.first(result) : null));
+            left.result() instanceof Action.ReturnRows result
+                ? new Outcome(status, ended.session(), results.first(result), ended.touched())
+                : ended);
   }
 
   private Route.Raw page(Request request, BiFunction<Action.ReturnRows, Long, Object> read) {

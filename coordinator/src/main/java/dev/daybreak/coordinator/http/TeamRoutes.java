@@ -4,7 +4,9 @@ import static dev.daybreak.coordinator.http.Route.Access.OPERATOR;
 import static dev.daybreak.coordinator.http.Route.Access.TOKEN;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.daybreak.api.Api;
+import dev.daybreak.api.Grants;
 import dev.daybreak.api.Identity;
 import dev.daybreak.api.JobLimits;
 import dev.daybreak.api.OperatorToken;
@@ -68,7 +70,10 @@ final class TeamRoutes {
             .by(request -> request.own(settings().limits())),
         Route.of("GET", Api.TABLES, TOKEN, "Lists a team's named tables")
             .gives(Map.class, String.class, TableDefinition.class)
-            .by(request -> settings().tablesOf(team(request))),
+            .by(
+                request ->
+                    Maps.transformValues(
+                        settings().tablesOf(team(request)), table -> table.confinedTo(null))),
         Route.of("PUT", Api.TABLE, TOKEN, "Names a table for all of a team's later jobs")
             .takes(TableDefinition.class)
             .by(this::setTable),
@@ -127,7 +132,8 @@ final class TeamRoutes {
         settings -> {
           submitter.check(request.sender().actingFor(team, leader), table);
           requireRoom(settings.tablesOf(team), name, table);
-          return new Change.TableSet(team, name, table);
+          return new Change.TableSet(
+              team, name, table.confinedTo(request.sender().team() == null ? null : Grants.NONE));
         });
     return Route.DONE;
   }

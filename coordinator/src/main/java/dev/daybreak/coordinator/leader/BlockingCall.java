@@ -47,6 +47,14 @@ public sealed interface BlockingCall {
       @Nullable Blob earlier)
       implements BlockingCall {}
 
+  /**
+   * Fails unless the grants let a job read every file that it has pinned.
+   *
+   * @param places whose disks must be there meanwhile
+   */
+  record JudgeInputs(String job, Query query, List<String> places, Grants grants)
+      implements BlockingCall {}
+
   /** Reads a job's logged plan. */
   record Load(String job, Blob query, List<Blob> steps) implements BlockingCall {}
 
@@ -273,6 +281,8 @@ public sealed interface BlockingCall {
 
   /** The next step, or null if no stage can start yet. */
   record Advanced(@Nullable PlannedStep step) implements Result {}
+
+  record InputsGranted(Grants grants) implements Result {}
 
   record DisksSeen() implements Result {}
 

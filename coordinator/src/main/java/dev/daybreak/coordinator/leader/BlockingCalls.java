@@ -109,6 +109,7 @@ public final class BlockingCalls {
         case BlockingCall.Bind bind -> scripts().bind(bind, this::failed);
         case BlockingCall.ChangeCatalog change -> scripts().change(change, stillLeads);
         case BlockingCall.SweepCatalog sweep -> scripts().sweep(sweep);
+        case BlockingCall.JudgeInputs inputs -> judge(inputs);
         case BlockingCall.Load load -> load(load);
         case BlockingCall.Advance advance -> advance(advance);
         case BlockingCall.SeeDisks see ->
@@ -150,6 +151,16 @@ public final class BlockingCalls {
       }
     }
     return BlockingCall.Failed.of(failure);
+  }
+
+  private BlockingCall.Result judge(BlockingCall.JudgeInputs inputs) {
+    return disks.reading(
+        inputs.places(),
+        null,
+        () -> {
+          planning.requireReadable(inputs.query(), inputs.grants());
+          return new BlockingCall.InputsGranted(inputs.grants());
+        });
   }
 
   private BlockingCall.Result lookFor(@Nullable PinnedFile unseen) {

@@ -33,6 +33,7 @@ public final class GivenUp {
           BlockingCall.Size _,
           BlockingCall.Bind _,
           BlockingCall.Load _,
+          BlockingCall.JudgeInputs _,
           BlockingCall.Advance _,
           BlockingCall.SeeDisks _,
           BlockingCall.ListFiles _,

@@ -39,6 +39,9 @@ public interface Planning {
     return query;
   }
 
+  /** Refuses a query that has pinned a file outside the grants. */
+  default void requireReadable(Query query, Grants grants) {}
+
   /** The sizes of those of a job's tables that could be pinned now. */
   default Map<String, Long> tableBytes(Submission submission, @Nullable Grants grants) {
     return Map.of();

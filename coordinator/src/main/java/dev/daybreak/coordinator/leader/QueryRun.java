@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Drives a job that is one query, from its submission until nothing of it is left to clean up. */
 final class QueryRun extends JobRun implements Commit.Context {
   private final RestoreCheck restoreCheck;
+  private final ReadCheck readCheck;
   private final HeldCancels held = new HeldCancels(this::log);
   private final Commit commit;
   private final Cleanup cleanup;
@@ -55,6 +56,7 @@ final class QueryRun extends JobRun implements Commit.Context {
     }
     this.cleanup = new Cleanup(job.upload(), inherited, mayBeRestored, calls, leader);
     this.commit = new Commit(job, mayBeRestored, calls, this);
+    this.readCheck = new ReadCheck(calls);
     this.restoreCheck = new RestoreCheck(mayBeRestored);
   }
 
@@ -91,6 +93,10 @@ final class QueryRun extends JobRun implements Commit.Context {
       return;
     }
     if (!query.outdated() && !leader.holdPlan(this, query)) {
+      return;
+    }
+    if (staging() instanceof Staging loaded
+        && !readCheck.allows(job, loaded, leader.log().settings())) {
       return;
     }
     boolean witnessed = commit.uploadStands(leader.witnessed());
@@ -268,6 +274,7 @@ final class QueryRun extends JobRun implements Commit.Context {
           leader.propose(new Change.Pinned(id, query, input), granted);
       case BlockingCall.Loaded loaded -> start(job, loaded);
       case BlockingCall.Advanced advanced -> execution().advanced(advanced.step());
+      case BlockingCall.InputsGranted(Grants grants) -> readCheck.passed(grants);
       case BlockingCall.DisksSeen() -> execution().disksSeen((BlockingCall.SeeDisks) call);
       case BlockingCall.InputSeen(String url) ->
           execution().inputSeen((BlockingCall.SeeDisks) call, url);

@@ -48,6 +48,9 @@ public final class ScriptCalls {
   /** Compressed. A session goes into the log, and back and forth with a client's requests. */
   private static final int MAX_SESSION_BYTES = 256 << 10;
 
+  /** Two bytes, and as much again while a value is copied. */
+  private static final int HEAP_PER_CHARACTER = 4;
+
   private static final int MAX_SHOWN_SQL = 16 << 10;
 
   /** What a turn holds of an assignment. */
@@ -80,6 +83,7 @@ public final class ScriptCalls {
   public Next advance(
       ScriptPlanning.Job job, List<StatementText> statements, int from, SessionState start) {
     SessionState session = start;
+    long counted = start.characters();
     for (int n = from; n < statements.size(); n++) {
       boolean wanted = n == statements.size() - 1 && !job.submission().output().isEmpty();
       try {
@@ -90,7 +94,12 @@ public final class ScriptCalls {
                 .unlogged()
                 .planning(() -> planning.bind(job, statement, before), ScriptCalls::queriesOf);
         switch (wanted ? bound : Discarded.rowsOf(bound, session)) {
-          case Bound.SessionChange(SessionState next) -> session = next;
+          case Bound.SessionChange(SessionState next) -> {
+            HeapBudget.current()
+                .take(HEAP_PER_CHARACTER * Math.max(0, next.characters() - counted));
+            counted = Math.max(counted, next.characters());
+            session = next;
+          }
           case Bound work -> {
             return new Next(n, session, work, null);
           }
@@ -127,7 +136,9 @@ public final class ScriptCalls {
     return blob;
   }
 
+  /** It takes room in the thread's {@link HeapBudget}, since a session can grow a thousandfold. */
   public static SessionState unpack(@Nullable Blob session) {
+    HeapBudget.current().take(session == null ? 0 : HEAP_PER_CHARACTER * session.plainBytes());
     return session == null ? SessionState.INITIAL : session.decode(SessionState.class);
   }
 
@@ -151,7 +162,6 @@ public final class ScriptCalls {
               call.look() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.NOT_SUPPORTED,
               "Since an upgrade this script has other statements: a comment that ends in a backslash now takes in the next line. Correct that, and submit what is left."));
     }
-    SessionState before = unpack(call.session());
     if (call.look()) {
       return forgotten(call, job) instanceof BlockingCall.Failed doubt
           ? new BlockingCall.Unbound(call.statement(), doubt)
@@ -160,6 +170,7 @@ public final class ScriptCalls {
     return HeapBudget.OF_PROCESS.keeping(
         job.team(),
         () -> {
+          SessionState before = unpack(call.session());
           Next next = afterAssignment(call, job, statements, before);
           Blob session = next.session().equals(before) ? null : pack(next.session());
           if (next.failure() instanceof JobException failure) {

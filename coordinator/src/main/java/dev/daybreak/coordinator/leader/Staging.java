@@ -343,6 +343,10 @@ final class Staging {
         .map(PinnedFile::url);
   }
 
+  Query query() {
+    return query;
+  }
+
   /** The pinned file that a worker's message names. */
   @Nullable PinnedFile inputIn(String message) {
     return query.tables().values().stream()

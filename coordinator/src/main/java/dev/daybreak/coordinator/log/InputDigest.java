@@ -67,6 +67,9 @@ public record InputDigest(
     MessageDigest rest = Stored.sha256();
     var json = Api.JSON.writer().with(ORDER_MAP_ENTRIES_BY_KEYS);
     rest.update(json.writeValueAsBytes(job.tables()));
+    if (query.definitions() instanceof String definitions) {
+      rest.update(definitions.getBytes(UTF_8));
+    }
     for (var table : new TreeMap<>(query.tables()).entrySet()) {
       TableSchema schema = table.getValue().schema();
       rest.update(

@@ -2,6 +2,7 @@ package dev.daybreak.coordinator.log;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.google.common.collect.Maps;
 import dev.daybreak.api.Grants;
 import dev.daybreak.api.JobLimits;
 import dev.daybreak.api.TableDefinition;
@@ -53,8 +54,11 @@ public record Settings(
     return weights.getOrDefault(team, 1.0);
   }
 
+  /** Those that its own tokens have named come with its grants of this moment. */
   public Map<String, TableDefinition> tablesOf(String team) {
-    return tables.getOrDefault(team, Map.of());
+    return Maps.transformValues(
+        tables.getOrDefault(team, Map.of()),
+        table -> table.grants() == null ? table : table.confinedTo(grantsOf(team)));
   }
 
   public Grants grantsOf(String team) {

@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -67,6 +69,14 @@ public final class Stored {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /**
+   * The size before compression, with which gzip ends. Only the pool's own bytes can be believed.
+   */
+  public static long plainBytes(byte[] bytes) {
+    return Integer.toUnsignedLong(
+        ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - Integer.BYTES));
   }
 
   private static InputStream unzip(byte[] bytes) throws IOException {

@@ -1,8 +1,15 @@
 package dev.daybreak.coordinator.log;
 
+import static tools.jackson.databind.SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS;
+
+import dev.daybreak.api.Api;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableRead;
+import dev.daybreak.storage.iceberg.CatalogLookup;
+import dev.daybreak.storage.iceberg.StoredSql;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * One table as a script's statement found it, before any filter left files out. So listing it again
@@ -12,6 +19,20 @@ import dev.daybreak.plan.table.TableRead;
  * @param url in the form that a job's output would have
  */
 public record TableDigest(String name, String url, String digest) {
+  /** A stored view or function, which has its kind in place of a URL. */
+  public static TableDigest of(StoredSql.Kind kind, CatalogLookup.Stored stored) {
+    return new TableDigest(
+        stored.name(),
+        kind.name(),
+        Stored.digest(
+            Api.JSON.writer().with(ORDER_MAP_ENTRIES_BY_KEYS).writeValueAsBytes(stored.sql())));
+  }
+
+  /** Empty for a table. */
+  public Optional<StoredSql.Kind> kindOfDefinition() {
+    return Stream.of(StoredSql.Kind.values()).filter(kind -> kind.name().equals(url)).findAny();
+  }
+
   public static TableDigest of(String name, TableDefinition definition, PinnedTable table) {
     String url = table.read() instanceof TableRead read ? read.url() : definition.path();
     return new TableDigest(name, url, InputDigest.ofTable(definition, table));

@@ -71,7 +71,14 @@ final class Pinning {
             pinning.put(
                 name,
                 Async.start(
-                    () -> pin(table, earlier.get(name), grants, own, files, new Held(room)))));
+                    () ->
+                        pin(
+                            table,
+                            earlier.get(name),
+                            table.grantsIn(grants),
+                            own,
+                            files,
+                            new Held(room)))));
     Map<String, PinnedTable> pinned = new TreeMap<>();
     pinning.forEach((name, table) -> pinned.put(name, Async.join(table)));
     return pinned;

@@ -14,7 +14,7 @@ public record Places(PathGuard guard, SharedDisks disks) {
     Requests.require(table.path() != null, "A table needs a 'path'.");
     // Where a table in the catalog lies is judged when it is pinned.
     if (IcebergUrl.catalogName(table.path()) == null) {
-      var _ = readable(table.path(), grants);
+      var _ = readable(table.path(), table.grantsIn(grants));
     }
     var _ = table.toSpec(SqlCompiler::type);
   }

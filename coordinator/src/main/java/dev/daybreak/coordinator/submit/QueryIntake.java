@@ -14,6 +14,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Query;
+import dev.daybreak.plan.table.AsOf;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
@@ -123,7 +124,8 @@ record QueryIntake(ObjectStore store, Planning planning, BlockingCalls calls, Pl
     Map<String, TableDefinition> used =
         Requests.visible(
             request.tables(),
-            leader.ask(reports -> reports.log().settings().tablesOf(sender.team())));
+            leader.ask(reports -> reports.log().settings().tablesOf(sender.team())),
+            sender.grants());
     var environment =
         new Environment(
             Instant.EPOCH, ZoneOffset.UTC, request.parameters(), Language.named(request.dialect()));
@@ -135,8 +137,15 @@ record QueryIntake(ObjectStore store, Planning planning, BlockingCalls calls, Pl
             Stored.digest(sender.team() + " parses " + sql),
             List.of(),
             () -> SqlCompiler.tablesUsed(sql, names, hasCatalog, environment));
+    for (String name : read) {
+      used.putIfAbsent(
+          name,
+          used.get(AsOf.without(name)) instanceof TableDefinition named
+                  && IcebergUrl.is(named.path())
+              ? TableDefinition.of(named.path() + AsOf.suffixOf(name)).confinedTo(named.grants())
+              : TableDefinition.of(IcebergUrl.inCatalog(name)));
+    }
     used.keySet().retainAll(read);
-    read.forEach(name -> used.putIfAbsent(name, TableDefinition.of(IcebergUrl.inCatalog(name))));
     used.values().forEach(table -> places.check(table, sender.grants()));
     return used;
   }

@@ -1,6 +1,7 @@
 package dev.daybreak.coordinator.submit;
 
 import dev.daybreak.api.Api;
+import dev.daybreak.api.Grants;
 import dev.daybreak.api.Rows;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What can be said of a submission by itself. */
 final class Requests {
@@ -27,9 +29,13 @@ final class Requests {
 
   /** The tables that a job's SQL can name. Those that it is given hide its team's. */
   static Map<String, TableDefinition> visible(
-      Map<String, TableDefinition> given, Map<String, TableDefinition> named) {
+      Map<String, TableDefinition> given,
+      Map<String, TableDefinition> named,
+      @Nullable Grants grants) {
     Map<String, TableDefinition> known = new TreeMap<>(NameCase.ORDER);
-    known.putAll(named);
+    // A team's own job needs no second copy of its grants, whose change would count as its input's.
+    named.forEach(
+        (name, table) -> known.put(name, grants == null ? table : table.confinedTo(null)));
     given.keySet().forEach(known::remove);
     Map<String, TableDefinition> all = new TreeMap<>(given);
     known.forEach(all::putIfAbsent);

@@ -21,7 +21,9 @@ import dev.daybreak.plan.table.AsOf;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.script.ScriptTraces;
+import dev.daybreak.storage.iceberg.CatalogLookup;
 import dev.daybreak.storage.iceberg.CommittedRows;
+import dev.daybreak.storage.iceberg.StoredSql;
 import dev.daybreak.storage.store.HeapBudget;
 import java.util.HashMap;
 import java.util.List;
@@ -103,10 +105,12 @@ record ScriptComparisons(SqlScripts scripts, Comparisons queries) {
             .distinct()
             .anyMatch(
                 table ->
-                    !isLatest(written.get(keyOf(table.url())), job)
-                        && !traces.hasRemoved(table.url())
-                        && !isAsListed(table, job)
-                        && !isLatest(writing.get(keyOf(table.url())), job));
+                    table.kindOfDefinition().orElse(null) instanceof StoredSql.Kind kind
+                        ? isRedefined(kind, table, job, traces)
+                        : !isLatest(written.get(keyOf(table.url())), job)
+                            && !traces.hasRemoved(table.url())
+                            && !isAsListed(table, job)
+                            && !isLatest(writing.get(keyOf(table.url())), job));
     Set<String> touchedSince =
         Maps.filterValues(
                 written, last -> !traces.hasRemoved(last.output()) && !isLatest(last, job))
@@ -123,6 +127,17 @@ record ScriptComparisons(SqlScripts scripts, Comparisons queries) {
                             each,
                             each.submission().write()));
     return new Comparison(false, inputChanged, outputChanged);
+  }
+
+  /** One that the script itself defines or drops does not count. */
+  private boolean isRedefined(
+      StoredSql.Kind kind, TableDigest then, ScriptPlanning.Job job, ScriptTraces traces) {
+    TeamResources resources = scripts.resourcesOf(job, "");
+    return new CatalogLookup(resources.catalog(), resources.store(), resources::checkRead, "read")
+            .stored(kind, then.name())
+            .filter(now -> TableDigest.of(kind, now).equals(then))
+            .isEmpty()
+        && !traces.pin().byName().containsKey(kind + " " + NameCase.fold(then.name()));
   }
 
   private boolean isLatest(@Nullable LoggedJob writer, ScriptPlanning.Job job) {

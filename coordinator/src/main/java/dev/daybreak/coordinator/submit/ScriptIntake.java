@@ -22,7 +22,6 @@ import dev.daybreak.script.ScriptTraces;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.script.StatementBinder;
 import dev.daybreak.sql.syntax.StatementText;
-import dev.daybreak.storage.store.HeapBudget;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
@@ -91,10 +90,7 @@ record ScriptIntake(SqlScripts scripts, BlockingCalls calls, Sessions sessions) 
             null);
     boolean atOnce = !script.output().isEmpty() && script.after().isEmpty() && !checked.writes();
     Optional<Prepared> bound =
-        atOnce
-            ? HeapBudget.OF_PROCESS.keeping(
-                sender.team(), () -> bind(whole, job, statements, session, terms))
-            : Optional.empty();
+        atOnce ? bind(whole, job, statements, session, terms) : Optional.empty();
     return bound.orElse(new Prepared.Job(List.of(whole)));
   }
 

@@ -65,10 +65,9 @@ public record Sessions(UnaryOperator<String> derive) {
     String[] parts = sealed.split("\\.", 2);
     try {
       byte[] bytes = Base64.getDecoder().decode(parts[parts.length - 1]);
-      var session = new Blob(Stored.digest(bytes), bytes, 0);
-      if (MessageDigest.isEqual(
-          parts[0].getBytes(UTF_8), proofOf(team, session.digest()).getBytes(UTF_8))) {
-        return session;
+      String digest = Stored.digest(bytes);
+      if (MessageDigest.isEqual(parts[0].getBytes(UTF_8), proofOf(team, digest).getBytes(UTF_8))) {
+        return new Blob(digest, bytes, Stored.plainBytes(bytes));
       }
     } catch (IllegalArgumentException _) {
       // It is refused below.

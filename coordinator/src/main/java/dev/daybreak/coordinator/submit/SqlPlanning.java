@@ -16,6 +16,7 @@ import dev.daybreak.plan.Query;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.plan.stage.Stager;
 import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TableWrite;
@@ -135,6 +136,14 @@ public final class SqlPlanning implements Planning {
   @Override
   public Query finish(Query query, @Nullable Grants grants) {
     return KeptFiles.pin(query, store, file -> pinning.requireGranted(file, grants));
+  }
+
+  @Override
+  public void requireReadable(Query query, Grants grants) {
+    query.tables().values().stream()
+        .flatMap(table -> table.files().stream())
+        .flatMap(PinnedFile::withDeleteFiles)
+        .forEach(file -> guard.checkListed(file.url(), grants));
   }
 
   @Override

@@ -82,7 +82,9 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
     Map<String, TableDefinition> given =
         Maps.filterEntries(
             asked.tables(),
-            table -> !table.getValue().path().equals(IcebergUrl.inCatalog(table.getKey())));
+            table ->
+                table.getValue().grants() != null
+                    || !table.getValue().path().equals(IcebergUrl.inCatalog(table.getKey())));
     var resources =
         new TeamResources(
             store,
@@ -102,8 +104,15 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
                 ? null
                 : Targets.look(
                     store, planning.catalog(), asked.output(), write, resources::checkWrite));
-    return HeapBudget.OF_PROCESS.keeping(
-        job.team(), () -> ViewQueries.plan(asked.sql(), target, environmentOf(job), resources));
+    Query query =
+        HeapBudget.OF_PROCESS.keeping(
+            job.team(), () -> ViewQueries.plan(asked.sql(), target, environmentOf(job), resources));
+    return query.madeFrom(
+        Stored.digest(
+            job.listed().values().stream()
+                .filter(used -> used.kindOfDefinition().isPresent())
+                .toList()
+                .toString()));
   }
 
   @Override
@@ -162,7 +171,7 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
         places,
         job.team(),
         job.grants(),
-        Requests.visible(script.tables(), job.namedTables()),
+        Requests.visible(script.tables(), job.namedTables(), job.grants()),
         Stored.digest(job.team() + " " + sql + new TreeMap<>(script.parameters())),
         job.listed());
   }

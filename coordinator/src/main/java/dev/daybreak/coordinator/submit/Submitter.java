@@ -20,6 +20,7 @@ import dev.daybreak.coordinator.log.Verdict;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Query;
+import dev.daybreak.storage.store.HeapBudget;
 import dev.daybreak.storage.store.Outage;
 import dev.daybreak.storage.store.StoreException;
 import java.security.SecureRandom;
@@ -227,8 +228,11 @@ public final class Submitter {
 
   private Prepared prepare(Leadership leader, String job, Sender sender, Asked asked, Instant now) {
     return Requests.isOfStatements(asked.request())
-        ? scripts.prepare(
-            leader, job, sender, asked.request(), asked.terms(), asked.fingerprint(), now)
+        ? HeapBudget.OF_PROCESS.keeping(
+            sender.team(),
+            () ->
+                scripts.prepare(
+                    leader, job, sender, asked.request(), asked.terms(), asked.fingerprint(), now))
         : new Prepared.Job(
             List.of(
                 queries.prepare(leader, job, sender, asked.request(), asked.fingerprint(), now)));

@@ -7,11 +7,14 @@ import dev.daybreak.api.TableDefinition;
 import dev.daybreak.coordinator.leader.Planning;
 import dev.daybreak.coordinator.log.TableDigest;
 import dev.daybreak.plan.Query;
+import dev.daybreak.plan.table.AsOf;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.script.Resources;
 import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.iceberg.CatalogLookup;
+import dev.daybreak.storage.iceberg.StoredSql;
 import dev.daybreak.storage.store.ObjectStore;
 import java.util.Collection;
 import java.util.List;
@@ -61,7 +64,7 @@ record TeamResources(
                 name,
                 tables.get(name) instanceof TableDefinition given && given.path().equals(spec.url())
                     ? given
-                    : TableDefinition.of(spec.url())));
+                    : TableDefinition.of(spec.url()).confinedTo(ownGrantsOf(AsOf.without(name)))));
     wanted.values().forEach(table -> places.check(table, grants));
     List<String> paths = wanted.values().stream().map(TableDefinition::path).toList();
     Map<String, PinnedTable> pinned =
@@ -71,6 +74,28 @@ record TeamResources(
         (name, table) ->
             listed.put(name, TableDigest.of(name, requireNonNull(wanted.get(name)), table)));
     return pinned;
+  }
+
+  private @Nullable Grants ownGrantsOf(String name) {
+    return tables.get(name) instanceof TableDefinition table ? table.grants() : null;
+  }
+
+  @Override
+  public Resources forTable(String name) {
+    return new TeamResources(
+        store,
+        planning,
+        places,
+        team,
+        requireNonNull(tables.get(name)).grantsIn(grants),
+        tables,
+        subject,
+        listed);
+  }
+
+  @Override
+  public void used(StoredSql.Kind kind, CatalogLookup.Stored definition) {
+    listed.put(kind + " " + definition.name(), TableDigest.of(kind, definition));
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
+import org.jspecify.annotations.Nullable;
 
 /** The properties by which a table says where its new files go. */
 public final class FilePlaces {
@@ -30,6 +31,13 @@ public final class FilePlaces {
                         .formatted(root, key));
               }
             });
+  }
+
+  /** Null unless the properties name one. */
+  public static @Nullable String ofMetadata(Map<String, String> properties) {
+    return properties.get(TableProperties.WRITE_METADATA_LOCATION) instanceof String folder
+        ? StoreIo.plain(folder)
+        : null;
   }
 
   private static boolean isUsual(String key, String value, String root) {

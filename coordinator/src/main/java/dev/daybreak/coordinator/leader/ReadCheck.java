@@ -1,0 +1,49 @@
+package dev.daybreak.coordinator.leader;
+
+import dev.daybreak.api.Grants;
+import dev.daybreak.coordinator.log.LoggedJob;
+import dev.daybreak.coordinator.log.Settings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has a job's pinned files judged again whenever its team may have lost a grant to read. That takes
+ * a blocking call, since a local file is judged by where its links lead.
+ */
+final class ReadCheck {
+  private final JobCalls calls;
+
+  /** Null until this leader knows of grants that cover the files. */
+  private @Nullable Grants covering;
+
+  private boolean underWay;
+
+  ReadCheck(JobCalls calls) {
+    this.calls = calls;
+  }
+
+  /** Whether the job may go on. Otherwise a call is out, whose failure is the job's. */
+  boolean allows(LoggedJob job, Staging plan, Settings settings) {
+    if (!job.submitted().confined() || job.upload().committing()) {
+      return true;
+    }
+    Grants now = settings.grantsOf(job.team());
+    if (job.pinnedAt() instanceof Long pinned && settings.version() < pinned) {
+      covering = now;
+    }
+    if (covering != null
+        && covering.read().stream().allMatch(folder -> Grants.anyHolds(now.read(), folder))) {
+      return true;
+    }
+    if (!underWay) {
+      underWay = true;
+      calls.run(
+          new BlockingCall.JudgeInputs(job.id(), plan.query(), plan.someInputs().toList(), now));
+    }
+    return false;
+  }
+
+  void passed(Grants grants) {
+    underWay = false;
+    covering = grants;
+  }
+}
