@@ -152,6 +152,13 @@ def test_a_repeated_name_takes_no_other_columns(pool):
     assert [column[0] for column in cursor.description] == ["a", "a_2", "a_1"]
 
 
+def test_dbt_finds_a_model_that_has_a_capital(pool):
+    connection = connect(pool)
+    run(connection, "CREATE SCHEMA Cap; CREATE TABLE Cap.Orders AS SELECT 1 AS n")
+    assert [row[:2] for row in run(connection, "show table extended in Cap like '*'")] == [("cap", "orders")]
+    assert run(connection, "FROM cap.orders") == [(1,)]
+
+
 def test_a_seeds_batch_of_ten_thousand_rows_loads(pool):
     values = ",".join(f"(cast({n}.0 as bigint),cast('City {n}' as string))" for n in range(10_000))
     load = f"CREATE TABLE zips (zip BIGINT, city STRING); insert into zips values {values}"

@@ -113,8 +113,8 @@ public final class CatalogChanges {
               var replaces,
               var edits) ->
           writer.alterTable(url, uuid, receipt, replaces, edits);
-      case CatalogIntent.DropTable(var name, var url, var uuid) ->
-          writer.dropTable(name, url, uuid);
+      case CatalogIntent.DropTable(var name, var url, var uuid, var purge) ->
+          writer.dropTable(name, url, uuid, purge);
       case CatalogIntent.RenameTable(var name, var uuid, var receipt, var to) ->
           writer.renameTable(name, to, uuid, receipt);
       case CatalogIntent.ExpireSnapshots(var _, var url, var uuid, var snapshots) ->

@@ -1,6 +1,9 @@
 package dev.daybreak.script;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.daybreak.plan.table.TableEdit;
 import dev.daybreak.sql.syntax.CatalogStatement.IfTaken;
 import dev.daybreak.storage.iceberg.Expiry;
@@ -31,7 +34,17 @@ public sealed interface CatalogIntent {
       List<TableEdit> edits)
       implements CatalogIntent {}
 
-  record DropTable(String name, String url, String uuid) implements CatalogIntent {}
+  record DropTable(
+      String name,
+      String url,
+      String uuid,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          boolean purge)
+      implements CatalogIntent {
+    public DropTable(String name, String url, String uuid) {
+      this(name, url, uuid, false);
+    }
+  }
 
   record RenameTable(String name, String uuid, @Nullable String receipt, String to)
       implements CatalogIntent {}

@@ -251,7 +251,7 @@ final class CatalogStatements {
     Optional<CatalogIntent> intent =
         switch (drop.kind()) {
           case SCHEMA -> lookup.schema(name).map(schema -> dropOf(schema, drop.cascade()));
-          case TABLE -> lookup.table(name).map(this::dropOf);
+          case TABLE -> lookup.table(name).map(table -> dropOf(table, drop.purge()));
           case VIEW ->
               lookup
                   .stored(StoredSql.Kind.VIEW, name)
@@ -289,8 +289,9 @@ final class CatalogStatements {
         : CatalogNames.missing(NameCase.fold(kind.name()), name);
   }
 
-  private CatalogIntent dropOf(TableInfo table) {
-    return new CatalogIntent.DropTable(table.name(), resources.writable(table.url()), table.uuid());
+  private CatalogIntent dropOf(TableInfo table, boolean purge) {
+    return new CatalogIntent.DropTable(
+        table.name(), resources.writable(table.url()), table.uuid(), purge);
   }
 
   private static CatalogIntent dropOf(StoredSql.Kind kind, CatalogLookup.Stored stored) {
@@ -313,7 +314,7 @@ final class CatalogStatements {
     List<CatalogIntent> drops = new ArrayList<>();
     held.views().forEach(view -> drops.add(dropOf(StoredSql.Kind.VIEW, view)));
     held.functions().forEach(function -> drops.add(dropOf(StoredSql.Kind.FUNCTION, function)));
-    held.tables().forEach(table -> drops.add(dropOf(table)));
+    held.tables().forEach(table -> drops.add(dropOf(table, false)));
     return new CatalogIntent.DropSchema(schema.name(), schema.receipt(), drops);
   }
 

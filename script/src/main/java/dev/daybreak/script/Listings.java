@@ -209,10 +209,17 @@ final class Listings {
                 new Field("isTemporary", Type.BOOLEAN),
                 new Field("information", Type.VARCHAR)));
     information.keySet().removeIf(wanted.negate());
+    // Spark's metastore has names in lower case, and dbt stops at any other spelling.
+    Map<String, Long> twins =
+        information.keySet().stream()
+            .collect(Collectors.groupingBy(NameCase::fold, Collectors.counting()));
+    String in = NameCase.fold(schema);
     information.forEach(
-        (name, rest) ->
-            rows.add(
-                schema, name, false, "Database: %s\nTable: %s\n%s".formatted(schema, name, rest)));
+        (spelt, rest) -> {
+          String name =
+              twins.getOrDefault(NameCase.fold(spelt), 0L) > 1 ? spelt : NameCase.fold(spelt);
+          rows.add(in, name, false, "Database: %s\nTable: %s\n%s".formatted(in, name, rest));
+        });
     return rows;
   }
 

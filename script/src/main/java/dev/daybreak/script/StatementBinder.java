@@ -161,7 +161,12 @@ public final class StatementBinder {
       case Statement.DropView(var at, var name, var ifExists) ->
           bind(
               new CatalogStatement.Drop(
-                  at, CatalogStatement.Kind.VIEW, new Expression.Name(at, name), ifExists, false),
+                  at,
+                  CatalogStatement.Kind.VIEW,
+                  new Expression.Name(at, name),
+                  ifExists,
+                  false,
+                  false),
               binding);
       case CatalogStatement.Drop drop
           when SessionStatements.drop(drop, session).orElse(null) instanceof Bound dropped ->

@@ -33,7 +33,10 @@ abstract sealed class JobRun permits QueryRun, ScriptRun {
     /** Has the job driven again once the witness holds all that is logged. */
     void awaitWitness(JobRun run);
 
-    /** The pool, or null if it cannot be planned for yet; the job is driven again when it can. */
+    /**
+     * The pool, or null if the job's next step cannot be planned yet. It is driven again when it
+     * can.
+     */
     @Nullable PoolShape poolFor(JobRun run);
 
     SharedExchanges exchanges();

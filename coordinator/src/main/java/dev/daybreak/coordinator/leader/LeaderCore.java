@@ -528,7 +528,7 @@ public final class LeaderCore {
       if (shape == null) {
         awaitingPool.add(run);
       }
-      return shape;
+      return shape != null && plans.mayGrow(run) ? shape : null;
     }
 
     @Override

@@ -6,10 +6,12 @@ import dev.daybreak.plan.ErrorCode;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the plans that the leader holds against a budget. A job's plan is loaded only when there
@@ -17,6 +19,9 @@ import java.util.function.Consumer;
  *
  * <p>Large plans take turns in three quarters of the budget, and one team's in half of that, so
  * small jobs and other teams still find room.
+ *
+ * <p>A plan can outgrow the room that it was given, as a recursive one does with each level. Once
+ * such growth comes to a quarter of the budget, only one large plan at a time gets further steps.
  */
 final class PlanMemory {
   static final long DEFAULT_BYTES = Runtime.getRuntime().maxMemory() / 3;
@@ -34,6 +39,9 @@ final class PlanMemory {
   private final Map<JobRun, Long> held = new HashMap<>();
   private final Map<JobRun, Long> waiting = new LinkedHashMap<>();
   private final Map<String, Long> largeByTeam = new HashMap<>();
+  private final Map<JobRun, Long> growth = new HashMap<>();
+  private final Set<JobRun> paused = new LinkedHashSet<>();
+  private @Nullable JobRun growing;
   private long total;
 
   PlanMemory(long budget, Consumer<JobRun> wake) {
@@ -62,6 +70,9 @@ final class PlanMemory {
       wake.accept(run);
       return false;
     }
+    if (bytes > OF_QUERY_WITH_ITS_STEPS * query.plainBytes()) {
+      growth.put(run, bytes - OF_QUERY_WITH_ITS_STEPS * query.plainBytes());
+    }
     // Workers may be running a job that has steps, so it cannot wait.
     if (held.containsKey(run) || !job.steps().isEmpty()) {
       count(run, bytes);
@@ -71,7 +82,29 @@ final class PlanMemory {
     return held.containsKey(run);
   }
 
+  /** Whether the job may have another step made. If not, it is woken when it may. */
+  boolean mayGrow(JobRun run) {
+    boolean needsTurn =
+        growth.containsKey(run)
+            && held.getOrDefault(run, 0L) >= largeFrom
+            && growth.values().stream().mapToLong(Long::longValue).sum() > budget / 4;
+    if (needsTurn && growing == null) {
+      growing = run;
+    }
+    if (needsTurn && !run.equals(growing)) {
+      paused.add(run);
+      return false;
+    }
+    paused.remove(run);
+    return true;
+  }
+
   void release(JobRun run) {
+    paused.remove(run);
+    if (growth.remove(run) != null) {
+      growing = run.equals(growing) ? null : growing;
+      paused.forEach(wake);
+    }
     waiting.remove(run);
     count(run, 0);
     held.remove(run);
@@ -79,7 +112,7 @@ final class PlanMemory {
   }
 
   boolean keepsWaiting(JobRun run) {
-    return waiting.containsKey(run);
+    return waiting.containsKey(run) || paused.contains(run);
   }
 
   private void fill() {

@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +51,26 @@ class PlanMemoryTest {
     world.settle();
     assertThat(ids.stream().filter(id -> world.status(id).state() != JobState.SUCCEEDED))
         .containsExactly("b1");
+  }
+
+  @Test
+  void plansThatOutgrowTheirRoomTakeTurns() {
+    Blob query = Blob.of(new FakePlanning().compile(job("x", "x", 0), Instant.EPOCH, null));
+    world.planBytes = query.plainBytes() * 26;
+    world.crash(false);
+    List<String> ids = List.of("a", "b", "c");
+    ids.forEach(id -> world.submit(id, job(id, id, 0), null));
+    world.workerIsUp(true);
+    Set<String> paused = new TreeSet<>();
+    for (int i = 0; i < 2000; i++) {
+      world.run(1);
+      ids.stream()
+          .filter(id -> !world.logged(id).steps().isEmpty() && waitsForRoom(id))
+          .forEach(paused::add);
+    }
+    assertThat(paused).isNotEmpty().hasSizeLessThan(ids.size());
+    world.settle();
+    assertThat(ids).allMatch(id -> world.status(id).state() == JobState.SUCCEEDED);
   }
 
   @Test

@@ -160,7 +160,8 @@ record CatalogReader(Terminals terminals, QueryReader queries) {
         kindOf(rule),
         queries.target(rule.target()),
         rule.EXISTS() != null,
-        rule.CASCADE() != null);
+        rule.CASCADE() != null,
+        rule.PURGE() != null);
   }
 
   private static Kind kindOf(ParserRuleContext rule) {

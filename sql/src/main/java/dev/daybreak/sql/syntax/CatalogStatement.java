@@ -108,7 +108,7 @@ public sealed interface CatalogStatement extends Statement {
   record CreateSchema(Position at, Name name, IfTaken ifTaken, Map<String, String> properties)
       implements CatalogStatement {}
 
-  record Drop(Position at, Kind kind, Name name, boolean ifExists, boolean cascade)
+  record Drop(Position at, Kind kind, Name name, boolean ifExists, boolean cascade, boolean purge)
       implements CatalogStatement {}
 
   record Rename(Position at, Kind kind, Name name, Name to) implements CatalogStatement {}

@@ -49,8 +49,8 @@ public record CatalogWriter(
                     : TableEdits.apply(edits, base, io));
   }
 
-  public void dropTable(String name, String url, String uuid) {
-    catalog.directory(name).drop(url, uuid, below(url), attempt);
+  public void dropTable(String name, String url, String uuid, boolean purge) {
+    catalog.directory(name).drop(url, uuid, purge, below(url), attempt);
   }
 
   public void renameTable(String from, String to, String uuid, @Nullable String receipt) {

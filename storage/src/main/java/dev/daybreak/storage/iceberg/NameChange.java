@@ -25,22 +25,34 @@ import org.jspecify.annotations.Nullable;
  * moves. So of any two tries, of any jobs, one has stopped the other's request before its own.
  *
  * @param to null for a drop
+ * @param purge whether the catalog is asked to delete the files of what is dropped
  */
 record NameChange(
     RestNames.Kind kind,
     TableIdentifier from,
     @Nullable TableIdentifier to,
     String uuid,
-    String job) {
+    String job,
+    boolean purge) {
+  private static final String PURGE = "daybreak.purge";
   private static final String KIND = "daybreak.kind";
   private static final String FROM = "daybreak.from";
   private static final String TO = "daybreak.to";
   private static final String ID = "daybreak.uuid";
 
+  NameChange(
+      RestNames.Kind kind,
+      TableIdentifier from,
+      @Nullable TableIdentifier to,
+      String uuid,
+      String job) {
+    this(kind, from, to, uuid, job, false);
+  }
+
   Map<String, String> properties() {
     return RESTUtil.merge(
         Map.of(KIND, kind.name(), FROM, from.toString(), ID, uuid, NextVersion.JOB_KEY, job),
-        to == null ? Map.of() : Map.of(TO, to.toString()));
+        to != null ? Map.of(TO, to.toString()) : purge ? Map.of(PURGE, "true") : Map.of());
   }
 
   /** Empty unless these are a transit's properties. */
@@ -55,7 +67,8 @@ record NameChange(
                 TableIdentifier.parse(from),
                 properties.get(TO) instanceof String to ? TableIdentifier.parse(to) : null,
                 uuid,
-                job))
+                job,
+                properties.containsKey(PURGE)))
         : Optional.empty();
   }
 
@@ -95,7 +108,9 @@ record NameChange(
   /** For a job that has ended: finishes a move that has begun, and begins none. */
   void finish(CatalogClient client, @Nullable Consumer<Receipts> beforeDrop) {
     for (Transit transit : Transit.beside(client, this)) {
-      if (transit.change().equals(this)) {
+      if (transit
+          .change()
+          .equals(new NameChange(kind, from, to, uuid, job, transit.change().purge))) {
         var _ = transit.close(beforeDrop);
       }
     }

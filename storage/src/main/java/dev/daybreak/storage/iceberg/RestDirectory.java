@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -175,9 +176,9 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
   }
 
   @Override
-  public void drop(String url, String uuid, StoreIo io, Attempt attempt) {
+  public void drop(String url, String uuid, boolean purge, StoreIo io, Attempt attempt) {
     var name = TableIdentifier.parse(requireNonNull(IcebergUrl.catalogName(url)));
-    drop(RestNames.Kind.TABLE, name, IcebergUrl.place(url), uuid, io, attempt);
+    drop(RestNames.Kind.TABLE, name, IcebergUrl.place(url), uuid, purge, io, attempt);
   }
 
   @Override
@@ -189,7 +190,7 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
       @Nullable String receipt,
       StoreIo io,
       Attempt attempt) {
-    drop(RestNames.Kind.VIEW, viewOf(kind, name), StoreIo.plain(folder), uuid, io, attempt);
+    drop(RestNames.Kind.VIEW, viewOf(kind, name), StoreIo.plain(folder), uuid, false, io, attempt);
   }
 
   /** That a table is gone does not say who dropped it, so its job first leaves a note beside it. */
@@ -198,17 +199,23 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
       TableIdentifier name,
       String folder,
       String uuid,
+      boolean purge,
       StoreIo io,
       Attempt attempt) {
+    var noted = new AtomicBoolean();
     String note = io.urlOf(DropNote.urlInCatalog(folder, uuid));
     Supplier<Optional<String>> dropper = () -> DropNote.at(io, note).map(DropNote::job);
-    new NameChange(kind, name, null, uuid, attempt.job())
+    new NameChange(kind, name, null, uuid, attempt.job(), purge)
         .run(
             client.get(),
             attempt,
             _ -> true,
-            last -> new DropNote(attempt.job(), last).write(io, note));
-    if (dropper.get().equals(Optional.of(attempt.job()))) {
+            last -> {
+              new DropNote(attempt.job(), last).write(io, note);
+              noted.set(true);
+            });
+    // A purge may take the whole folder, and the note with it.
+    if (dropper.get().map(attempt.job()::equals).orElse(purge && noted.get())) {
       return;
     }
     throw attempt.mayHaveActed()

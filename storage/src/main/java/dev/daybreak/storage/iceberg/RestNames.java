@@ -90,7 +90,13 @@ record RestNames(CatalogClient client, Kind kind) {
 
   /** The same holds for a drop, which leaves all files. */
   void drop(TableIdentifier name) {
-    client.delete(pathOf(name), kind == Kind.TABLE ? Map.of("purgeRequested", "false") : Map.of());
+    drop(name, false);
+  }
+
+  void drop(TableIdentifier name, boolean purge) {
+    client.delete(
+        pathOf(name),
+        kind == Kind.TABLE ? Map.of("purgeRequested", String.valueOf(purge)) : Map.of());
     client.awaitSight(() -> load(name).isEmpty());
   }
 

@@ -203,7 +203,7 @@ record Transit(CatalogClient client, Namespace namespace, NameChange change, boo
   private void forward(RestNames.Entry held, @Nullable Consumer<Receipts> beforeDrop) {
     if (!(change.to() instanceof TableIdentifier to)) {
       requireNonNull(beforeDrop).accept(held.receipts());
-      names().drop(place());
+      names().drop(place(), change.purge());
       return;
     }
     if (!held.receipts().has(change.job())) {

@@ -176,7 +176,7 @@ record Warehouse(ObjectStore store, String url) implements Directory {
   }
 
   @Override
-  public void drop(String url, String uuid, StoreIo io, Attempt attempt) {
+  public void drop(String url, String uuid, boolean purge, StoreIo io, Attempt attempt) {
     new FolderDrop(io, IcebergUrl.place(url), uuid).run(attempt);
     if (!attempt.mayHaveActed()) {
       throw attempt.overtaken(IcebergUrl.place(url));
