@@ -17,7 +17,7 @@ Can a request act twice, or after its cancellation was confirmed? Only a job's o
 | JDBC repeats a statement or a fetch over HTTP | The copy gets the kept reply | Test |
 | Such a copy comes after later calls | It is refused if it is among the last 32. **An older one acts again** | Read |
 | dbt repeats a statement that has its `node_id` | It gets the first's outcome, or fails as `OUTCOME_UNKNOWN` | Test |
-| dbt repeats one whose `query-comment` has no `node_id` | **It runs twice** | Read |
+| dbt repeats one whose `query-comment` has no `node_id` | The same over HTTP, where its path shows the client | Test |
 | Airflow kills a task whose submission has not got through | Its key is cancelled | `test_retries.py` |
 | Airflow retries a script | It follows the earlier job only if its tables are unchanged | `test_compare.py` |
 | A second Airflow runs a script with the same DAG, run and team | It cancels nothing | `test_retries.py` |

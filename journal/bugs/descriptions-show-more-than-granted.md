@@ -14,4 +14,4 @@ Only a folder, and only a view's text, were checked.
 
 ## Fix
 
-Such a schema is described to teams that have a right to something in it. Without the right to read a view, its columns are numbered and its properties left out.
+Such a schema is described to teams that have a right to something in it. Without the right to read a view, columns that are named by expressions are numbered, and its properties left out.

@@ -119,7 +119,7 @@ def test_a_schema_without_a_folder_is_described_only_to_its_users(pool: Cluster)
 
 def test_a_views_columns_show_none_of_its_text_to_a_writer(pool: Cluster) -> None:
     writer = team(pool, "writer", "--write", schema(pool, "salted"))
-    do(pool.client, "CREATE VIEW salted.v AS SELECT sha2('pepper' || s, 256) FROM salted.t")
+    do(pool.client, "CREATE VIEW salted.v AS SELECT sha2('pepper' || s, 256), 'pepper' FROM salted.t")
     for sql in "DESCRIBE EXTENDED salted.v", "SHOW COLUMNS IN salted.v", "SHOW TABLE EXTENDED IN salted LIKE '*'":
         assert "pepper" in json.dumps(run(pool.client, sql))
         assert "pepper" not in json.dumps(run(writer, sql))

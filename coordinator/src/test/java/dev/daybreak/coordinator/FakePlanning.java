@@ -33,6 +33,9 @@ import java.util.stream.IntStream;
 
 /** Plans every job as one stage of two splits, and then the upload of one part. */
 public final class FakePlanning extends StandInPlanning implements Planning {
+  /** With this parameter, a job's first step is far larger than its query. */
+  public static final String GROWS = "grows";
+
   public final AtomicInteger queriesExplained = new AtomicInteger();
 
   @Override
@@ -53,6 +56,9 @@ public final class FakePlanning extends StandInPlanning implements Planning {
               .mapToObj(i -> new PinnedFile("s3://b/" + i, i, Long.toHexString(random.nextLong())))
               .toList();
       tables.put("t", new PinnedTable(new TableSchema(List.of(), 0), pinned, 1, Map.of()));
+    }
+    if (submission.parameters().containsKey(GROWS)) {
+      tables.put(GROWS, new PinnedTable(new TableSchema(List.of(), 0), List.of(), 0, Map.of()));
     }
     if (submission.parameters().get("local") instanceof String file) {
       ObjectInfo found = Versions.pin(ObjectStores.fromEnvironment(), file).orElseThrow();
@@ -78,7 +84,8 @@ public final class FakePlanning extends StandInPlanning implements Planning {
     if (remainder.inputs().isEmpty()) {
       var sink = new Sink.Single(List.of(), 0);
       var split = new Split(List.of(), List.of(), 1, 1000, null);
-      var scan = new Stage(id, "scan", programOf(sink), List.of(split, split), 1, 2);
+      String name = "scan".repeat(query.tables().containsKey(GROWS) ? 1300 : 1);
+      var scan = new Stage(id, name, programOf(sink), List.of(split, split), 1, 2);
       var input = new Remainder.Input(id, List.of(), sink, 2, 1, 2, List.of(), false);
       return new Step(List.of(scan), new Remainder(NOTHING, List.of(input), 1000, id + 1, 0));
     }

@@ -101,7 +101,7 @@ final class HttpPort implements Closeable {
     }
     var service = new HiveService(login, connections, heardBy(exchange));
     byte[] reply = service.processOnce(message);
-    if (Dbt.postsTo(exchange.getRequestURI().getPath())) {
+    if (Dbt.postsTo(requireNonNullElse(exchange.getRequestURI().getPath(), ""))) {
       service.cameFromDbt();
     }
     exchange

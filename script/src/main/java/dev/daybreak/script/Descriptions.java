@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Answers DESCRIBE, with the columns that each dialect's own engine gives. */
 final class Descriptions {
@@ -108,8 +109,18 @@ final class Descriptions {
     return mayRead(view, binding)
         ? columns
         : IntStream.range(0, columns.size())
-            .mapToObj(i -> new TableInfo.Column("_c" + i, columns.get(i).type(), false, null))
+            .mapToObj(
+                i ->
+                    isName(columns.get(i).name(), view.sql().sql())
+                        ? columns.get(i)
+                        : new TableInfo.Column("_c" + i, columns.get(i).type(), false, null))
             .toList();
+  }
+
+  /** False for what may be an expression, or the value of a constant. */
+  private static boolean isName(String column, String query) {
+    return column.matches("(?U)[\\p{L}_]\\w*")
+        && Stream.of("'", "\"", "$").noneMatch(quote -> query.contains(quote + column + quote));
   }
 
   private static boolean mayRead(CatalogLookup.Stored view, Binding binding) {

@@ -5,6 +5,7 @@ import java.net.URI;
 import java.util.Map;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.inmemory.InMemoryCatalog;
 import org.apache.iceberg.rest.RESTCatalogAdapter;
 import org.apache.iceberg.rest.RESTCatalogServlet;
@@ -15,7 +16,14 @@ import org.eclipse.jetty.util.component.LifeCycle;
 
 /** Iceberg's own REST catalog server on loopback, with its tables' metadata in memory. */
 public final class EmbeddedCatalog implements AutoCloseable {
-  private final InMemoryCatalog tables = new InMemoryCatalog();
+  private final InMemoryCatalog tables =
+      new InMemoryCatalog() {
+        /** It reaches no file, so a purge would fail on the first manifest. */
+        @Override
+        public boolean dropTable(TableIdentifier name, boolean purge) {
+          return super.dropTable(name, false);
+        }
+      };
   private final Server server;
 
   /**

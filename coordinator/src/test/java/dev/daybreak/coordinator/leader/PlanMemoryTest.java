@@ -56,21 +56,21 @@ class PlanMemoryTest {
   @Test
   void plansThatOutgrowTheirRoomTakeTurns() {
     Blob query = Blob.of(new FakePlanning().compile(job("x", "x", 0), Instant.EPOCH, null));
-    world.planBytes = query.plainBytes() * 26;
+    world.planBytes = query.plainBytes() * 280;
     world.crash(false);
     List<String> ids = List.of("a", "b", "c");
-    ids.forEach(id -> world.submit(id, job(id, id, 0), null));
+    ids.forEach(id -> world.submit(id, job(id, id, Map.of(FakePlanning.GROWS, "")), null));
     world.workerIsUp(true);
     Set<String> paused = new TreeSet<>();
-    for (int i = 0; i < 2000; i++) {
+    for (int i = 0; i < 1000; i++) {
       world.run(1);
       ids.stream()
           .filter(id -> !world.logged(id).steps().isEmpty() && waitsForRoom(id))
           .forEach(paused::add);
     }
-    assertThat(paused).isNotEmpty().hasSizeLessThan(ids.size());
+    assertThat(paused).hasSizeBetween(1, 2);
     world.settle();
-    assertThat(ids).allMatch(id -> world.status(id).state() == JobState.SUCCEEDED);
+    assertThat(ids).map(world::status).allMatch(job -> job.state() == JobState.SUCCEEDED);
   }
 
   @Test
@@ -85,17 +85,12 @@ class PlanMemoryTest {
   }
 
   private Submission job(String id, String team, int files) {
+    return job(id, team, Map.of("files", "" + files));
+  }
+
+  private Submission job(String id, String team, Map<String, String> parameters) {
     String output = root.resolve(id + ".csv").toString();
     return new Submission(
-        "SELECT 1",
-        Map.of(),
-        Map.of("files", "" + files),
-        output,
-        false,
-        team,
-        null,
-        null,
-        null,
-        List.of());
+        "SELECT 1", Map.of(), parameters, output, false, team, null, null, null, List.of());
   }
 }
