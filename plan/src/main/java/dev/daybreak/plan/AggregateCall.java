@@ -58,7 +58,7 @@ public record AggregateCall(
           STRING_AGG,
           STRING_AGG_DESC ->
           Type.BINARY;
-      case SUM -> {
+      case SUM, TRY_SUM -> {
         Type arg = argTypes.getFirst();
         yield arg.floating() || arg.wide()
             ? Type.BINARY

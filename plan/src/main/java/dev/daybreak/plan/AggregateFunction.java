@@ -6,6 +6,8 @@ public enum AggregateFunction {
   COUNT,
   /** DECIMAL(38, s) for integers and decimals, DOUBLE for floating point. */
   SUM,
+  /** As {@link #SUM} of decimals, but null past 38 digits. */
+  TRY_SUM,
   MIN,
   MAX,
   /** Of an integer, as are the next two. */

@@ -103,6 +103,9 @@ public final class Failures {
       case CAST -> !alwaysConverts(args.getFirst().type(), call.type());
       case TRY_CAST -> objects(call);
       case JSON_TEXT -> args.get(1).equals(Exprs.TRUE);
+      case LIKE -> args.size() > 2 && !args.subList(1, args.size()).stream().allMatch(Lambdas::isConstant);
+      case LPAD, RPAD -> !(args.getLast() instanceof Literal.Text padding) || padding.value().isEmpty();
+      case JAVA_FORMAT, SORT_WITH -> true;
       case ERROR,
           SPARK,
           MAKE_MAP,
@@ -121,9 +124,9 @@ public final class Failures {
           REGEXP_REPLACE,
           REGEXP_SPLIT,
           REGEXP_EXTRACT_ALL,
-          TO_BASE,
+          JAVA_GROUPED, TO_BASE,
           TO_FIXED ->
-          !Exprs.symbols(args.subList(1, args.size())).isEmpty();
+          !args.subList(1, args.size()).stream().allMatch(Lambdas::isConstant);
       default -> false;
     };
   }

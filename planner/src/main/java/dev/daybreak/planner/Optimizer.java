@@ -1,5 +1,6 @@
 package dev.daybreak.planner;
 
+import dev.daybreak.planner.rewrite.LateValues;
 import dev.daybreak.plan.Ids;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
@@ -52,6 +53,7 @@ public final class Optimizer {
     node = Nodes.rewrite(node, RankFilters::rewrite);
     node = Nodes.rewrite(node, WindowMerging::rewrite);
     node = ColumnPruning.apply(node, needed);
+    node = Nodes.rewrite(node, LateValues::rewrite);
     node = Nodes.rewrite(node, each -> GroupedWindows.rewrite(each, ids));
     node = Nodes.rewrite(node, each -> DistinctAggregates.rewrite(each, ids));
     node = new JoinOrder(new Estimator(tables, node), ids).apply(node);

@@ -350,16 +350,16 @@ class DoubtfulTextTest {
   }
 
   @Test
-  void textKeepsItsTimeBesideADate() throws IOException {
+  void textBesideADateIsADate() throws IOException {
     write("a.tsv", "2026-01-31");
     assertThat(
             run(
                 "SELECT x = '2026-01-31 08:00:00', x < '2026-01-31 08:00:00', x IN ('2026-01-31 08:00:00'), x = '2026-01-31 00:00:00', x BETWEEN '2026-01-31 08:00:00' AND '2026-02-01' FROM t"))
-        .isEqualTo("false,true,false,true,false");
+        .isEqualTo("true,false,true,true,true");
     write("a.tsv", "2026-01-31", "2026-01-31 08:00:00");
     assertThat(
             run("SELECT count(*) FROM t WHERE x = DATE '2026-01-31'", new Field("x", Type.VARCHAR)))
-        .isEqualTo("1");
+        .isEqualTo("2");
   }
 
   @ParameterizedTest

@@ -90,14 +90,9 @@ class TimesTest {
       quoteCharacter = '"',
       textBlock =
           """
-          SELECT ts::VARCHAR::TIMESTAMP FROM TICKS | Use TIMESTAMP_NS
-          SELECT TRY_CAST(ts::VARCHAR AS TIMESTAMPTZ) FROM TICKS | Use TIMESTAMPTZ_NS
-          SELECT try_to_timestamp(ts::VARCHAR) FROM TICKS | nanoseconds
+          SELECT epoch_ns(ts::VARCHAR) FROM TICKS | nanoseconds
           SELECT max(ts) - min(ts) FROM TICKS | epoch_ns
           SELECT date_sub('second', min(ts), max(ts)) FROM TICKS | nanoseconds
-          SELECT '00:00:00.0000001'::TIME | nanoseconds
-          SELECT INTERVAL '0.0000001 seconds' | nanoseconds
-          SELECT '2026-01-01 00:00:00.0000000001'::TIMESTAMP_NS | finer than a nanosecond
           SELECT '2026-01-01'::TIMESTAMP(12) | at most 9 digits
           SELECT '2026-01-01' AT TIME ZONE 'UTC' | takes no text
           SELECT now() AT TIME ZONE 'Mars/Olympus' | no time zone

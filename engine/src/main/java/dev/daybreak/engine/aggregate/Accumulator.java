@@ -18,10 +18,10 @@ public interface Accumulator {
   static Accumulator of(AggregateFunction function, List<Type> argTypes) {
     return switch (function) {
       case COUNT -> new Count();
-      case SUM ->
+      case SUM, TRY_SUM ->
           argTypes.getFirst().floating()
               ? new DoubleSum()
-              : new IntegerSum(argTypes.getFirst().wide());
+              : new IntegerSum(argTypes.getFirst().wide(), function == AggregateFunction.TRY_SUM);
       case MIN, MAX ->
           argTypes.getFirst().bytes()
               ? new ExtremeString(function == AggregateFunction.MAX)

@@ -27,6 +27,7 @@ final class IntegerSum implements Accumulator {
   private static final int FULL_STATE_BYTES = 3 * Long.BYTES;
 
   private final boolean binaryStates;
+  private final boolean nullIfTooLarge;
   private final Scratch scratch = new Scratch();
   private final StateWriter writer = new StateWriter();
   private final Gatherer gatherer = new Gatherer();
@@ -37,7 +38,8 @@ final class IntegerSum implements Accumulator {
   // Middle and top of group g are at 2g and 2g + 1.
   private long @Nullable [] upper;
 
-  IntegerSum(boolean binaryStates) {
+  IntegerSum(boolean binaryStates, boolean nullIfTooLarge) {
+    this.nullIfTooLarge = nullIfTooLarge;
     this.binaryStates = binaryStates;
   }
 
@@ -247,8 +249,14 @@ final class IntegerSum implements Accumulator {
     for (int i = 0; i < count; i++) {
       long middle = upper[2 * (fromGroup + i)];
       long top = upper[2 * (fromGroup + i) + 1];
-      if (top != 0 || middle > 1L << 62 || middle < -(1L << 62)) {
-        checkFits(values[i], middle, top);
+      if ((top != 0 || middle > 1L << 62 || middle < -(1L << 62)) && !fits(values[i], middle, top)) {
+        if (!nullIfTooLarge) {
+          throw new JobException(ErrorCode.OVERFLOW, "A SUM has more than 38 digits. Sum the values as DOUBLE, or with a smaller scale.");
+        }
+        nulls = nulls == null ? new boolean[count] : nulls;
+        nulls[i] = true;
+        values[i] = 0;
+        middle = 0;
       }
       high[i] = middle + (values[i] >> 63);
       anyMiddle |= middle;
@@ -256,18 +264,14 @@ final class IntegerSum implements Accumulator {
     return anyMiddle == 0 ? new LongColumn(values, nulls) : new WideColumn(high, values, nulls);
   }
 
-  private static void checkFits(long lowWord, long middle, long top) {
+  private static boolean fits(long lowWord, long middle, long top) {
     BigInteger total =
         BigInteger.valueOf(top)
             .shiftLeft(Long.SIZE)
             .add(BigInteger.valueOf(middle))
             .shiftLeft(Long.SIZE)
             .add(BigInteger.valueOf(lowWord));
-    if (total.abs().compareTo(LIMIT) >= 0) {
-      throw new JobException(
-          ErrorCode.OVERFLOW,
-          "A SUM has more than 38 digits. Sum the values as DOUBLE, or with a smaller scale.");
-    }
+    return total.abs().compareTo(LIMIT) < 0;
   }
 
   @Override

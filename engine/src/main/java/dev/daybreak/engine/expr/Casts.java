@@ -164,7 +164,8 @@ final class Casts {
     TextParser parser = new TextParser(to);
     boolean objects = !Failures.hidesObjections(call);
     boolean unrounded = Exprs.isUnrounded(call);
-    if (Exprs.isAsWritten(call)) {
+    parser.dropFinerDigits();
+    if (Exprs.isAsWritten(call) || to.equals(Type.TIMESTAMP) || to.equals(Type.TIME)) {
       parser.dropOffsets();
     }
     Int128 noNumber = new Int128().set(BigInteger.TEN.pow(Type.MAX_PRECISION));

@@ -157,13 +157,15 @@ final class TimeFormat {
     }
     Int128 value = row.exact(0);
     int extraNanos = Nanos.split(value);
-    if (Civil.isInfinite(type.kind(), value.low())) {
-      throw row.invalid("the timestamp is infinite.");
-    }
+    
     write(value.low(), extraNanos, out);
   }
 
   private void write(long micros, int extraNanos, TextWriter out) {
+    if (Civil.isInfinite(Type.Kind.TIMESTAMP, micros)) {
+      out.append(micros < 0 ? "-infinity" : "infinity");
+      return;
+    }
     long days = Civil.dateOf(micros);
     long date = Civil.fields(days);
     long time = Civil.timeOf(micros);

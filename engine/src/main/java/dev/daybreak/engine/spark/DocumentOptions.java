@@ -77,7 +77,7 @@ public record DocumentOptions(Map<String, String> given, Map<String, DateTimeFor
   void requireLenient(String text) {
     if (text("mode", "").equalsIgnoreCase("FAILFAST")) {
       throw new JobException(
-          ErrorCode.BAD_DATA,
+          ErrorCode.INVALID_ARGUMENT,
           "'%.100s' does not fit its schema, and the mode is FAILFAST.".formatted(text));
     }
   }

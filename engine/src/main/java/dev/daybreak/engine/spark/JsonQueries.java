@@ -35,7 +35,7 @@ final class JsonQueries {
               JsonReadFeature.ALLOW_SINGLE_QUOTES, JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS)
           .build();
   private static final Pattern STEP =
-      Pattern.compile("\\G(?:\\.\\s*+([^.\\[]++)|\\['([^']++)']|\\[(\\d{1,9}|\\*)])");
+      Pattern.compile("\\G(?:\\.(?!\\*)\\s*+([^.\\[]++)|\\['(?!\\*')\\s*+([^']++)']|\\[(\\s*+\\d{1,9}|\\*)])");
   private static final int EVERY = -1;
 
   private JsonQueries() {}
@@ -122,7 +122,7 @@ final class JsonQueries {
       steps.add(
           new Step(
               step.group(1) != null ? step.group(1) : step.group(2),
-              position.equals("*") ? EVERY : Integer.parseInt(position)));
+              position.equals("*") ? EVERY : Integer.parseInt(position.strip())));
     }
     if (path.matches("(?s).*\\[(\\d+|\\*)]\\[\\*].*")) {
       throw new JobException(

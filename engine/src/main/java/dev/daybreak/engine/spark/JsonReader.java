@@ -57,18 +57,17 @@ final class JsonReader implements SparkKernels.Body {
     values = 0;
     malformed = false;
     Object value = parse(args);
-    if (!malformed) {
-      return value;
-    }
     DocumentOptions options = DocumentOptions.of(args, 2);
-    options.requireLenient(args.text(0));
+    if (malformed) {
+      options.requireLenient(args.text(0));
+    }
     int corrupt =
         args.resultType().kind() == Type.Kind.STRUCT ? options.corruptField(args.resultType()) : -1;
     if (corrupt < 0 || !(value instanceof List<?> fields)) {
       return value;
     }
     List<@Nullable Object> marked = new ArrayList<>(fields);
-    marked.set(corrupt, args.text(0));
+    marked.set(corrupt, malformed ? args.text(0) : null);
     return marked;
   }
 
@@ -199,6 +198,8 @@ final class JsonReader implements SparkKernels.Body {
       default -> {
         expect(token == JsonToken.VALUE_NUMBER_INT && (type.integral() || type.zoned()));
         long value = Long.parseLong(parser.getString());
+        // Spark's parser takes a byte with or without a sign.
+        value = type.equals(Type.TINYINT) && value >> Byte.SIZE == 0 ? (byte) value : value;
         expect(Bounds.of(type).contains(value));
         yield Long.valueOf(type.zoned() ? value * Civil.MICROS_PER_SECOND : value);
       }
@@ -210,7 +211,11 @@ final class JsonReader implements SparkKernels.Body {
       case DECIMAL -> JavaValues.rounded(CastKernels.decimal(text.replace(",", "")), type);
       case DATE -> Long.valueOf(date(text, args));
       case TIMESTAMP -> Long.valueOf(DocumentOptions.of(args, 2).parse(type, text, args.zone(1)));
-      case BINARY -> Base64.getDecoder().decode(text);
+      case BINARY -> {
+        String digits = text.replaceAll("\\G\\s*+(\\S{4})\\s*+", "$1");
+        expect(digits.length() % 4 == 0);
+        yield Base64.getDecoder().decode(digits);
+      }
       default -> {
         expect(type.floating() && text.matches("NaN|[+-]INF|[+-]?Infinity"));
         yield Double.valueOf(text.replace("INF", "Infinity"));

@@ -47,6 +47,11 @@ public final class TextParser {
     times.dropOffsets();
   }
 
+  /** From now on, a time loses the digits that its type cannot hold. */
+  public void dropFinerDigits() {
+    times.dropFinerDigits();
+  }
+
   /** Returns whether the text is a value of the type. */
   public boolean parse(byte[] bytes, int start, int length) {
     exact = true;

@@ -36,6 +36,7 @@ final class TimeParser {
   private long value;
   private boolean exact;
   private boolean dropsOffsets;
+  private boolean dropsFinerDigits;
   private @Nullable String objection;
 
   // What the last time of day had.
@@ -77,6 +78,8 @@ final class TimeParser {
     } else if (months != 0 || partOfMonth) {
       objection =
           "it has months or years, which only a literal keeps, and only whole. Give their number to to_months";
+    } else if (dropsFinerDigits) {
+      extraNanos = type.nanos() ? extraNanos : 0;
     } else if (finerThanNanos) {
       objection = "it is finer than a nanosecond. Cut the text short first";
     } else if (extraNanos != 0 && !type.nanos()) {
@@ -121,6 +124,10 @@ final class TimeParser {
 
   void dropOffsets() {
     dropsOffsets = true;
+  }
+
+  void dropFinerDigits() {
+    dropsFinerDigits = true;
   }
 
   long value() {
@@ -181,7 +188,7 @@ final class TimeParser {
     }
     long time = time();
     long offset = time == INVALID ? INVALID : offset();
-    return offset == INVALID ? INVALID : offset == 0 ? time : Civil.timeOf(time - offset);
+    return offset == INVALID ? INVALID : offset == 0 || dropsOffsets ? time : Civil.timeOf(time - offset);
   }
 
   private boolean takeBeforeTime() {

@@ -79,7 +79,7 @@ public final class Pushdown {
         above.subList(moved, above.size()));
   }
 
-  private static boolean mayGrow(Expr condition, Expr grown) {
+  static boolean mayGrow(Expr condition, Expr grown) {
     return calls(grown) <= Math.max(MAX_GROWN_CALLS, calls(condition))
         && depth(grown) <= Math.max(MAX_GROWN_DEPTH, depth(condition));
   }

@@ -1,5 +1,6 @@
 package dev.daybreak.planner.rewrite;
 
+import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
@@ -15,6 +16,9 @@ import java.util.Map;
 public final class SharedQueries {
   /** Each comes after those that it uses. */
   private final Map<Integer, Node> definitions = new LinkedHashMap<>();
+
+  /** What each use has in place of its subquery. */
+  private final Map<Integer, Node> uses = new LinkedHashMap<>();
 
   private SharedQueries() {}
 
@@ -59,20 +63,33 @@ public final class SharedQueries {
     if (node instanceof Node.Recursion recursion) {
       // Its current level is a definition only within it.
       Node current = replace(recursion.current());
-      definitions.put(recursion.id(), current);
+      uses.put(recursion.id(), new Node.Use(recursion.id(), current.outputs()));
       Node next = replace(recursion.next());
-      definitions.remove(recursion.id());
+      uses.remove(recursion.id());
       return Nodes.withInputs(recursion, List.of(current, next));
     }
     if (!(node instanceof Node.Shared(int id, Node input, List<Symbol> outputs))) {
       return Nodes.mapInputs(node, this::replace);
     }
-    Node definition = definitions.get(id);
-    if (definition == null) {
-      definition = replace(input);
-      definitions.put(id, definition);
+    Node use = uses.get(id);
+    if (use == null) {
+      use = define(id, replace(input));
+      uses.put(id, use);
     }
-    return new Node.Project(
-        new Node.Use(id, definition.outputs()), outputs, List.copyOf(definition.outputs()));
+    return new Node.Project(use, outputs, List.copyOf(use.outputs()));
+  }
+
+  /** A column that may fail is left to each use, which may have a filter that guards it. */
+  private Node define(int id, Node query) {
+    if (endsInFailingValue(query)) {
+      return Nodes.mapInputs(query, input -> define(id, input));
+    }
+    definitions.put(id, query);
+    return new Node.Use(id, query.outputs());
+  }
+
+  private static boolean endsInFailingValue(Node query) {
+    return query instanceof Node.Project last
+        && (last.exprs().stream().anyMatch(Failures::mayReject) || endsInFailingValue(last.input()));
   }
 }

@@ -40,7 +40,7 @@ public interface Accumulator {
       return Type.BIGINT;
     }
     Type type = args.getFirst().type();
-    if (function != AggregateFunction.SUM) {
+    if (function != AggregateFunction.SUM && function != AggregateFunction.TRY_SUM) {
       return type;
     }
     if (type.whole()) {

@@ -1,5 +1,6 @@
 package dev.daybreak.sql.scalar;
 
+import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.DatePart;
 import dev.daybreak.plan.ErrorCode;
@@ -97,6 +98,10 @@ public record Arguments(String function, List<Expr> all) {
   }
 
   private Expr asTimestamp(int index, Type type) {
+    if (get(index).type().string() && !type.nanos()) {
+      // No cast was asked for, so neither an offset nor nanoseconds may be dropped.
+      return Constants.fold(Timestamps.wholeMicros(asTimestamp(index, type.inNanos())));
+    }
     return as(index, type, from -> from.string() || from.moment(), "a date or a timestamp");
   }
 

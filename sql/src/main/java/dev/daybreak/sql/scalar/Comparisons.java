@@ -46,8 +46,8 @@ public final class Comparisons {
 
   public static Expr compare(Function comparison, Expr left, Expr right) {
     boolean equality = isEquality(comparison);
-    Expr a = asDateBeside(Intervals.comparable(onOwnClock(left, right, equality)), right);
-    Expr b = asDateBeside(Intervals.comparable(onOwnClock(right, left, equality)), left);
+    Expr a = asDateBeside(Intervals.comparable(left), right);
+    Expr b = asDateBeside(Intervals.comparable(right), left);
     Type type = meet(Coercion.adapted(a, b), Coercion.adapted(b, a), equality);
     if (type.nested()) {
       return new Call(
@@ -101,27 +101,7 @@ public final class Comparisons {
 
   /** IN with a list of values. */
   public static Expr in(Expr value, List<Expr> list) {
-    Expr others =
-        new Literal.Null(
-            value.type().equals(Type.VARCHAR) ? Coercion.common(list, true) : value.type());
-    Expr date = others.type().equals(Type.DATE) ? others : value;
-    return among(
-        onOwnClock(value, others, true),
-        list.stream().map(item -> onOwnClock(item, date, true)).toList());
-  }
-
-  /** Text beside a DATE keeps the day that it names, as in a cast: its offset moves nothing. */
-  private static Expr onOwnClock(Expr value, Expr other, boolean equality) {
-    if (!value.type().equals(Type.VARCHAR) || !other.type().equals(Type.DATE)) {
-      return value;
-    }
-    if (value instanceof Literal.Text text) {
-      return Timestamps.withoutZone(text);
-    }
-    return equality ? Exprs.castAsWritten(Function.CAST, Type.TIMESTAMP, value) : value;
-  }
-
-  private static Expr among(Expr value, List<Expr> list) {
+    
     Type type = value.type();
     if (value instanceof Literal.Text || Literals.isUntypedNull(value)) {
       type = Coercion.common(list, true);
@@ -231,7 +211,7 @@ public final class Comparisons {
   /** The type to read text as beside this one. In an integer's own, '1.4' would equal 1. */
   private static Type forText(Type type) {
     if (!type.exact()) {
-      return type.equals(Type.DATE) ? Type.TIMESTAMP : type;
+      return type;
     }
     int spare = Type.MAX_PRECISION - Coercion.asDecimal(type).precision();
     return spare == 0

@@ -1,5 +1,6 @@
 package dev.daybreak.sql.scalar;
 
+import dev.daybreak.plan.Lambdas;
 import com.google.common.collect.Sets;
 import dev.daybreak.engine.text.Civil;
 import dev.daybreak.engine.text.Nanos;
@@ -68,9 +69,9 @@ public final class TimeFunctions {
           return part(part, args.having(part, 0));
         });
     functions.define(
-        "dayname", 1, 1, args -> Functions.call("strftime", args.day(0), Literal.of("%A")));
+        "dayname", 1, 1, args -> nameOf(args.day(0), "%A"));
     functions.define(
-        "monthname", 1, 1, args -> Functions.call("strftime", args.day(0), Literal.of("%B")));
+        "monthname", 1, 1, args -> nameOf(args.day(0), "%B"));
     functions.define(
         "last_day",
         1,
@@ -273,6 +274,11 @@ public final class TimeFunctions {
    * Unless an origin or an offset is given, a bucket starts on Monday, 3 January 2000, or on the
    * 1st if buckets are months.
    */
+  /** Null for an infinite day, as its other parts are. */
+  private static Expr nameOf(Expr day, String format) {
+    return Lambdas.let(day, value -> Functions.call("strftime", Build.onlyIf(Build.isNotNull(Functions.call("year", value)), value), Literal.of(format)));
+  }
+
   private static Expr bucket(Arguments args) {
     if (args.size() == 3 && args.get(2).type().interval()) {
       Expr time = args.coarseInstant(1);
@@ -313,6 +319,8 @@ public final class TimeFunctions {
         args.size() == 3 && args.get(2).type().kind() == Type.Kind.TIMESTAMP
             ? Type.timestampOf(time.type(), origin.type())
             : args.coarseInstant(1).type();
+    // An infinite time has no distance from the origin, and is its own bucket.
+    past = Build.coalesce(past, Functions.call("date_diff", name(unit), origin, origin));
     return Coercion.to(type, Arithmetic.subtract(time, Intervals.of(past, unit)));
   }
 

@@ -66,7 +66,7 @@ public final class Timestamps {
   }
 
   /** Whether a string literal has a time that a date cannot hold, even one that cannot be read. */
-  static boolean hasTimeOfDay(Literal.Text text) {
+  public static boolean hasTimeOfDay(Literal.Text text) {
     Type type = typeOf(text);
     if (type.nanos()) {
       return true;
@@ -142,17 +142,14 @@ public final class Timestamps {
 
   /** CAST or TRY_CAST to a timestamp whose name gives its digits after the point, or else -1. */
   static Expr cast(Function function, Expr value, Type type, int digits) {
-    if (digits < 0 || type.nanos()) {
+    if (digits < 0 && value instanceof Literal.Text text && typeOf(text).nanos()) {
       // A literal has as many digits as it needs.
-      return Coercion.cast(
-          function,
-          value,
-          value instanceof Literal.Text ? Type.timestampOf(type, typeOf(value)) : type);
+      boolean ownClock = type.equals(Type.TIMESTAMP) && withoutZoneName(text).equals(text);
+      return Coercion.cast(function, ownClock ? withoutZone(text) : text, type.inNanos());
     }
-    Expr source = value.type().string() ? Coercion.cast(function, value, type.inNanos()) : value;
-    Expr cast = Coercion.cast(function, source, type);
+    Expr cast = Coercion.cast(function, value, type);
     // DuckDB's timestamps have seconds, milliseconds or finer parts.
-    return digits > 3
+    return digits < 0 || digits > 3 || type.nanos()
         ? cast
         : Intervals.reinterpret(
             type,

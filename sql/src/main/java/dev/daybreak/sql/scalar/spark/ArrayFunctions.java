@@ -56,9 +56,9 @@ final class ArrayFunctions {
                     Build.onlyIf(
                         Build.not(NestedExprs.containsNull(arrays)), NestedExprs.flatten(arrays))));
     functions.define(
-        "array_append", "array any", c -> c.call("concat", c.get(0), c.call("array", c.get(1))));
+        "array_append", "array any", c -> withItem(c, 1, (list, item) -> c.call("concat", list, c.call("array", item))));
     functions.define(
-        "array_prepend", "array any", c -> c.call("concat", c.call("array", c.get(1)), c.get(0)));
+        "array_prepend", "array any", c -> withItem(c, 1, (list, item) -> c.call("concat", c.call("array", item), list)));
     functions.define("array_compact", "array", c -> withoutNulls(c.get(0)));
     functions.define("array_join", "array string string?", ArrayFunctions::join);
     functions.define(
@@ -194,7 +194,9 @@ final class ArrayFunctions {
   }
 
   private static Expr withItem(SparkCall c, int index, BinaryOperator<Expr> use) {
-    Type type = SparkTypes.wider(c.type(0).element(), c.type(index), c.ansi());
+    // Here an integer and a FLOAT meet as a FLOAT in ANSI mode too.
+    boolean numbers = SparkTypes.isNumber(c.type(0).element()) && SparkTypes.isNumber(c.type(index));
+    Type type = SparkTypes.wider(c.type(0).element(), c.type(index), c.ansi() && !numbers);
     return use.apply(c.to(Type.array(type), c.get(0)), c.to(type, c.get(index)));
   }
 

@@ -1,5 +1,6 @@
 package dev.daybreak.sql.scalar.spark;
 
+import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.Call;
@@ -17,7 +18,6 @@ import dev.daybreak.sql.scalar.Aggregates;
 import dev.daybreak.sql.scalar.Arguments;
 import dev.daybreak.sql.scalar.Arithmetic;
 import dev.daybreak.sql.scalar.Build;
-import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Ordering;
 import dev.daybreak.sql.scalar.Quantiles;
@@ -96,10 +96,14 @@ final class SparkAggregates {
     define("array_agg", "any", (c, rows) -> rows.shared("collect_list", c.get(0)));
     define(
         "listagg,string_agg",
-        "string string?",
-        (c, rows) ->
-            rows.shared(
-                "listagg", c.get(0), c.call("nvl", c.or(1, Literals.NULL), Literal.of(""))));
+        "bytes bytes?",
+        (c, rows) -> {
+          boolean binary = c.type(0).equals(Type.BINARY);
+          String asText = binary ? "hex" : "string";
+          Expr separator = c.call("nvl", c.call(asText, c.or(1, Literal.of(""))), Literal.of(""));
+          Expr joined = rows.shared("listagg", binary ? c.call(asText, c.get(0)) : c.get(0), separator);
+          return binary ? c.call("unhex", joined) : joined;
+        });
     define(
         "count_if",
         "boolean",
@@ -234,13 +238,21 @@ final class SparkAggregates {
   private static Expr sum(SparkCall c, Rows rows) {
     Type type = c.type(0);
     return narrowed(
-        c,
-        rows.shared("sum", c.get(0)),
+        c, total(c, rows),
         type.integral()
             ? Type.BIGINT
             : type.floating()
                 ? Type.DOUBLE
                 : SparkTypes.bounded(type.precision() + MORE_DIGITS_OF_SUM, type.scale()));
+  }
+
+  /** Unless the call is strict, a sum of over 38 digits is null. */
+  private static Expr total(SparkCall c, Rows rows) {
+    Type type = c.type(0);
+    if (c.strict() || !type.heldAsDecimal() || type.precision() + MORE_DIGITS_OF_SUM <= Type.MAX_PRECISION) {
+      return rows.shared("sum", c.get(0));
+    }
+    return rows.group.aggregate(AggregateFunction.TRY_SUM, List.of(rows.counted(c.get(0))));
   }
 
   private static Expr mean(SparkCall c, Rows rows) {
@@ -260,8 +272,7 @@ final class SparkAggregates {
     Expr mean =
         Call.of(
             Function.QUOTIENT,
-            result,
-            rows.shared("sum", c.get(0)),
+            result, total(c, rows),
             rows.shared("count", c.get(0)));
     return c.strict() ? mean : Call.of(Function.TRY, result, mean);
   }

@@ -1,0 +1,91 @@
+package dev.daybreak.planner.rewrite;
+
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Failures;
+import dev.daybreak.plan.JoinKind;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Symbol;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * Computes a value that may fail, such as {@code 10 / n}, only after what guards it in an outer
+ * query. Spark's optimizer does so, and queries that were written for it rely on that.
+ */
+public final class LateValues {
+  private LateValues() {}
+
+  /** Takes a tree whose columns are pruned. */
+  public static Node rewrite(Node node) {
+    return switch (node) {
+      case Node.Project outer when outer.input() instanceof Node.Project inner && mayFail(inner) -> merged(outer, inner);
+      case Node.Join join when onlyFilters(join) -> lowered(join);
+      default -> node;
+    };
+  }
+
+  /** As the join of IN or EXISTS does, or that of a comparison with a subquery's total. */
+  private static boolean onlyFilters(Node.Join join) {
+    return switch (join.kind()) {
+      case SEMI, ANTI -> true;
+      case INNER -> isTotal(join.right()) && join.left().outputs().containsAll(join.outputs());
+      default -> false;
+    };
+  }
+
+  private static boolean isTotal(Node node) {
+    return node instanceof Node.Project above ? isTotal(above.input()) : node instanceof Node.Aggregate total && total.keys().isEmpty();
+  }
+
+  /** Whether the projections and generators at the top of a tree have such a value. */
+  private static boolean mayFail(Node node) {
+    return switch (node) {
+      case Node.Project n -> n.exprs().stream().anyMatch(Failures::mayReject) || mayFail(n.input());
+      case Node.Unnest n -> mayFail(n.input());
+      case Node.Filter n -> mayFail(n.input());
+      default -> false;
+    };
+  }
+
+  /** Writes a subquery's columns out in the outer CASE, unless one would be computed twice. */
+  private static Node merged(Node.Project outer, Node.Project inner) {
+    Map<Symbol, Integer> uses = new HashMap<>();
+    outer.exprs().forEach(value -> count(value, uses));
+    if (IntStream.range(0, inner.exprs().size())
+        .anyMatch(i -> inner.exprs().get(i) instanceof Call && uses.getOrDefault(inner.outputs().get(i), 0) > 1)) {
+      return outer;
+    }
+    List<Expr> values = Exprs.substitute(outer.exprs(), inner.outputs(), inner.exprs());
+    return IntStream.range(0, values.size()).allMatch(i -> Pushdown.mayGrow(outer.exprs().get(i), values.get(i)))
+        ? rewrite(new Node.Project(inner.input(), outer.outputs(), values))
+        : outer;
+  }
+
+  private static void count(Expr value, Map<Symbol, Integer> uses) {
+    if (value instanceof Symbol column) {
+      uses.merge(column, 1, Integer::sum);
+    } else if (value instanceof Call call) {
+      call.args().forEach(arg -> count(arg, uses));
+    }
+  }
+
+  /** Makes such a join before the values that it does not need. */
+  private static Node lowered(Node.Join join) {
+    if (!mayFail(join.left()) || !(join.left() instanceof Node.Unary step)) {
+      return join;
+    }
+    List<Symbol> below = step.input().outputs();
+    if (!Nodes.concat(below, join.right().outputs()).containsAll(Exprs.symbols(Joins.conditions(join)))
+        // The step may guard the test in turn.
+        || (!(step instanceof Node.Project) && join.residual().stream().anyMatch(Failures::mayReject))) {
+      return join;
+    }
+    Node kept = lowered(new Node.Join(join.kind(), step.input(), join.right(), join.keys(), join.residual(), below));
+    return Nodes.select(Nodes.withInput(step, kept), join.outputs());
+  }
+}
