@@ -103,8 +103,10 @@ public final class Failures {
       case CAST -> !alwaysConverts(args.getFirst().type(), call.type());
       case TRY_CAST -> objects(call);
       case JSON_TEXT -> args.get(1).equals(Exprs.TRUE);
-      case LIKE -> args.size() > 2 && !args.subList(1, args.size()).stream().allMatch(Lambdas::isConstant);
-      case LPAD, RPAD -> !(args.getLast() instanceof Literal.Text padding) || padding.value().isEmpty();
+      case LIKE ->
+          args.size() > 2 && !args.subList(1, args.size()).stream().allMatch(Lambdas::isConstant);
+      case LPAD, RPAD ->
+          !(args.getLast() instanceof Literal.Text padding) || padding.value().isEmpty();
       case JAVA_FORMAT, SORT_WITH -> true;
       case ERROR,
           SPARK,
@@ -124,7 +126,8 @@ public final class Failures {
           REGEXP_REPLACE,
           REGEXP_SPLIT,
           REGEXP_EXTRACT_ALL,
-          JAVA_GROUPED, TO_BASE,
+          JAVA_GROUPED,
+          TO_BASE,
           TO_FIXED ->
           !args.subList(1, args.size()).stream().allMatch(Lambdas::isConstant);
       default -> false;

@@ -1,6 +1,5 @@
 package dev.daybreak.planner;
 
-import dev.daybreak.planner.rewrite.LateValues;
 import dev.daybreak.plan.Ids;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
@@ -18,6 +17,7 @@ import dev.daybreak.planner.rewrite.GroupedWindows;
 import dev.daybreak.planner.rewrite.InnerAggregates;
 import dev.daybreak.planner.rewrite.JoinOrder;
 import dev.daybreak.planner.rewrite.JoinedTotals;
+import dev.daybreak.planner.rewrite.LateValues;
 import dev.daybreak.planner.rewrite.OrderedEnds;
 import dev.daybreak.planner.rewrite.Pushdown;
 import dev.daybreak.planner.rewrite.RankFilters;

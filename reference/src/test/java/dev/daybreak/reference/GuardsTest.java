@@ -11,6 +11,7 @@ import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.planner.stage.Sizing;
 import dev.daybreak.testkit.DuckDb;
 import dev.daybreak.testkit.KnownIssue;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,6 +67,21 @@ class GuardsTest extends StagedQueries {
         .hasMessageContaining("'n/a'");
     KnownIssue.shows(
         "case-before-in-unguarded", "n/a", () -> write(sql, "csv", SMALL, new ArrayList<>()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lpad('a', 2, replace(body, 'n/a', '%s')) = '3a'",
+        "'3' LIKE replace(body, 'n/a', '!%s') ESCAPE '!'",
+        "len(list_filter([replace(body, 'n/a', '\\%s')], lambda p: regexp_matches('3', p))) = 1",
+        "month(if(kind = 'note' AND '%s' = '', DATE 'infinity', DATE '2026-01-30') + events.n) = 1"
+      })
+  void aConditionDoesNotFailOnARowThatTheJoinDrops(String condition) throws Exception {
+    String sql = "SELECT count(*) FROM events JOIN kinds USING (kind) WHERE " + condition;
+    assertThat(Files.readString(write(sql.formatted(""), "csv", SMALL, new ArrayList<>())))
+        .isEqualTo(Files.readString(write(sql.formatted("s"), "csv", SMALL, new ArrayList<>())));
+    check(sql.formatted("s"), SMALL);
   }
 
   @Test

@@ -22,10 +22,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -63,27 +63,32 @@ class SparkAnswersTest {
         .filteredOn(text -> !recorded.containsKey(text))
         .as("not yet recorded")
         .isEmpty();
-    Map<String, String> differing = new ConcurrentHashMap<>();
-    cases.parallelStream()
-        .forEach(
-            text -> {
-              for (int i = 0; i < SparkRecord.SESSIONS.size(); i++) {
-                String given = answer(text, SparkRecord.SESSIONS.get(i));
-                if (!rounded(given).equals(rounded(recorded.get(text).get(i)))) {
-                  differing.putIfAbsent(
-                      text,
-                      "%s%n  in %s is %s%n  but in Spark %s%n"
-                          .formatted(
-                              text, SparkRecord.SESSIONS.get(i), given, recorded.get(text).get(i)));
-                }
-              }
-            });
-    List<String> mended =
-        ExpectedRows.lines("spark/differences.txt")
-            .filter(text -> differing.remove(text) == null)
+    List<String> differing =
+        cases.parallelStream().flatMap(text -> difference(text, recorded.get(text))).toList();
+    List<String> listed = ExpectedRows.lines("spark/differences.txt").toList();
+    assertThat(differing).filteredOn(Predicate.not(listed::contains)).as("not listed").isEmpty();
+    assertThat(listed)
+        .filteredOn(Predicate.not(differing::contains))
+        .as("listed, but no longer so")
+        .isEmpty();
+  }
+
+  /** The case's line of differences.txt, if it needs one. */
+  private static Stream<String> difference(String text, List<String> sparks) {
+    List<String> ours =
+        SparkRecord.SESSIONS.stream().map(session -> rounded(answer(text, session))).toList();
+    List<String> ways =
+        IntStream.range(0, ours.size())
+            .mapToObj(
+                i ->
+                    ours.get(i).equals(rounded(sparks.get(i)))
+                        ? "agrees"
+                        : ours.get(i) + " ≠ " + rounded(sparks.get(i)))
             .toList();
-    assertThat(differing.values().stream().sorted().toList()).isEmpty();
-    assertThat(mended).as("listed, but no longer different").isEmpty();
+    String how = Set.copyOf(ways).size() == 1 ? ways.getFirst() : String.join(" ¦ ", ways);
+    return how.equals("agrees")
+        ? Stream.empty()
+        : Stream.of((text + " => " + how.replace("\0", "\\0")).strip());
   }
 
   @Test

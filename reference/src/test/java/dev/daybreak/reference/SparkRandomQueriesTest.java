@@ -8,6 +8,8 @@ import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import com.google.common.hash.Hashing;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.sql.Environment;
@@ -46,7 +48,7 @@ class SparkRandomQueriesTest {
   @TempDir Path folder;
 
   @Test
-  void whatSparkAnswersIsAnsweredAlike() throws Exception {
+  void eachQueryIsAnsweredOrFailsAsInSpark() throws Exception {
     var grammar = new SparkGrammar();
     List<String> queries =
         Nodes.concat(
@@ -70,7 +72,6 @@ class SparkRandomQueriesTest {
       List<String> differing =
           IntStream.range(0, queries.size())
               .parallel()
-              .filter(i -> !digests.get(i).equals(FAILS))
               .mapToObj(
                   i -> {
                     String given = answer(i, queries.get(i), tables, store);
@@ -142,7 +143,9 @@ class SparkRandomQueriesTest {
                       : row)
           .collect(Collectors.joining(";"));
     } catch (IOException | RuntimeException e) {
-      return FAILS + ": " + e;
+      boolean byUser =
+          e instanceof JobException failure && failure.code().fault() == ErrorCode.Fault.USER;
+      return (byUser ? FAILS : "breaks") + ": " + e;
     }
   }
 

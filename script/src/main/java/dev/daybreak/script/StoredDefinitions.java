@@ -123,16 +123,18 @@ final class StoredDefinitions {
         definition instanceof Statement.TableFunction rows
             ? rows.parameters()
             : ((Statement.ValueFunction) definition).parameters();
+    // The body may put the function's name before a parameter's.
+    String checked = CHECKED + "." + Names.fold(definition.name());
     var call =
         Invocation.function(
             create.at(),
-            CHECKED,
+            checked,
             parameters.stream().<Expression>map(_ -> new Expression.Null(create.at())).toList());
     Query query =
         definition instanceof Statement.TableFunction
             ? select(List.of(), new Source.Generated(create.at(), call))
             : select(List.of(call), null);
-    Script script = alone.scriptOf(List.of(named(definition, CHECKED)), query);
+    Script script = alone.scriptOf(List.of(named(definition, checked)), query);
     requireNoUseOf(
         binding.tableName(create.name()), definition.getClass(), script, create, binding);
     var _ = alone.check(script);

@@ -249,9 +249,12 @@ final class IntegerSum implements Accumulator {
     for (int i = 0; i < count; i++) {
       long middle = upper[2 * (fromGroup + i)];
       long top = upper[2 * (fromGroup + i) + 1];
-      if ((top != 0 || middle > 1L << 62 || middle < -(1L << 62)) && !fits(values[i], middle, top)) {
+      if ((top != 0 || middle > 1L << 62 || middle < -(1L << 62))
+          && !fits(values[i], middle, top)) {
         if (!nullIfTooLarge) {
-          throw new JobException(ErrorCode.OVERFLOW, "A SUM has more than 38 digits. Sum the values as DOUBLE, or with a smaller scale.");
+          throw new JobException(
+              ErrorCode.OVERFLOW,
+              "A SUM has more than 38 digits. Sum the values as DOUBLE, or with a smaller scale.");
         }
         nulls = nulls == null ? new boolean[count] : nulls;
         nulls[i] = true;

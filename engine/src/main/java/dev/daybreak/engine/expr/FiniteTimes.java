@@ -1,18 +1,21 @@
 package dev.daybreak.engine.expr;
 
-import dev.daybreak.plan.Function;
-import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.engine.column.Bounds;
 import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.engine.text.Civil;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Type;
 import java.util.Arrays;
 import java.util.List;
 
-/** Keeps infinite dates and timestamps from a kernel, which would take them for far-off ones. As in DuckDB, one that is moved or truncated stays infinite, and its parts are null. */
+/**
+ * Keeps infinite dates and timestamps from a kernel, which would take them for far-off ones. As in
+ * DuckDB, one that is moved or truncated stays infinite, and its parts are null.
+ */
 record FiniteTimes(Call call, Kernel kernel) implements Kernel {
   static Kernel only(Call call, Kernel kernel) {
     return call.args().stream().anyMatch(arg -> isMoment(arg.type()))
@@ -72,7 +75,9 @@ record FiniteTimes(Call call, Kernel kernel) implements Kernel {
   }
 
   private static boolean[] copyOfNulls(Column column, int rows) {
-    return column.nulls() instanceof boolean[] nulls ? Arrays.copyOf(nulls, rows) : new boolean[rows];
+    return column.nulls() instanceof boolean[] nulls
+        ? Arrays.copyOf(nulls, rows)
+        : new boolean[rows];
   }
 
   private static boolean anyInfinite(Type.Kind kind, long[] values, int rows) {

@@ -18,7 +18,11 @@ import java.util.regex.Pattern;
 final class StringFunctions {
   /** By Unicode's rule, which Spark follows. Java's own goes by the ends of words. */
   private static final Pattern FINAL_SIGMA =
-      Pattern.compile("(%1$s%2$s)Σ(?!%2$s%1$s)".formatted("[\\p{IsLowercase}\\p{IsUppercase}\\p{Lt}]", "[\\p{Mn}\\p{Me}\\p{Cf}\\p{Lm}\\p{Sk}'.:·‘’]{0,30}+"));
+      Pattern.compile(
+          "(%1$s%2$s)Σ(?!%2$s%1$s)"
+              .formatted(
+                  "[\\p{IsLowercase}\\p{IsUppercase}\\p{Lt}]",
+                  "[\\p{Mn}\\p{Me}\\p{Cf}\\p{Lm}\\p{Sk}'.:·‘’]{0,30}+"));
 
   private static final long MAX_LEVENSHTEIN_STEPS = 1L << 26;
 
@@ -116,7 +120,11 @@ final class StringFunctions {
       out.append(
           upper
               ? text.toString().toUpperCase(Locale.ROOT)
-              : FINAL_SIGMA.matcher(text.toString()).replaceAll("$1ς").replace('Σ', 'σ').toLowerCase(Locale.ROOT));
+              : FINAL_SIGMA
+                  .matcher(text.toString())
+                  .replaceAll("$1ς")
+                  .replace('Σ', 'σ')
+                  .toLowerCase(Locale.ROOT));
       return;
     }
     for (int at = text.start(); at < text.end(); at = text.next(at)) {

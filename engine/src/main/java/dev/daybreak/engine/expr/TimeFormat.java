@@ -157,7 +157,7 @@ final class TimeFormat {
     }
     Int128 value = row.exact(0);
     int extraNanos = Nanos.split(value);
-    
+
     write(value.low(), extraNanos, out);
   }
 

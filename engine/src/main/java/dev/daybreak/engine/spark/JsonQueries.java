@@ -35,7 +35,8 @@ final class JsonQueries {
               JsonReadFeature.ALLOW_SINGLE_QUOTES, JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS)
           .build();
   private static final Pattern STEP =
-      Pattern.compile("\\G(?:\\.(?!\\*)\\s*+([^.\\[]++)|\\['(?!\\*')\\s*+([^']++)']|\\[(\\s*+\\d{1,9}|\\*)])");
+      Pattern.compile(
+          "\\G(?:\\.(?!\\*)\\s*+([^.\\[]++)|\\['(?!\\*')\\s*+([^']++)']|\\[(\\s*+\\d{1,9}|\\*)])");
   private static final int EVERY = -1;
 
   private JsonQueries() {}

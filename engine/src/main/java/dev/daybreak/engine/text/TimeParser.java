@@ -188,7 +188,9 @@ final class TimeParser {
     }
     long time = time();
     long offset = time == INVALID ? INVALID : offset();
-    return offset == INVALID ? INVALID : offset == 0 || dropsOffsets ? time : Civil.timeOf(time - offset);
+    return offset == INVALID
+        ? INVALID
+        : offset == 0 || dropsOffsets ? time : Civil.timeOf(time - offset);
   }
 
   private boolean takeBeforeTime() {

@@ -60,7 +60,7 @@ class AggregationTest {
       List<Type> args =
           switch (function) {
             case COUNT -> data.types(data.oneOf(0, 1));
-            case SUM -> List.of(any.bytes() ? Type.DOUBLE : any);
+            case SUM, TRY_SUM -> List.of(any.bytes() ? Type.DOUBLE : any);
             case MIN, MAX -> List.of(any);
             case BIT_AND, BIT_OR, BIT_XOR -> List.of(Type.BIGINT);
             case VAR_SAMP, VAR_POP -> List.of(Type.DOUBLE);
@@ -89,7 +89,7 @@ class AggregationTest {
       Type result =
           switch (function) {
             case COUNT -> Type.BIGINT;
-            case SUM -> args.getFirst().floating() ? Type.DOUBLE : Type.decimal(38, 2);
+            case SUM, TRY_SUM -> args.getFirst().floating() ? Type.DOUBLE : Type.decimal(38, 2);
             default -> args.getFirst();
           };
       call = AggregateCall.of(data.symbol(result), function, data.symbols(args), false);

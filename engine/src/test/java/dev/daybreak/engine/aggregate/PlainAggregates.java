@@ -36,7 +36,7 @@ final class PlainAggregates {
     Stream<BigInteger> integers = whole.stream().map(row -> (BigInteger) row.getFirst());
     return switch (function) {
       case COUNT -> throw new AssertionError();
-      case SUM ->
+      case SUM, TRY_SUM ->
           whole.getFirst().getFirst() instanceof Double
               ? (Object) sum(whole, row -> exact(row.getFirst())).doubleValue()
               : integers.reduce(BigInteger::add).orElseThrow();

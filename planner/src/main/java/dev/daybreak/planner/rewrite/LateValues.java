@@ -4,7 +4,6 @@ import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Failures;
-import dev.daybreak.plan.JoinKind;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
@@ -23,7 +22,8 @@ public final class LateValues {
   /** Takes a tree whose columns are pruned. */
   public static Node rewrite(Node node) {
     return switch (node) {
-      case Node.Project outer when outer.input() instanceof Node.Project inner && mayFail(inner) -> merged(outer, inner);
+      case Node.Project outer when outer.input() instanceof Node.Project inner && mayFail(inner) ->
+          merged(outer, inner);
       case Node.Join join when onlyFilters(join) -> lowered(join);
       default -> node;
     };
@@ -39,7 +39,9 @@ public final class LateValues {
   }
 
   private static boolean isTotal(Node node) {
-    return node instanceof Node.Project above ? isTotal(above.input()) : node instanceof Node.Aggregate total && total.keys().isEmpty();
+    return node instanceof Node.Project above
+        ? isTotal(above.input())
+        : node instanceof Node.Aggregate total && total.keys().isEmpty();
   }
 
   /** Whether the projections and generators at the top of a tree have such a value. */
@@ -57,11 +59,15 @@ public final class LateValues {
     Map<Symbol, Integer> uses = new HashMap<>();
     outer.exprs().forEach(value -> count(value, uses));
     if (IntStream.range(0, inner.exprs().size())
-        .anyMatch(i -> inner.exprs().get(i) instanceof Call && uses.getOrDefault(inner.outputs().get(i), 0) > 1)) {
+        .anyMatch(
+            i ->
+                inner.exprs().get(i) instanceof Call
+                    && uses.getOrDefault(inner.outputs().get(i), 0) > 1)) {
       return outer;
     }
     List<Expr> values = Exprs.substitute(outer.exprs(), inner.outputs(), inner.exprs());
-    return IntStream.range(0, values.size()).allMatch(i -> Pushdown.mayGrow(outer.exprs().get(i), values.get(i)))
+    return IntStream.range(0, values.size())
+            .allMatch(i -> Pushdown.mayGrow(outer.exprs().get(i), values.get(i)))
         ? rewrite(new Node.Project(inner.input(), outer.outputs(), values))
         : outer;
   }
@@ -80,12 +86,17 @@ public final class LateValues {
       return join;
     }
     List<Symbol> below = step.input().outputs();
-    if (!Nodes.concat(below, join.right().outputs()).containsAll(Exprs.symbols(Joins.conditions(join)))
+    if (!Nodes.concat(below, join.right().outputs())
+            .containsAll(Exprs.symbols(Joins.conditions(join)))
         // The step may guard the test in turn.
-        || (!(step instanceof Node.Project) && join.residual().stream().anyMatch(Failures::mayReject))) {
+        || (!(step instanceof Node.Project)
+            && join.residual().stream().anyMatch(Failures::mayReject))) {
       return join;
     }
-    Node kept = lowered(new Node.Join(join.kind(), step.input(), join.right(), join.keys(), join.residual(), below));
+    Node kept =
+        lowered(
+            new Node.Join(
+                join.kind(), step.input(), join.right(), join.keys(), join.residual(), below));
     return Nodes.select(Nodes.withInput(step, kept), join.outputs());
   }
 }

@@ -1,8 +1,8 @@
 package dev.daybreak.planner.rewrite;
 
-import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
@@ -90,6 +90,7 @@ public final class SharedQueries {
 
   private static boolean endsInFailingValue(Node query) {
     return query instanceof Node.Project last
-        && (last.exprs().stream().anyMatch(Failures::mayReject) || endsInFailingValue(last.input()));
+        && (last.exprs().stream().anyMatch(Failures::mayReject)
+            || endsInFailingValue(last.input()));
   }
 }

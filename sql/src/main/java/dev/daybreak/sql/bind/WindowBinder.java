@@ -260,7 +260,9 @@ final class WindowBinder {
 
   /** A default that is written as text keeps its fraction, or its time of day. */
   private static Expr typedBeside(Expr value, Expr otherwise) {
-    if (value.type().equals(Type.DATE) && otherwise instanceof Literal.Text text && Timestamps.hasTimeOfDay(text)) {
+    if (value.type().equals(Type.DATE)
+        && otherwise instanceof Literal.Text text
+        && Timestamps.hasTimeOfDay(text)) {
       return typedBeside(Coercion.to(Type.TIMESTAMP, value), otherwise);
     }
     return otherwise instanceof Literal.Text

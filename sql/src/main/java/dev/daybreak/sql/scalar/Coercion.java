@@ -246,7 +246,7 @@ public final class Coercion {
     if (value instanceof Literal.Text && other.type().kind() == Type.Kind.TIMESTAMP) {
       return Type.timestampOf(other.type(), Timestamps.typeOf(value));
     }
-    
+
     if (value instanceof Literal.Text text && other.type().exact()) {
       return holding(other.type(), text.value());
     }

@@ -101,7 +101,7 @@ public final class Comparisons {
 
   /** IN with a list of values. */
   public static Expr in(Expr value, List<Expr> list) {
-    
+
     Type type = value.type();
     if (value instanceof Literal.Text || Literals.isUntypedNull(value)) {
       type = Coercion.common(list, true);

@@ -201,8 +201,12 @@ final class ForeignTimeFunctions {
     for (List<String> form : SPARK_FORMS) {
       conditions.add(call("regexp_full_match", trimmed, Literal.of(form.getFirst())));
       results.add(
-          Timestamps.withZone(false, Coercion.cast(
-              Function.TRY_CAST, call("||", trimmed, Literal.of(form.getLast())), Type.TIMESTAMPTZ)));
+          Timestamps.withZone(
+              false,
+              Coercion.cast(
+                  Function.TRY_CAST,
+                  call("||", trimmed, Literal.of(form.getLast())),
+                  Type.TIMESTAMPTZ)));
     }
     results.add(
         Build.unless(

@@ -1,6 +1,5 @@
 package dev.daybreak.sql.scalar;
 
-import dev.daybreak.plan.Lambdas;
 import com.google.common.collect.Sets;
 import dev.daybreak.engine.text.Civil;
 import dev.daybreak.engine.text.Nanos;
@@ -10,6 +9,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Lambdas;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.syntax.Names;
@@ -68,10 +68,8 @@ public final class TimeFunctions {
           DatePart part = DatePart.named(args.function());
           return part(part, args.having(part, 0));
         });
-    functions.define(
-        "dayname", 1, 1, args -> nameOf(args.day(0), "%A"));
-    functions.define(
-        "monthname", 1, 1, args -> nameOf(args.day(0), "%B"));
+    functions.define("dayname", 1, 1, args -> nameOf(args.day(0), "%A"));
+    functions.define("monthname", 1, 1, args -> nameOf(args.day(0), "%B"));
     functions.define(
         "last_day",
         1,
@@ -276,7 +274,13 @@ public final class TimeFunctions {
    */
   /** Null for an infinite day, as its other parts are. */
   private static Expr nameOf(Expr day, String format) {
-    return Lambdas.let(day, value -> Functions.call("strftime", Build.onlyIf(Build.isNotNull(Functions.call("year", value)), value), Literal.of(format)));
+    return Lambdas.let(
+        day,
+        value ->
+            Functions.call(
+                "strftime",
+                Build.onlyIf(Build.isNotNull(Functions.call("year", value)), value),
+                Literal.of(format)));
   }
 
   private static Expr bucket(Arguments args) {

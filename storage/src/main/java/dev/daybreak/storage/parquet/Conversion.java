@@ -41,7 +41,7 @@ final class Conversion {
 
   /** How a chunk is decoded on its way to this type. */
   static FileColumn decodedAs(FileColumn stored, Footer.Chunk chunk, Type to, ScanContext scan) {
-    FileColumn column = stored.withInfinities(chunk.infinities());
+    FileColumn column = (to.zoned() ? stored.inUtc() : stored).withInfinities(chunk.infinities());
     // Text and bytes are stored alike, and differ only in whether they must be UTF-8.
     if (column.storage() == Storage.STRING && to.string()) {
       return column.withType(to);

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.CompressionCodec;
@@ -162,25 +163,27 @@ public final class Footer {
    * The type of a column, in which each leaf that seems to have no value is {@link Type#UNTYPED}.
    * Writers give the elements of empty lists any type.
    */
-  public Type evidentType(int position) {
+  public Type evidentType(int position, Function<FileColumn, Type> ofLeaf) {
     return nestedAt(position) instanceof FileField field
-        ? evidentType(field, position)
-        : columns.get(position).type();
+        ? evidentType(field, position, ofLeaf)
+        : ofLeaf.apply(columns.get(position));
   }
 
-  private Type evidentType(FileField field, int position) {
+  private Type evidentType(FileField field, int position, Function<FileColumn, Type> ofLeaf) {
     return switch (field) {
       case FileField.Group group ->
           group
               .type()
               .holding(
-                  group.children().stream().map(child -> evidentType(child, position)).toList());
+                  group.children().stream()
+                      .map(child -> evidentType(child, position, ofLeaf))
+                      .toList());
       case FileField.Leaf leaf ->
           groups.stream()
                   .allMatch(
                       group -> group.chunks.get(position).leaves.get(leaf.position()).looksEmpty)
               ? Type.UNTYPED
-              : leaf.type();
+              : ofLeaf.apply(leaf.column());
     };
   }
 

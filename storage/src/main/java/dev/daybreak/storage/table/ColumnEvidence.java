@@ -73,7 +73,9 @@ final class ColumnEvidence {
           "Column \"%s\" of %s is or holds a type that cannot be read, such as an interval of months. Leave it out of the query, or write it as another type."
               .formatted(name, url));
     } else if (column.storage() != Storage.NULL && column.storage() != Storage.UNREADABLE) {
-      (values.isEmpty() ? typesOfNulls : types).putIfAbsent(footer.evidentType(position), url);
+      (values.isEmpty() ? typesOfNulls : types)
+          .putIfAbsent(
+              footer.evidentType(position, spark ? FileColumn::sparksType : FileColumn::type), url);
       if (column.type().nested()) {
         typesOfNulls.putIfAbsent(column.type(), url);
       }

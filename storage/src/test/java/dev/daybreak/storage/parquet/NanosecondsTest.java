@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.storage.Reading;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -91,6 +92,22 @@ class NanosecondsTest {
             new NanoTime(JULIAN_DAY_OF_EPOCH + 181, onePm));
     assertThat(Reading.of(file).csv())
         .isEqualTo("v\n1970-01-01 08:00:00.000000007\n1970-07-01 09:00:00.000000007\n");
+  }
+
+  @Test
+  void toSparkAnyInt96IsAnInstant() throws IOException {
+    var onePm = new NanoTime(JULIAN_DAY_OF_EPOCH, 13 * 3_600_000_000_000L);
+    Path file = write("optional int96 v", Map.of("writer.time.zone", "America/New_York"), 1, onePm);
+    assertThat(Reading.of(file, TextOptions.NONE.forSpark()).csv())
+        .isEqualTo("v\n1970-01-01 13:00:00+00\n");
+  }
+
+  @Test
+  void toSparkAnUnsignedLongHasTwentyDigitsEvenInAList() throws IOException {
+    Path file = write("repeated int64 v (INTEGER(64,false))", Map.of(), 1, -1L);
+    Reading reading = Reading.of(file, TextOptions.NONE.forSpark());
+    assertThat(reading.column("v").type()).isEqualTo(Type.array(Type.decimal(20, 0)));
+    assertThat(reading.csv()).contains("18446744073709551615");
   }
 
   @Test

@@ -56,9 +56,13 @@ final class ArrayFunctions {
                     Build.onlyIf(
                         Build.not(NestedExprs.containsNull(arrays)), NestedExprs.flatten(arrays))));
     functions.define(
-        "array_append", "array any", c -> withItem(c, 1, (list, item) -> c.call("concat", list, c.call("array", item))));
+        "array_append",
+        "array any",
+        c -> withItem(c, 1, (list, item) -> c.call("concat", list, c.call("array", item))));
     functions.define(
-        "array_prepend", "array any", c -> withItem(c, 1, (list, item) -> c.call("concat", c.call("array", item), list)));
+        "array_prepend",
+        "array any",
+        c -> withItem(c, 1, (list, item) -> c.call("concat", c.call("array", item), list)));
     functions.define("array_compact", "array", c -> withoutNulls(c.get(0)));
     functions.define("array_join", "array string string?", ArrayFunctions::join);
     functions.define(
@@ -195,7 +199,8 @@ final class ArrayFunctions {
 
   private static Expr withItem(SparkCall c, int index, BinaryOperator<Expr> use) {
     // Here an integer and a FLOAT meet as a FLOAT in ANSI mode too.
-    boolean numbers = SparkTypes.isNumber(c.type(0).element()) && SparkTypes.isNumber(c.type(index));
+    boolean numbers =
+        SparkTypes.isNumber(c.type(0).element()) && SparkTypes.isNumber(c.type(index));
     Type type = SparkTypes.wider(c.type(0).element(), c.type(index), c.ansi() && !numbers);
     return use.apply(c.to(Type.array(type), c.get(0)), c.to(type, c.get(index)));
   }

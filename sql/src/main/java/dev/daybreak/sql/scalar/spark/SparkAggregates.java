@@ -1,6 +1,5 @@
 package dev.daybreak.sql.scalar.spark;
 
-import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.Call;
@@ -18,6 +17,7 @@ import dev.daybreak.sql.scalar.Aggregates;
 import dev.daybreak.sql.scalar.Arguments;
 import dev.daybreak.sql.scalar.Arithmetic;
 import dev.daybreak.sql.scalar.Build;
+import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Ordering;
 import dev.daybreak.sql.scalar.Quantiles;
@@ -101,7 +101,8 @@ final class SparkAggregates {
           boolean binary = c.type(0).equals(Type.BINARY);
           String asText = binary ? "hex" : "string";
           Expr separator = c.call("nvl", c.call(asText, c.or(1, Literal.of(""))), Literal.of(""));
-          Expr joined = rows.shared("listagg", binary ? c.call(asText, c.get(0)) : c.get(0), separator);
+          Expr joined =
+              rows.shared("listagg", binary ? c.call(asText, c.get(0)) : c.get(0), separator);
           return binary ? c.call("unhex", joined) : joined;
         });
     define(
@@ -238,7 +239,8 @@ final class SparkAggregates {
   private static Expr sum(SparkCall c, Rows rows) {
     Type type = c.type(0);
     return narrowed(
-        c, total(c, rows),
+        c,
+        total(c, rows),
         type.integral()
             ? Type.BIGINT
             : type.floating()
@@ -249,7 +251,9 @@ final class SparkAggregates {
   /** Unless the call is strict, a sum of over 38 digits is null. */
   private static Expr total(SparkCall c, Rows rows) {
     Type type = c.type(0);
-    if (c.strict() || !type.heldAsDecimal() || type.precision() + MORE_DIGITS_OF_SUM <= Type.MAX_PRECISION) {
+    if (c.strict()
+        || !type.heldAsDecimal()
+        || type.precision() + MORE_DIGITS_OF_SUM <= Type.MAX_PRECISION) {
       return rows.shared("sum", c.get(0));
     }
     return rows.group.aggregate(AggregateFunction.TRY_SUM, List.of(rows.counted(c.get(0))));
@@ -269,11 +273,7 @@ final class SparkAggregates {
       Expr digits = rows.shared("avg", Call.of(Function.REINTERPRET, Type.BIGINT, c.get(0)));
       return c.to(result, Arithmetic.divide(digits, Build.real(StrictMath.pow(10, type.scale()))));
     }
-    Expr mean =
-        Call.of(
-            Function.QUOTIENT,
-            result, total(c, rows),
-            rows.shared("count", c.get(0)));
+    Expr mean = Call.of(Function.QUOTIENT, result, total(c, rows), rows.shared("count", c.get(0)));
     return c.strict() ? mean : Call.of(Function.TRY, result, mean);
   }
 

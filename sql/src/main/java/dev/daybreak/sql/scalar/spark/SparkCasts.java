@@ -123,7 +123,9 @@ record SparkCasts(Mode mode, SparkDialect session) {
 
   private @Nullable Expr parse(Expr text, Type to) {
     // Spark reads these words only from a constant, and most of them from its clock.
-    if (to.moment() && text instanceof Literal.Text word && word.value().strip().equalsIgnoreCase("epoch")) {
+    if (to.moment()
+        && text instanceof Literal.Text word
+        && word.value().strip().equalsIgnoreCase("epoch")) {
       return Literal.of(to, 0);
     }
     if (to.moment()

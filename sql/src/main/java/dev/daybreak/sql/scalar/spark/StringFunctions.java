@@ -265,7 +265,10 @@ final class StringFunctions {
         "string string",
         c -> search("rlike", Type.BOOLEAN, c));
     functions.define("regexp_count", "string string", c -> search(c.name(), Type.INTEGER, c));
-    functions.define("regexp_instr", "string string int?", c -> Build.onlyIf(Build.isNotNull(c.or(2, ONE)), search(c.name(), Type.INTEGER, c)));
+    functions.define(
+        "regexp_instr",
+        "string string int?",
+        c -> Build.onlyIf(Build.isNotNull(c.or(2, ONE)), search(c.name(), Type.INTEGER, c)));
     functions.define(
         "regexp_extract",
         "string string int?",

@@ -44,6 +44,31 @@ public record FileColumn(
         fieldId);
   }
 
+  /** To Spark, INT96 is an instant whoever wrote it, and an unsigned long has 20 digits. */
+  public Type sparksType() {
+    return switch (storage) {
+      case INT96 -> Type.timestamp(true, type.nanos());
+      case UINT64 -> Type.decimal(20, 0);
+      default -> type;
+    };
+  }
+
+  /** With its times left in UTC, to which its writer moved them. */
+  public FileColumn inUtc() {
+    return new FileColumn(
+        name,
+        type,
+        storage,
+        width,
+        optional,
+        calendar,
+        null,
+        infinities,
+        missingTimes,
+        unit,
+        fieldId);
+  }
+
   public FileColumn withStorage(Storage other) {
     return new FileColumn(
         name,
