@@ -90,7 +90,7 @@ class TimesTest {
       quoteCharacter = '"',
       textBlock =
           """
-          SELECT epoch_ns(s) FROM (VALUES ('2026-01-01 00:00:00.000000001')) v(s) | nanoseconds
+          SELECT date_sub('second', s, s) FROM (VALUES ('2026-01-01 00:00:00.000000001')) v(s) | nanoseconds
           SELECT max(ts) - min(ts) FROM TICKS | epoch_ns
           SELECT date_sub('second', min(ts), max(ts)) FROM TICKS | nanoseconds
           SELECT '2026-01-01'::TIMESTAMP(12) | at most 9 digits
