@@ -32,6 +32,8 @@ import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -274,13 +276,41 @@ class CatalogTablesTest {
         .isEqualTo("OUTPUT_EXISTS");
     NEXT_COMMIT.set(
         request -> {
-          table("lake.raced").updateSpec().addField("n").commit();
+          table("lake.raced").updateSchema().renameColumn("n", "m").commit();
           return request.pass();
         });
     assertThat(Waiting.finish(client, writing("SELECT 3 AS n", "lake.raced", Mode.APPEND)).reason())
-        .contains("how it is partitioned");
+        .contains("changed column \"m\"");
     assertThat(rows("FROM lake.raced")).containsExactly("1", "2");
     Waiting.until(() -> filesBelow(warehouse.resolve("lake/raced/data")).size() == 2);
+  }
+
+  @Test
+  void anAppendOutlivesAWideningAndANewPartitioning() throws Exception {
+    append(1, "lake.evolved");
+    table("lake.evolved").updateSpec().addField("n").commit();
+    NEXT_COMMIT.set(
+        request -> {
+          table("lake.evolved").updateSchema().updateColumn("n", Types.LongType.get()).commit();
+          table("lake.evolved")
+              .updateSpec()
+              .removeField("n")
+              .addField(Expressions.bucket("n", 4))
+              .commit();
+          return request.pass();
+        });
+    append(2, "lake.evolved");
+    assertThat(rows("FROM lake.evolved WHERE n = 2")).containsExactly("2");
+    NEXT_COMMIT.set(
+        request -> {
+          table("lake.evolved").updateSpec().addField("n").commit();
+          return request.pass();
+        });
+    assertThat(
+            Waiting.finish(client, writing("SELECT 3 AS n", "lake.evolved", Mode.OVERWRITE))
+                .reason())
+        .contains("how it is partitioned");
+    assertThat(rows("FROM lake.evolved")).containsExactly("1", "2");
   }
 
   @Test

@@ -201,10 +201,12 @@ SELECT * FROM lake.v"""))
         request -> {
           if (is(request, "POST .*/daybreak_new_\\w+") && due.getAndSet(false)) {
             var _ = request.pass();
+            return error(request, 409, "AlreadyExistsException");
           }
           return request.pass();
         });
-    rig.run("CREATE TABLE lake.a (n INT)");
+    rig.apply(rig.intent("CREATE TABLE lake.a (n INT)"), "job", false);
+    assertThat(due).isFalse();
     assertThat(tables()).containsExactlyInAnyOrder("a", "t");
   }
 

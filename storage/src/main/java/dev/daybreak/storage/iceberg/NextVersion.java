@@ -9,6 +9,7 @@ import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.RowEdit;
 import dev.daybreak.plan.table.RowLineage;
@@ -28,9 +29,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
@@ -53,6 +56,8 @@ import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the version of a table that has a job's files, and writes its manifests. */
@@ -127,7 +132,7 @@ final class NextVersion {
         var wider =
             new TableHome.Version(
                 widened(current.metadata()), current.number(), current.writable());
-        requireFit(Targets.describe(wider, root, output.mode(), io));
+        requireFit(Targets.describe(wider, root, output.mode(), io), current.metadata());
       } else if (output.base() == null) {
         throw changed("whether it exists");
       }
@@ -285,7 +290,50 @@ final class NextVersion {
     }
   }
 
-  private void requireFit(TargetTable table) {
+  /**
+   * Whether it is a job, which nobody can plan again, that only adds rows from elsewhere. Its files
+   * then count as if they had come just before a widening, or a change of partitioning.
+   */
+  private boolean onlyAppends() {
+    return output.edit() == null
+        && output.mode() == TableWrite.Mode.APPEND
+        && output.base() != null
+        && output.reads().stream().noneMatch(this::isOfTarget);
+  }
+
+  private boolean fits(Type written, @Nullable Type column) {
+    return written.equals(column)
+        || (onlyAppends()
+            && column != null
+            && !column.nested()
+            && !written.nested()
+            && TypeUtil.isPromotionAllowed(
+                IcebergTypes.icebergType(written),
+                IcebergTypes.icebergType(column).asPrimitiveType()));
+  }
+
+  /** The earlier partitioning that the job's files have, if it is no longer the table's. */
+  private Optional<PartitionSpec> earlierSpec(TableMetadata table) {
+    List<String> own =
+        output.partitionFields().stream()
+            .filter(field -> field.transform().kind() != Transform.Kind.VOID)
+            .map(field -> field.source() + " " + field.transform())
+            .toList();
+    Predicate<PartitionSpec> same =
+        spec ->
+            own.equals(
+                spec.fields().stream()
+                    .filter(field -> !field.transform().isVoid())
+                    .map(
+                        field ->
+                            field.sourceId() + " " + Transform.parse(field.transform().toString()))
+                    .toList());
+    return onlyAppends() && !same.test(table.spec())
+        ? table.specs().stream().filter(same).findFirst()
+        : Optional.empty();
+  }
+
+  private void requireFit(TargetTable table, TableMetadata metadata) {
     TargetTable.Version base = output.base();
     Map<Integer, TableOutput.Column> unmatched = new HashMap<>();
     output.ownColumns().forEach(column -> unmatched.put(column.id(), column));
@@ -294,7 +342,7 @@ final class NextVersion {
       // Values were bound by name, and are stored by id.
       if (own == null
           ? base == null || !column.omissible()
-          : !own.type().equals(column.type())
+          : !fits(own.type(), column.type())
               || !own.children().equals(column.children())
               || (column.required() && !own.required())
               || !NameCase.same(own.name(), column.name())) {
@@ -312,7 +360,7 @@ final class NextVersion {
         || output.reads().stream().anyMatch(read -> read.otherColumns() && isOfTarget(read))) {
       throw changed("its columns");
     }
-    if (!output.partitionFields().equals(table.partition())) {
+    if (!output.partitionFields().equals(table.partition()) && earlierSpec(metadata).isEmpty()) {
       throw changed("how it is partitioned");
     }
   }
@@ -417,6 +465,7 @@ final class NextVersion {
   private List<DataFile> dataFiles(
       TableMetadata table, String location, Map<String, DataFile> removed) {
     var metrics = new FileMetrics(table, output);
+    PartitionSpec spec = earlierSpec(table).orElse(table.spec());
     return written
         .bySplit()
         .flatMap(
@@ -430,12 +479,7 @@ final class NextVersion {
                                   ? null
                                   : removed.get(split.removed().getFirst());
                           return before == null
-                              ? dataFile(
-                                  file,
-                                  location,
-                                  table.spec(),
-                                  partitionOf(file, table.spec()),
-                                  metrics)
+                              ? dataFile(file, location, spec, partitionOf(file, spec), metrics)
                               : dataFile(
                                   file,
                                   location,
@@ -455,7 +499,10 @@ final class NextVersion {
       if (!field.transform().isVoid()) {
         Transform transform = requireNonNull(Transform.parse(field.transform().toString()));
         int place = own.indexOf(new TargetTable.PartitionField(field.sourceId(), transform));
-        partition.set(i, IcebergTypes.value(file.partition().get(place)));
+        Object value = IcebergTypes.value(file.partition().get(place));
+        boolean widened = partition.getType(i).equals(Types.LongType.get());
+        partition.set(
+            i, widened && value instanceof Integer narrow ? (Object) narrow.longValue() : value);
       }
     }
     return partition;
