@@ -12,3 +12,5 @@ Each statement was bound with the time of submission.
 
 ## Fix
 It is bound with the time of its turn, which its logged plan then holds.
+
+That let `now()` in a cached view move on, where Spark keeps the rows. A comparison with Spark showed it, and a cached view now keeps the clock of its `CACHE`.

@@ -12,3 +12,5 @@ Names were looked up in the reader's session and catalog.
 
 ## Fix
 In Spark's dialect a definition records which of its names were not temporary. A view with a default catalog is refused, since a pool has only one.
+
+The same was first done for functions. That was a wrong guess: in Spark a later view does take over a name in a function.

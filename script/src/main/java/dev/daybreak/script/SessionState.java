@@ -11,6 +11,7 @@ import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.syntax.StatementText;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -65,6 +66,7 @@ public record SessionState(
    * @param types those that a view's columns keep, if they do
    * @param tables the folded names in it that were not those of temporary views, and never will be
    * @param functions likewise
+   * @param clock null unless the view is cached. Spark then keeps its rows, and so the time in them
    */
   public record Definition(
       Kind kind,
@@ -76,7 +78,8 @@ public record SessionState(
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> columns,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Type> types,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> tables,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> functions) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> functions,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant clock) {
     @JsonCreator
     public Definition {
       columns = requireNonNullElse(columns, List.of());
@@ -94,7 +97,14 @@ public record SessionState(
         String zone,
         String namespace,
         List<String> columns) {
-      this(kind, name, source, ansi, zone, namespace, columns, List.of(), List.of(), List.of());
+      this(
+          kind, name, source, ansi, zone, namespace, columns, List.of(), List.of(), List.of(),
+          null);
+    }
+
+    Definition at(@Nullable Instant time) {
+      return new Definition(
+          kind, name, source, ansi, zone, namespace, columns, types, tables, functions, time);
     }
   }
 

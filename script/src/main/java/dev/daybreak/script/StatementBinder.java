@@ -171,7 +171,8 @@ public final class StatementBinder {
       case CatalogStatement.Drop drop
           when SessionStatements.drop(drop, session).orElse(null) instanceof Bound dropped ->
           dropped;
-      case Statement.Tuning _ -> new Bound.SessionChange(session);
+      case Statement.Tuning tuning ->
+          new Bound.SessionChange(TemporaryDefinitions.after(tuning, binding));
       case Statement.Repair repair -> CatalogStatements.bind(repair, binding);
       case Statement.Export export -> new Exports(binding, export).bind();
       case RowChange change -> new RowChanges(binding).bind(change);

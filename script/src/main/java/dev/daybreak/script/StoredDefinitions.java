@@ -21,7 +21,6 @@ import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.Source;
 import dev.daybreak.sql.syntax.SparkSettings;
 import dev.daybreak.sql.syntax.Statement;
-import dev.daybreak.sql.syntax.Statement.Shape.Keeper;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.sql.syntax.Syntax;
 import dev.daybreak.sql.syntax.SyntaxTrees;
@@ -253,11 +252,7 @@ final class StoredDefinitions {
         false,
         sql.columns().stream().map(column -> new Name(START, column.name())).toList(),
         query,
-        new Statement.Shape(
-            sql.columns().size(),
-            sources,
-            types,
-            isForeign(sql) ? Keeper.OTHER_ENGINE : Keeper.CATALOG));
+        new Statement.Shape(sql.columns().size(), sources, types, isForeign(sql)));
   }
 
   private static boolean isForeign(StoredSql sql) {

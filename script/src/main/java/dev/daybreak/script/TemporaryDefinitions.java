@@ -44,6 +44,15 @@ final class TemporaryDefinitions {
         binding);
   }
 
+  static SessionState after(Statement.Tuning tuning, Binding binding) {
+    SessionState session = binding.session();
+    return session
+        .find(Kind.VIEW, tuning.table())
+        .filter(view -> tuning.caches() == (view.clock() == null))
+        .map(view -> session.with(view.at(tuning.caches() ? binding.environment().now() : null)))
+        .orElse(session);
+  }
+
   /** The names that its query gives, before any list of the view's renames them. */
   private static List<String> sourcesOf(Statement.View view, Select rows, Binding binding) {
     if (view.columns().isEmpty()) {
@@ -80,16 +89,22 @@ final class TemporaryDefinitions {
             notTemporary(
                 Kind.VIEW,
                 TableNames.within(statement, binding.text()).stream().map(Object::toString),
+                statement,
                 binding),
             notTemporary(
                 Kind.FUNCTION,
                 SyntaxTrees.find(statement, Invocation.class).map(Invocation::name),
-                binding)));
+                statement,
+                binding),
+            binding.source().sql().matches("(?is)CACHE\\b.*")
+                ? binding.environment().now()
+                : null));
   }
 
-  /** In Spark these names keep their meaning. In DuckDB a later definition takes them over. */
-  private static List<String> notTemporary(Kind kind, Stream<String> names, Binding binding) {
-    return binding.origin().spark() == null
+  /** Only in Spark's views do these names keep their meaning, whatever is defined later. */
+  private static List<String> notTemporary(
+      Kind kind, Stream<String> names, Statement.Temporary user, Binding binding) {
+    return binding.origin().spark() == null || !(user instanceof Statement.View)
         ? List.of()
         : names
             .map(Names::fold)

@@ -174,13 +174,10 @@ final class UsedDefinitions {
                 view.replaces(),
                 view.columns(),
                 view.query(),
-                new Statement.Shape(
-                    width,
-                    definition.columns(),
-                    definition.types(),
-                    Statement.Shape.Keeper.SESSION))
+                new Statement.Shape(width, definition.columns(), definition.types(), false))
             : statement,
         Set.copyOf(definition.tables()),
-        Set.copyOf(definition.functions()));
+        Set.copyOf(definition.functions()),
+        definition.clock());
   }
 }

@@ -32,6 +32,7 @@ import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.SparkSettings;
 import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.TableNames;
+import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
@@ -43,6 +44,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What all parts of one statement share while it is bound. */
 final class Context {
@@ -125,6 +127,17 @@ final class Context {
       return step.get();
     } finally {
       enter(caller);
+    }
+  }
+
+  /** Binds with another clock, unless that is null. */
+  <T> T at(@Nullable Instant clock, Supplier<T> step) {
+    ZonedDateTime own = now;
+    now = clock == null ? own : clock.atZone(own.getZone());
+    try {
+      return step.get();
+    } finally {
+      now = own;
     }
   }
 

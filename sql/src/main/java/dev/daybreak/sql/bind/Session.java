@@ -116,7 +116,11 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
               views.with(
                   name,
                   seen.within(
-                      context.origin, context, () -> WithQuery.of(view, seen.views, context))),
+                      context.origin,
+                      context,
+                      () ->
+                          context.at(
+                              definition.clock(), () -> WithQuery.of(view, seen.views, context)))),
               variables,
               functions);
       case Statement.Variable variable ->

@@ -32,8 +32,7 @@ record ViewColumns(Context context, Statement.View view, Shape shape) {
       Column column = columns.get(i);
       Type type = shape.types().get(i);
       if (!isKeptAs(column.value().type(), type)) {
-        if (shape.keeper() != Shape.Keeper.SESSION
-            && DeclaredValues.rounds(column.value().type(), type)) {
+        if (DeclaredValues.rounds(column.value().type(), type)) {
           throw changed("column \"%s\" would be rounded to %s".formatted(column.name(), type));
         }
         Expr cast =
@@ -61,7 +60,7 @@ record ViewColumns(Context context, Statement.View view, Shape shape) {
 
   private List<Column> picked(List<Column> given) {
     boolean named = shape.sources().size() == shape.width();
-    boolean foreign = shape.keeper() == Shape.Keeper.OTHER_ENGINE;
+    boolean foreign = shape.foreign();
     if (given.size() == shape.width() && (foreign || !named || !hasStar())) {
       return given;
     }

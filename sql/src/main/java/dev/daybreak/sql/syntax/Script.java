@@ -4,11 +4,13 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.sql.SqlException;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One query, and what it may use.
@@ -27,14 +29,16 @@ public record Script(
    *
    * @param laterViews the folded names of the temporary views that it does not see
    * @param laterFunctions likewise
+   * @param clock a view's own, if it has one
    */
   public record Definition(
       Origin origin,
       Statement.Temporary statement,
       Set<String> laterViews,
-      Set<String> laterFunctions) {
+      Set<String> laterFunctions,
+      @Nullable Instant clock) {
     public Definition(Origin origin, Statement.Temporary statement) {
-      this(origin, statement, Set.of(), Set.of());
+      this(origin, statement, Set.of(), Set.of(), null);
     }
   }
 

@@ -71,16 +71,10 @@ public sealed interface Statement extends Syntax
    * @param sources their names in the query, where a second {@code a} may be {@code a_1}. Empty if
    *     they are not known
    * @param types to which they are cast. Empty if they take those of today's query
+   * @param foreign whether another engine has recorded it. Its names may then be those of an
+   *     earlier query, and may be spelt otherwise
    */
-  record Shape(int width, List<String> sources, List<Type> types, Keeper keeper) {
-    /** Who has recorded it. */
-    public enum Keeper {
-      SESSION,
-      CATALOG,
-      /** Its names may be those of an earlier query, and may be spelt otherwise. */
-      OTHER_ENGINE
-    }
-  }
+  record Shape(int width, List<String> sources, List<Type> types, boolean foreign) {}
 
   /** DECLARE, or else SET VARIABLE, which keeps the declared type. */
   record Variable(
@@ -106,8 +100,16 @@ public sealed interface Statement extends Syntax
 
   record DropView(Position at, String name, boolean ifExists) implements Statement {}
 
-  /** A statement that can change no answer, such as UNCACHE TABLE. */
-  record Tuning(Position at) implements Statement {}
+  /**
+   * A statement that changes no answer within one job, such as UNCACHE TABLE.
+   *
+   * @param table what it caches or uncaches, or else empty
+   */
+  record Tuning(Position at, String table, boolean caches) implements Statement {
+    public Tuning(Position at) {
+      this(at, "", false);
+    }
+  }
 
   /** REPAIR TABLE, or ADD or RECOVER PARTITIONS, by which Hive takes in folders of files. */
   record Repair(Position at, Name table) implements Statement {}

@@ -93,7 +93,11 @@ final class StatementReader {
           when refresh.getText().matches("(?is)REFRESH(MATERIALIZEDVIEW|STREAMINGTABLE).*") ->
           new Statement.Command(at, "REFRESH of a materialized view");
 
-      case CacheContext _, UncacheContext _, RefreshContext _ -> new Statement.Tuning(at);
+      case CacheContext cache ->
+          new Statement.Tuning(at, queries.target(cache.target()).toString(), true);
+      case UncacheContext uncache when uncache.target() != null ->
+          new Statement.Tuning(at, queries.target(uncache.target()).toString(), false);
+      case UncacheContext _, RefreshContext _ -> new Statement.Tuning(at);
       case DropContext drop
           when drop.VIEW() != null && drop.target().getStart().equals(drop.target().getStop()) ->
           new Statement.DropView(at, name(drop.target()), drop.EXISTS() != null);
