@@ -3,6 +3,7 @@ package dev.daybreak.bench;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.daybreak.plan.table.TableSpec;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
@@ -10,7 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Another writer comes between the commits of an insert into several tables. */
+/** Another writer comes before or between the commits of a statement's inserts. */
 class SeveralInsertsTest {
   private ScriptRig rig;
 
@@ -54,5 +55,15 @@ class SeveralInsertsTest {
         "USE lake; FROM s INSERT INTO a SELECT v INSERT OVERWRITE s SELECT v + 10",
         "first 1 insert(s) have been committed");
     assertThat(rig.run("SELECT * FROM lake.a, lake.s")).containsExactly("1,1", "1,2");
+  }
+
+  @Test
+  void anEmptyTargetIsKnownUnderASecondName() {
+    rig.tables.put("seen", TableSpec.of("catalog:lake.a"));
+    atFirstCommit("INSERT INTO a VALUES (1)");
+    assertThat(
+            rig.run(
+                "INSERT INTO lake.a SELECT 1 WHERE NOT EXISTS (SELECT * FROM seen); SELECT * FROM lake.a"))
+        .containsExactly("1");
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -118,5 +119,28 @@ class ViewMeaningsTest {
         .containsExactly("origin,dest,price", "Oslo,Lima,2");
     rig.refuses(
         "ALTER TABLE lake.t ADD COLUMN price INT; SELECT * FROM lake.v", "Create the view again");
+  }
+
+  @Test
+  void aReplacementKeepsAnotherEnginesHistory() {
+    view("SELECT 'old' AS x", "x").create();
+    rig.run("CREATE OR REPLACE VIEW lake.v AS SELECT 'new' AS x");
+    KnownIssue.shows(
+        "replaced-view-loses-history",
+        "size: 2 but was: 1",
+        () -> assertThat(other.loadView(NAME).versions()).hasSize(2));
+  }
+
+  @Test
+  void aCachedViewKeepsTheClockOfTheViewsInIt() {
+    var times =
+        rig.run(
+            """
+    CREATE TEMPORARY VIEW v AS SELECT now() AS at; CACHE TABLE c AS SELECT * FROM v;
+    CREATE TABLE lake.log AS SELECT * FROM c; INSERT INTO lake.log SELECT * FROM c;
+    SELECT count(DISTINCT at) FROM lake.log
+    """);
+    KnownIssue.shows(
+        "clock-moves-below-cached-view", "\"2\"", () -> assertThat(times).containsExactly("1"));
   }
 }

@@ -157,7 +157,7 @@ record RowChanges(Binding binding) {
                         tables,
                         each ->
                             NameCase.same(each.getKey(), target.name)
-                                || liesIn(folder, each.getValue()))
+                                || isTarget(each.getValue(), table, folder))
                     .keySet());
     if (changed.readsRows()) {
       PinnedTable rows = requireNonNull(binding.pin(Set.of(target.name)).get(target.name));
@@ -273,8 +273,9 @@ record RowChanges(Binding binding) {
   }
 
   /** A table may have several names. */
-  private static boolean liesIn(String folder, PinnedTable table) {
-    return table.files().stream().anyMatch(file -> file.url().startsWith(folder));
+  private static boolean isTarget(PinnedTable table, TargetTable target, String folder) {
+    return (table.read() instanceof TableRead read && read.uuid().equals(target.version().uuid()))
+        || table.files().stream().anyMatch(file -> file.url().startsWith(folder));
   }
 
   Bound bind(CatalogStatement.CreateTable create, Query query) {
