@@ -114,6 +114,24 @@ class ForgottenStatementsTest {
   }
 
   @Test
+  void aNameIsForeseenAsItWillBeBound() {
+    rig.run("CREATE SCHEMA s; CREATE TABLE s.t9 (a INT)");
+    String insert = "; INSERT INTO IDENTIFIER('s.t' || m) VALUES (1)";
+    for (String sql :
+        List.of(
+            "USE s; USE spark_catalog; INSERT INTO t9 VALUES (1)",
+            "USE spark_catalog.s; INSERT INTO t9 VALUES (1)",
+            "DECLARE m INT = 09" + insert,
+            "DECLARE m STRING = 09" + insert,
+            "DECLARE m BIGINT = ' 09'" + insert,
+            "DECLARE m = 1; SET VAR m = '09'" + insert,
+            "DECLARE m INT; SET VAR m = '09'" + insert)) {
+      assertThat(new Submitted(sql).pins.byName()).as(sql).containsOnlyKeys("TABLE s.t9");
+    }
+    assertThat(new Submitted("DECLARE m = '09'" + insert).pins.byName()).containsOnlyKeys("TABLE s.t09");
+  }
+
+  @Test
   void whatIsYoungerThanTheScriptMustBeItsOwn() {
     List<Submitted> makers = STATEMENTS.stream().map(sql -> new Submitted(MAKE + sql)).toList();
     var other = new Submitted("INSERT INTO lake.young VALUES (1)");

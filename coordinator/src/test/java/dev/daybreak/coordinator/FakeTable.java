@@ -74,14 +74,17 @@ public final class FakeTable {
 
   /** Appends as a writer that no coordinator knows of. */
   public static void append(ObjectStore store, String url, String writer) {
+    assertThat(append(store, url, writer, null)).isInstanceOf(TableCommit.Committed.class);
+  }
+
+  /** The same, for a request that may have a key. */
+  public static TableCommit.Outcome append(ObjectStore store, String url, String writer, String request) {
     var files =
         new WrittenFiles(
             output(TableWrite.Mode.APPEND, null),
-            List.of(write(store, new Sink.Target(url, writer))));
-    assertThat(
-            new TableCommit(store, Catalog.NONE, url, writer, _ -> {})
-                .publish(() -> files, TableCommit.Doubt.NONE))
-        .isInstanceOf(TableCommit.Committed.class);
+            List.of(write(store, new Sink.Target(url, writer))), null, request, null);
+    return new TableCommit(store, Catalog.NONE, url, writer, _ -> {})
+        .publish(() -> files, TableCommit.Doubt.NONE);
   }
 
   /** The job of each file that a reader sees now, all of which are there. */

@@ -1,5 +1,6 @@
 package dev.daybreak.script;
 
+import java.util.function.UnaryOperator;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
@@ -50,16 +51,22 @@ final class CatalogNames {
         .orElseThrow(() -> missing("schema", wanted));
   }
 
-  /** The namespace after USE. Clients ask for {@code default} wherever they connect. */
   static String used(Name name, Binding binding) {
+    return used(
+        name,
+        binding.session(),
+        wanted -> binding.resources().catalog().exists() ? schema(name, binding).name() : wanted);
+  }
+
+  /** The namespace after USE. Clients ask for {@code default} wherever they connect. */
+  static String used(Name name, SessionState session, UnaryOperator<String> spelling) {
     String wanted = TableNames.schema(name);
     if (NameCase.same(wanted, TableNames.CATALOG)) {
-      return binding.session().namespace();
+      return session.namespace();
     }
-    if (NameCase.same(wanted, SessionState.INITIAL.namespace())) {
-      return SessionState.INITIAL.namespace();
-    }
-    return binding.resources().catalog().exists() ? schema(name, binding).name() : wanted;
+    return NameCase.same(wanted, SessionState.INITIAL.namespace())
+        ? SessionState.INITIAL.namespace()
+        : spelling.apply(wanted);
   }
 
   static JobException missing(String kind, String name) {

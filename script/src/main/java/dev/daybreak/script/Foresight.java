@@ -1,5 +1,11 @@
 package dev.daybreak.script;
 
+import dev.daybreak.plan.Type;
+import dev.daybreak.sql.scalar.Dialect;
+import dev.daybreak.sql.scalar.spark.SparkDialect;
+import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.sql.syntax.TypeName;
+import java.time.ZoneOffset;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.sql.Environment;
@@ -29,9 +35,9 @@ final class Foresight {
     return switch (statement) {
       case Statement.Setting setting -> Settings.after(setting, session, environment);
       case Statement.Reset reset -> Settings.after(reset, session);
-      case Statement.Use use -> session.using(use.namespace().toString());
+      case Statement.Use use -> session.using(CatalogNames.used(use.namespace(), session, written -> written));
       case Statement.Variable variable ->
-          session.withVariable(variable.name(), Literal.of(textOf(variable.value(), session)));
+          session.withVariable(variable.name(), valueOf(variable, session, environment));
       case Statement.SetVariables several -> {
         SessionState next = session;
         for (Name name : several.names()) {
@@ -43,11 +49,29 @@ final class Foresight {
     };
   }
 
+  /** Its text, with the type that later values are cast to. */
+  private static Literal valueOf(Statement.Variable variable, SessionState session, Environment environment) {
+    Type type = variable.value() instanceof Expression.Numeral ? Type.BIGINT : Type.VARCHAR;
+    if (variable.type() instanceof TypeName declared) {
+      type = (environment.language() == Language.SPARK ? new SparkDialect(true, ZoneOffset.UTC) : Dialect.DUCKDB).type(declared);
+    } else if (!variable.declares()
+        && environment.language() == Language.SPARK
+        && session.variables().get(Names.fold(variable.name())) instanceof Literal old) {
+      type = old.type();
+    }
+    String text = textOf(variable.value(), session);
+    return type.integral() ? new Literal.Text(type, asInteger(text)) : Literal.of(text);
+  }
+
+  private static String asInteger(String text) {
+    return text.strip().replaceFirst("^\\+?0*(?=\\d)", "");
+  }
+
   private static String textOf(Expression value, SessionState session) {
     String text =
         switch (value) {
           case Expression.Text written -> written.value();
-          case Expression.Numeral number when number.isInteger() -> number.written();
+          case Expression.Numeral number when number.isInteger() -> asInteger(number.written());
           case Name name -> Variables.textOf(session, Names.fold(name.toString())).orElse(UNKNOWN);
           case Invocation call when call.name().equals("||") || call.name().equals("concat") ->
               joined(call.args(), session);

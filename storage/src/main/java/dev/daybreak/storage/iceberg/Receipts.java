@@ -1,5 +1,7 @@
 package dev.daybreak.storage.iceberg;
 
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 record Receipts(List<String> jobs) {
   static final String KEY = "daybreak.receipts";
 
-  private static final int KEPT = 100;
+  static final int KEPT = 100;
 
   static Receipts of(TableMetadata table) {
     return parse(table.properties().get(KEY));
@@ -39,8 +41,22 @@ record Receipts(List<String> jobs) {
     return job != null && jobs.contains(job);
   }
 
-  /** The property's value once this job has committed too. */
+  /**
+   * The property's value once this job has committed too.
+   *
+   * <p>Invariant: no statement commits to a table that shows its effect, or a later one of its script.
+   * The commit is on condition of these receipts, so this holds whatever a restore has forgotten.
+   */
   String with(String job) {
+    StatementId own = StatementId.of(job).orElse(null);
+    for (String other : jobs) {
+      if (own != null && !other.equals(job) && StatementId.of(other).filter(id -> id.implies(own)).isPresent()) {
+        throw new JobException(
+            ErrorCode.OUTCOME_UNKNOWN,
+            "The pool was restored from a backup, after which the script had gone on: its table has the commit of %s. Look at its tables, and submit what is left."
+                .formatted(other));
+      }
+    }
     return and(job).text();
   }
 

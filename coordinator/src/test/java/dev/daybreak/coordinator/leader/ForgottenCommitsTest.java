@@ -1,0 +1,61 @@
+package dev.daybreak.coordinator.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.coordinator.FakeTable;
+import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.storage.iceberg.TableCommit;
+import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.ObjectStores;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The table alone stops a second effect, when the pool has forgotten the first. */
+class ForgottenCommitsTest {
+  private final ObjectStore store = ObjectStores.fromEnvironment();
+  @TempDir private Path root;
+
+  @ParameterizedTest
+  @CsvSource({
+    "s-2_m1x, s-2, false",
+    "s-2, s-2_try2_m1x, false",
+    "s-10, s-9_m1x, false",
+    "s-2_insert2, s-2_m1x, false",
+    "s-2_m1x_insert2, s-2_insert2, false",
+    "s-2, s-2_try2_m1x_insert2, true",
+    "s-9, s-10, true",
+    "other-3, s-2, true",
+    "reference-99999999-1, reference-11111111-1, true"
+  })
+  void aStatementCommitsOnlyAfterEarlierOnesOfItsScript(String first, String second, boolean commits) {
+    String table = IcebergUrl.of(root + "/t");
+    FakeTable.append(store, table, first);
+
+    assertThat(FakeTable.append(store, table, second, null))
+        .isInstanceOf(commits ? TableCommit.Committed.class : TableCommit.Rejected.class);
+    assertThat(FakeTable.jobsIn(store, table)).hasSize(commits ? 2 : 1);
+  }
+
+  @Test
+  void aKeyOutlivesItsSnapshot() throws IOException {
+    String table = IcebergUrl.of(root + "/t");
+    assertThat(FakeTable.append(store, table, "first", "monday")).isInstanceOf(TableCommit.Committed.class);
+    assertThat(FakeTable.append(store, table, "second", "tuesday")).isInstanceOf(TableCommit.Committed.class);
+    TableMetadata both = TableMetadataParser.fromJson(Files.readString(root.resolve("t/metadata/v2.metadata.json")));
+    Files.writeString(
+        root.resolve("t/metadata/v3.metadata.json"),
+        TableMetadataParser.toJson(
+            TableMetadata.buildFrom(both).removeSnapshots(List.of(both.snapshots().getFirst())).build()));
+
+    assertThat(FakeTable.append(store, table, "repeat", "monday")).isInstanceOf(TableCommit.Rejected.class);
+    assertThat(FakeTable.jobsIn(store, table)).containsExactlyInAnyOrder("first", "second");
+  }
+}
