@@ -87,7 +87,7 @@ class ForgottenStatementsTest {
     }
 
     int lastShown(int done) {
-      return traces.lastShown("own", done, pins);
+      return traces.lastShown("own", done, 0, pins);
     }
 
     void isInDoubt(int done) {
@@ -120,6 +120,7 @@ class ForgottenStatementsTest {
     for (String sql :
         List.of(
             "USE s; USE spark_catalog; INSERT INTO t9 VALUES (1)",
+            "SET spark.sql.parquet.outputTimestampType = TIMESTAMP_MILLIS; INSERT INTO s.t9 VALUES (1)",
             "USE spark_catalog.s; INSERT INTO t9 VALUES (1)",
             "DECLARE m INT = 09" + insert,
             "DECLARE m STRING = 09" + insert,
@@ -128,7 +129,20 @@ class ForgottenStatementsTest {
             "DECLARE m INT; SET VAR m = '09'" + insert)) {
       assertThat(new Submitted(sql).pins.byName()).as(sql).containsOnlyKeys("TABLE s.t9");
     }
-    assertThat(new Submitted("DECLARE m = '09'" + insert).pins.byName()).containsOnlyKeys("TABLE s.t09");
+    assertThat(new Submitted("DECLARE m = '09'" + insert).pins.byName())
+        .containsOnlyKeys("TABLE s.t09");
+  }
+
+  @Test
+  void aCommitThatTheLogHasIsNotTakenForAForgottenOne() {
+    rig.run(MAKE);
+    var script = new Submitted("FROM s.v INSERT INTO s.t SELECT a INSERT INTO s.t SELECT -a");
+    rig.apply(rig.intent("ALTER TABLE s.t SET TBLPROPERTIES (a = 'b')"), "own-1", false);
+    assertThat(script.lastShown(0)).isOne();
+    assertThat(script.traces.lastShown("own", 0, 1, script.pins)).isZero();
+
+    rig.apply(rig.intent("ALTER TABLE s.t SET TBLPROPERTIES (a = 'c')"), "own-1_insert2", false);
+    assertThat(script.traces.lastShown("own", 0, 1, script.pins)).isOne();
   }
 
   @Test

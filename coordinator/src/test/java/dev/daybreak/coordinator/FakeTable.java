@@ -78,11 +78,15 @@ public final class FakeTable {
   }
 
   /** The same, for a request that may have a key. */
-  public static TableCommit.Outcome append(ObjectStore store, String url, String writer, String request) {
+  public static TableCommit.Outcome append(
+      ObjectStore store, String url, String writer, String request) {
     var files =
         new WrittenFiles(
             output(TableWrite.Mode.APPEND, null),
-            List.of(write(store, new Sink.Target(url, writer))), null, request, null);
+            List.of(write(store, new Sink.Target(url, writer))),
+            null,
+            request,
+            null);
     return new TableCommit(store, Catalog.NONE, url, writer, _ -> {})
         .publish(() -> files, TableCommit.Doubt.NONE);
   }

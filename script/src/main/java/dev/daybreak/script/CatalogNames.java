@@ -1,6 +1,5 @@
 package dev.daybreak.script;
 
-import java.util.function.UnaryOperator;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
@@ -10,6 +9,7 @@ import dev.daybreak.sql.syntax.Source;
 import dev.daybreak.sql.syntax.TableNames;
 import dev.daybreak.storage.iceberg.CatalogLookup;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Looks a statement's names up, under its grants. */

@@ -1,23 +1,23 @@
 package dev.daybreak.script;
 
-import dev.daybreak.plan.Type;
-import dev.daybreak.sql.scalar.Dialect;
-import dev.daybreak.sql.scalar.spark.SparkDialect;
-import dev.daybreak.sql.syntax.Language;
-import dev.daybreak.sql.syntax.TypeName;
-import java.time.ZoneOffset;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Type;
 import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.scalar.Dialect;
+import dev.daybreak.sql.scalar.spark.SparkDialect;
 import dev.daybreak.sql.syntax.CatalogStatement;
 import dev.daybreak.sql.syntax.CatalogStatement.Kind;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Invocation;
+import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.RowChange;
 import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.Statement;
+import dev.daybreak.sql.syntax.TypeName;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -35,7 +35,8 @@ final class Foresight {
     return switch (statement) {
       case Statement.Setting setting -> Settings.after(setting, session, environment);
       case Statement.Reset reset -> Settings.after(reset, session);
-      case Statement.Use use -> session.using(CatalogNames.used(use.namespace(), session, written -> written));
+      case Statement.Use use ->
+          session.using(CatalogNames.used(use.namespace(), session, written -> written));
       case Statement.Variable variable ->
           session.withVariable(variable.name(), valueOf(variable, session, environment));
       case Statement.SetVariables several -> {
@@ -50,10 +51,15 @@ final class Foresight {
   }
 
   /** Its text, with the type that later values are cast to. */
-  private static Literal valueOf(Statement.Variable variable, SessionState session, Environment environment) {
+  private static Literal valueOf(
+      Statement.Variable variable, SessionState session, Environment environment) {
     Type type = variable.value() instanceof Expression.Numeral ? Type.BIGINT : Type.VARCHAR;
     if (variable.type() instanceof TypeName declared) {
-      type = (environment.language() == Language.SPARK ? new SparkDialect(true, ZoneOffset.UTC) : Dialect.DUCKDB).type(declared);
+      type =
+          (environment.language() == Language.SPARK
+                  ? new SparkDialect(true, ZoneOffset.UTC)
+                  : Dialect.DUCKDB)
+              .type(declared);
     } else if (!variable.declares()
         && environment.language() == Language.SPARK
         && session.variables().get(Names.fold(variable.name())) instanceof Literal old) {

@@ -20,6 +20,7 @@ import dev.daybreak.sql.syntax.TableNames;
 import dev.daybreak.storage.iceberg.CatalogLookup;
 import dev.daybreak.storage.iceberg.NameHistory;
 import dev.daybreak.storage.iceberg.SideBySide;
+import dev.daybreak.storage.iceberg.StatementId;
 import dev.daybreak.storage.iceberg.StoredSql;
 import dev.daybreak.storage.iceberg.Targets;
 import dev.daybreak.storage.store.StoreException;
@@ -87,7 +88,11 @@ public final class ScriptTraces {
       if (statement instanceof Statement.Export export) {
         add(new Use(n, Kind.TABLE, Exports.urlOf(export), Effect.CREATES));
       }
-      session = Foresight.after(statement, session, environment);
+      try {
+        session = Foresight.after(statement, session, environment);
+      } catch (JobException _) {
+        // An earlier release has accepted this setting. Its statement reports it in its turn.
+      }
     }
   }
 
@@ -149,9 +154,11 @@ public final class ScriptTraces {
    * act on; 0 if none does.
    *
    * @param done how many statements the log knows to have run
+   * @param inserts how many of the next statement's it knows to have committed
    * @throws JobException if no later one shows, but one of those names cannot prove that none ran
    */
-  public int lastShown(String script, int done, Pins pins) {
+  public int lastShown(String script, int done, int inserts, Pins pins) {
+    var known = new StatementId(script, done + 1, inserts);
     int last = 0;
     Use unproven = null;
     try {
@@ -165,7 +172,15 @@ public final class ScriptTraces {
                       && IcebergUrl.isName(requireNonNull(use.name))
                   ? lookup.filesLeftUnder(use.name)
                   : now.snapshotJobs();
-          last = numbersIn(Nodes.concat(now.receipts(), left), script).reduce(last, Math::max);
+          List<String> forgotten =
+              Nodes.concat(now.receipts(), left).stream()
+                  .filter(
+                      id ->
+                          StatementId.of(id)
+                              .filter(each -> each.statement() > done && known.implies(each))
+                              .isEmpty())
+                  .toList();
+          last = numbersIn(forgotten, script).reduce(last, Math::max);
           if (!isUnbroken(all, done, pins.byName.get(use.key()), now, script)) {
             unproven = use;
           }

@@ -65,7 +65,11 @@ final class ScriptRun extends JobRun {
     super(job, leader);
     statements = ((Action.RunScript) job.action()).statements();
     mayBeRestored = job.number() <= restoredUpTo;
-    accountedFor = !mayBeRestored;
+    // A turn is logged only once the look has passed, so one since the cold start is its proof.
+    accountedFor =
+        !mayBeRestored
+            || (requireNonNull(job.cursor()).turnedAt() instanceof Long last
+                && last > restoredUpTo);
     inDoubt = inherited;
     place = leader.reruns().placeFor(id);
     cleanup = new ScriptCleanup(job, calls);

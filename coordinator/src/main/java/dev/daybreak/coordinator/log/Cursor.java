@@ -18,10 +18,12 @@ import org.jspecify.annotations.Nullable;
  * @param turns none for the statements that only change the session, and several for one that is
  *     run again
  * @param cancelled why no further statement may begin
+ * @param turnedAt the log's version at the last turn; null if a release up to 0.4.0 logged it
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-public record Cursor(@Nullable Blob session, List<Turn> turns, @Nullable String cancelled) {
-  static final Cursor START = new Cursor(null, List.of(), null);
+public record Cursor(
+    @Nullable Blob session, List<Turn> turns, @Nullable String cancelled, @Nullable Long turnedAt) {
+  static final Cursor START = new Cursor(null, List.of(), null, null);
 
   public @Nullable Turn turn() {
     return turns.isEmpty() ? null : turns.getLast();
@@ -37,7 +39,7 @@ public record Cursor(@Nullable Blob session, List<Turn> turns, @Nullable String 
   }
 
   /** Null if the change has come too late. */
-  @Nullable Cursor after(Change.Turned change) {
+  @Nullable Cursor after(Change.Turned change, long version) {
     if (change.number() != turns.size() || (cancelled != null && change.turn().acts())) {
       return null;
     }
@@ -56,11 +58,12 @@ public record Cursor(@Nullable Blob session, List<Turn> turns, @Nullable String 
     return new Cursor(
         change.session() == null ? session : change.session(),
         Stream.concat(past, Stream.of(change.turn())).toList(),
-        cancelled);
+        cancelled,
+        version);
   }
 
   Cursor cancelledFor(String reason) {
-    return new Cursor(session, turns, reason);
+    return new Cursor(session, turns, reason, turnedAt);
   }
 
   boolean mayEnd(Ending how, int statements) {

@@ -224,7 +224,7 @@ public record LoggedJob(
       case Change.Ended(_, Ending proposed, boolean fromStore) ->
           mayEnd(proposed, fromStore) ? ended(proposed, now) : null;
       case Change.Turned turned ->
-          cursor != null && cursor.after(turned) instanceof Cursor next
+          cursor != null && cursor.after(turned, now) instanceof Cursor next
               ? with(next, requireNonNullElse(startedAt, turned.turn().at()), now)
               : null;
       case Change.Stopped(_, String reason) ->

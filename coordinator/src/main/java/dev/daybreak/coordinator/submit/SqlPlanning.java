@@ -24,6 +24,7 @@ import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.planner.AdaptiveStager;
 import dev.daybreak.planner.Explain;
 import dev.daybreak.planner.QueryTarget;
+import dev.daybreak.planner.rewrite.StrayFiles;
 import dev.daybreak.planner.stage.Sizing;
 import dev.daybreak.script.QueryPlans;
 import dev.daybreak.sql.Environment;
@@ -108,7 +109,7 @@ public final class SqlPlanning implements Planning {
             ? Maps.transformValues(job.tables(), TableDefinition::forSpark)
             : job.tables();
     Map<String, PinnedTable> pinned =
-        pinning.pin(team, inputs, grants, earlier == null ? Map.of() : earlier.tables());
+        pinning.pin(team, inputs, grants, earlier == null ? Map.of() : pinsOf(earlier));
     var target =
         new QueryTarget(
             OutputFormat.of(job.output()),
@@ -125,6 +126,16 @@ public final class SqlPlanning implements Planning {
             pinned.values(),
             () -> plan(job.sql(), pinned, target, environment));
     return finish(query, grants);
+  }
+
+  private static Map<String, PinnedTable> pinsOf(Query query) {
+    Map<String, PinnedTable> pins = new TreeMap<>(query.tables());
+    pins.replaceAll(
+        (name, table) ->
+            query.tables().get(StrayFiles.nameBeside(name)) instanceof PinnedTable strays
+                ? KeptFiles.joined(table, strays)
+                : table);
+    return pins;
   }
 
   @Override

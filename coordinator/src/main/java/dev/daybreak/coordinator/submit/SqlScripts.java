@@ -133,7 +133,8 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
   @Override
   public int lastShown(
       Job job, String script, SessionState start, int done, ScriptTraces.Pins pins) {
-    return tracesOf(job, statements(job), start).lastShown(script, done, pins);
+    return tracesOf(job, statements(job), start)
+        .lastShown(script, done, job.begun() == null ? 0 : job.begun().done(), pins);
   }
 
   ScriptTraces tracesOf(Job job, List<StatementText> statements, SessionState start) {

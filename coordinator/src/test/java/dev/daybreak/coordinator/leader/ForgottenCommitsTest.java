@@ -35,7 +35,8 @@ class ForgottenCommitsTest {
     "other-3, s-2, true",
     "reference-99999999-1, reference-11111111-1, true"
   })
-  void aStatementCommitsOnlyAfterEarlierOnesOfItsScript(String first, String second, boolean commits) {
+  void aStatementCommitsOnlyAfterEarlierOnesOfItsScript(
+      String first, String second, boolean commits) {
     String table = IcebergUrl.of(root + "/t");
     FakeTable.append(store, table, first);
 
@@ -47,15 +48,21 @@ class ForgottenCommitsTest {
   @Test
   void aKeyOutlivesItsSnapshot() throws IOException {
     String table = IcebergUrl.of(root + "/t");
-    assertThat(FakeTable.append(store, table, "first", "monday")).isInstanceOf(TableCommit.Committed.class);
-    assertThat(FakeTable.append(store, table, "second", "tuesday")).isInstanceOf(TableCommit.Committed.class);
-    TableMetadata both = TableMetadataParser.fromJson(Files.readString(root.resolve("t/metadata/v2.metadata.json")));
+    assertThat(FakeTable.append(store, table, "first", "monday"))
+        .isInstanceOf(TableCommit.Committed.class);
+    assertThat(FakeTable.append(store, table, "second", "tuesday"))
+        .isInstanceOf(TableCommit.Committed.class);
+    TableMetadata both =
+        TableMetadataParser.fromJson(Files.readString(root.resolve("t/metadata/v2.metadata.json")));
     Files.writeString(
         root.resolve("t/metadata/v3.metadata.json"),
         TableMetadataParser.toJson(
-            TableMetadata.buildFrom(both).removeSnapshots(List.of(both.snapshots().getFirst())).build()));
+            TableMetadata.buildFrom(both)
+                .removeSnapshots(List.of(both.snapshots().getFirst()))
+                .build()));
 
-    assertThat(FakeTable.append(store, table, "repeat", "monday")).isInstanceOf(TableCommit.Rejected.class);
+    assertThat(FakeTable.append(store, table, "repeat", "monday"))
+        .isInstanceOf(TableCommit.Rejected.class);
     assertThat(FakeTable.jobsIn(store, table)).containsExactlyInAnyOrder("first", "second");
   }
 }

@@ -4,25 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
-import dev.daybreak.coordinator.disks.SharedDisks;
-import dev.daybreak.coordinator.disks.StateFolder;
 import dev.daybreak.coordinator.leader.BlockingCall;
 import dev.daybreak.coordinator.leader.BlockingCalls;
 import dev.daybreak.coordinator.leader.ScriptPlanning;
 import dev.daybreak.coordinator.log.Blob;
-import dev.daybreak.coordinator.results.Results;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.script.Bound;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.storage.iceberg.Attempt;
-import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.TableNeeds;
-import dev.daybreak.storage.store.ObjectStore;
-import dev.daybreak.storage.store.ObjectStores;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -40,19 +33,9 @@ class ReplannedDefinitionsTest {
 
   @BeforeEach
   void define(@TempDir Path root) throws IOException {
-    ObjectStore store = ObjectStores.fromEnvironment();
-    var guard = new PathGuard(List.of(root.toString()), List.of());
-    var state = new StateFolder(Files.createDirectory(root.resolve("state")).toString(), () -> {});
-    var planning =
-        new SqlPlanning(
-            store, Catalog.warehouse(store, root + "/tables"), guard, PlanningBudget.unlogged());
-    scripts =
-        new SqlScripts(
-            store,
-            planning,
-            new Places(guard, SharedDisks.none(store, state)),
-            new Results(store, state));
-    calls = new BlockingCalls(store, state.url(), planning, _ -> {}).with(scripts);
+    RealScripts real = RealScripts.in(root);
+    scripts = real.scripts();
+    calls = real.calls();
     change(
         """
         CREATE SCHEMA a; CREATE TABLE a.s (id BIGINT, v BIGINT); CREATE TABLE a.t (id BIGINT, v BIGINT);

@@ -28,7 +28,7 @@ public final class StrayFiles {
     Map<String, PinnedTable> tables = new TreeMap<>(query.tables());
     Node root = select.root();
     for (String name : new TreeMap<>(query.tables()).keySet()) {
-      String strays = "other files of " + name;
+      String strays = nameBeside(name);
       List<PinnedTable> parts = TableBuckets.apart(requireNonNull(tables.get(name)));
       if (!parts.isEmpty() && !tables.containsKey(strays)) {
         tables.put(name, parts.getFirst());
@@ -48,6 +48,11 @@ public final class StrayFiles {
         tables,
         query.format(),
         query.output());
+  }
+
+  /** The name of a table's other files, in a query that has set them apart. */
+  public static String nameBeside(String table) {
+    return "other files of " + table;
   }
 
   private static Node copy(Node.Scan scan, String table, Ids ids) {

@@ -12,9 +12,9 @@ import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 
 /**
- * The requests that have committed to a table under a key. A restore frees the keys of the jobs that
- * it forgets, and their clients then try again. Each is in its snapshot, and the last are also in a
- * property, which outlives an expiry.
+ * The requests that have committed to a table under a key. A restore frees the keys of the jobs
+ * that it forgets, and their clients then try again. Each is in its snapshot, and the last are also
+ * in a property, which outlives an expiry.
  */
 final class KeyedRequests {
   /** The key, in a snapshot's summary, of {@link WrittenFiles#request}. */
@@ -45,7 +45,9 @@ final class KeyedRequests {
             .filter(snapshot -> NextVersion.jobOf(snapshot) != null)
             .map(
                 snapshot ->
-                    new Entry(snapshot.summary().getOrDefault(SUMMARY_KEY, ""), snapshot.timestampMillis()));
+                    new Entry(
+                        snapshot.summary().getOrDefault(SUMMARY_KEY, ""),
+                        snapshot.timestampMillis()));
     var own = new Entry(request, nowMillis);
     if (Stream.concat(inSnapshots, inProperty(table)).anyMatch(each -> each.isRepeatedBy(own))) {
       throw new JobException(
@@ -71,6 +73,10 @@ final class KeyedRequests {
     return ENTRY
         .matcher(table.property(KEY, ""))
         .results()
-        .map(entry -> new Entry(requireNonNull(entry.group(1)), Long.parseLong(requireNonNull(entry.group(2)))));
+        .map(
+            entry ->
+                new Entry(
+                    requireNonNull(entry.group(1)),
+                    Long.parseLong(requireNonNull(entry.group(2)))));
   }
 }

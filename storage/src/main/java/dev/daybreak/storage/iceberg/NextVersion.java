@@ -20,7 +20,6 @@ import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.plan.table.Transform;
 import dev.daybreak.storage.parquet.FileReport;
 import dev.daybreak.storage.store.ObjectStores;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -65,14 +64,8 @@ final class NextVersion {
   /** The key, in a snapshot's summary, of the id of the job that made it. */
   static final String JOB_KEY = "daybreak.job-id";
 
-  /** The key, in a snapshot's summary, of {@link WrittenFiles#request}. */
-  private static final String REQUEST_KEY = "daybreak.request";
-
   /** The key, in a snapshot's summary, of {@link RowEdit#statement}. */
   private static final String STATEMENT_KEY = "daybreak.statement";
-
-  /** A pool remembers a job's key for so long, unless it is restored from a backup. */
-  private static final Duration KEY_KEPT_FOR = Duration.ofDays(35);
 
   /** The table's property that has the id of the job that created it. */
   static final String CREATOR_KEY = "daybreak.created-by";
@@ -127,7 +120,9 @@ final class NextVersion {
   /** Fails if other writers have left the table in a state that the job must not commit to. */
   TableHome.Next after(TableHome.@Nullable Version current, long nowMillis) {
     if (current != null) {
-      requireNoRepeat(current.metadata(), nowMillis);
+      if (written.request() instanceof String request) {
+        KeyedRequests.requireNew(request, current.metadata(), root, nowMillis);
+      }
       if (properties == null) {
         var wider =
             new TableHome.Version(
@@ -141,6 +136,7 @@ final class NextVersion {
         new StandIn(
             current == null ? emptyTable() : current.metadata(), current == null, nowMillis);
     TableMetadata base = standIn.base();
+    Map<String, String> receipts = new HashMap<>(Map.of(Receipts.KEY, Receipts.of(base).with(job)));
     var _ = Manifests.of(base, base.currentSnapshot(), io);
     // Other engines may know only the scheme that the table has.
     String location = IcebergUrl.location(IcebergUrl.of(base.location()));
@@ -175,14 +171,14 @@ final class NextVersion {
         update.set(STATEMENT_KEY, statement);
       }
       if (written.request() instanceof String request) {
-        update.set(REQUEST_KEY, request);
+        update.set(KeyedRequests.SUMMARY_KEY, request);
+        receipts.putAll(KeyedRequests.with(request, base, nowMillis));
       }
       update.commit();
     } catch (ValidationException _) {
       throw changed(REPLACED);
     }
     var _ = Manifests.of(draft.current(), draft.current().currentSnapshot(), io);
-    Map<String, String> receipts = Map.of(Receipts.KEY, Receipts.of(base).with(job));
     return standIn.successor(
         TableMetadata.buildFrom(defined)
             .setBranchSnapshot(draft.current().currentSnapshot(), SnapshotRef.MAIN_BRANCH)
@@ -271,23 +267,6 @@ final class NextVersion {
 
   static Schema schemaOf(TableOutput output) {
     return new Schema(output.columns().stream().map(IcebergTypes::fieldOf).toList());
-  }
-
-  /** A restore frees the keys of the jobs that it forgets, and their clients then try again. */
-  private void requireNoRepeat(TableMetadata table, long nowMillis) {
-    for (Snapshot snapshot : table.snapshots()) {
-      if (written.request() instanceof String request
-          && jobOf(snapshot) instanceof String earlier
-          && request.equals(snapshot.summary().get(REQUEST_KEY))
-          && nowMillis - snapshot.timestampMillis() < KEY_KEPT_FOR.toMillis()) {
-        throw new JobException(
-            ErrorCode.OUTPUT_EXISTS,
-            """
-            Cannot commit to the table at %s: job %s, which the pool has forgotten, as in a restore, \
-            has committed this request under the same key. To write it again, use a new key."""
-                .formatted(root, earlier));
-      }
-    }
   }
 
   /**

@@ -44,13 +44,16 @@ record Receipts(List<String> jobs) {
   /**
    * The property's value once this job has committed too.
    *
-   * <p>Invariant: no statement commits to a table that shows its effect, or a later one of its script.
-   * The commit is on condition of these receipts, so this holds whatever a restore has forgotten.
+   * <p>Invariant: no statement commits to a table that shows its effect, or a later one of its
+   * script. The commit is on condition of these receipts, so this holds whatever a restore has
+   * forgotten.
    */
   String with(String job) {
     StatementId own = StatementId.of(job).orElse(null);
     for (String other : jobs) {
-      if (own != null && !other.equals(job) && StatementId.of(other).filter(id -> id.implies(own)).isPresent()) {
+      if (own != null
+          && !other.equals(job)
+          && StatementId.of(other).filter(id -> id.implies(own)).isPresent()) {
         throw new JobException(
             ErrorCode.OUTCOME_UNKNOWN,
             "The pool was restored from a backup, after which the script had gone on: its table has the commit of %s. Look at its tables, and submit what is left."

@@ -8,11 +8,11 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Which effect of which script a job is for. Each try of it, and each restore, has another job. */
-record StatementId(String script, int statement, int insert) {
+public record StatementId(String script, int statement, int insert) {
   private static final Pattern JOB =
       Pattern.compile("([^-]+)-(\\d{1,9})(?:_[^-_]+)*?(?:_insert(\\d{1,9}))?");
 
-  static Optional<StatementId> of(String job) {
+  public static Optional<StatementId> of(String job) {
     return Optional.of(JOB.matcher(job))
         .filter(Matcher::matches)
         .map(
@@ -24,7 +24,7 @@ record StatementId(String script, int statement, int insert) {
   }
 
   /** Whether this is the other's effect, or one that its script has only after that. */
-  boolean implies(StatementId other) {
+  public boolean implies(StatementId other) {
     return script.equals(other.script)
         && (statement == other.statement ? insert >= other.insert : statement > other.statement);
   }

@@ -75,15 +75,27 @@ public final class KeptFiles {
   }
 
   static PinnedTable only(PinnedTable table, Predicate<PinnedFile> kept) {
-    Map<Integer, List<Layout.Group>> all = Layout.unpack(table);
+    return of(List.of(table), kept);
+  }
+
+  /** The table that these were cut from. */
+  public static PinnedTable joined(PinnedTable some, PinnedTable others) {
+    return of(List.of(some, others), _ -> true);
+  }
+
+  private static PinnedTable of(List<PinnedTable> parts, Predicate<PinnedFile> kept) {
     Map<Integer, List<Layout.Group>> groups = new TreeMap<>();
     List<PinnedFile> files = new ArrayList<>();
-    for (int i = 0; i < table.files().size(); i++) {
-      if (kept.test(table.files().get(i))) {
-        groups.put(files.size(), requireNonNull(all.get(i)));
-        files.add(table.files().get(i));
+    for (PinnedTable part : parts) {
+      Map<Integer, List<Layout.Group>> all = Layout.unpack(part);
+      for (int i = 0; i < part.files().size(); i++) {
+        if (kept.test(part.files().get(i))) {
+          groups.put(files.size(), requireNonNull(all.get(i)));
+          files.add(part.files().get(i));
+        }
       }
     }
+    PinnedTable table = parts.getFirst();
     List<Layout.Group> wholeFiles = groups.values().stream().flatMap(List::stream).toList();
     return new PinnedTable(
         table.schema(),
