@@ -32,3 +32,14 @@ def test_a_spark_job_runs_however_it_is_sent(cluster: Cluster) -> None:
     assert cluster.client.submit("SELECT 1 AS n", output="rows:", key="k", dialect="duckdb").id == first.id
     with pytest.raises(Refused, match="This key belongs to"):
         cluster.client.submit("SELECT 1 AS n", output="rows:", key="k", dialect="spark")
+
+
+def test_a_spark_job_or_script_reads_json_keys_in_order_of_name(cluster: Cluster) -> None:
+    tables = {"t": cluster.folder / "places.json"}
+    tables["t"].write_text('{"lon": 10, "lat": 59}\n')
+    output = cluster.folder / "places.csv"
+    job = cluster.client.submit("SELECT * FROM t", tables=tables, output=output, dialect="spark")
+    cluster.client.wait(job.id).check()
+    assert output.read_text() == "lat,lon\n59,10\n"
+    assert list(cluster.client.query("SELECT 1; SELECT * FROM t", tables=tables, dialect="spark")) == [(59, 10)]
+    assert list(cluster.client.query("SELECT 1; SELECT * FROM t", tables=tables)) == [(10, 59)]

@@ -104,10 +104,7 @@ public final class SqlPlanning implements Planning {
       // It may read the table that it replaces, which must then be looked at first.
       var _ = Async.join(table);
     }
-    Map<String, TableDefinition> inputs =
-        Language.named(job.dialect()) == Language.SPARK
-            ? Maps.transformValues(job.tables(), TableDefinition::forSpark)
-            : job.tables();
+    Map<String, TableDefinition> inputs = asReadBy(job, job.tables());
     Map<String, PinnedTable> pinned =
         pinning.pin(team, inputs, grants, earlier == null ? Map.of() : pinsOf(earlier));
     var target =
@@ -228,5 +225,13 @@ public final class SqlPlanning implements Planning {
   @Override
   public String explain(Stage stage) {
     return Explain.of(stage);
+  }
+
+  /** The tables as the job's dialect reads their files. */
+  static Map<String, TableDefinition> asReadBy(
+      Submission job, Map<String, TableDefinition> tables) {
+    return Language.named(job.dialect()) == Language.SPARK
+        ? Maps.transformValues(tables, TableDefinition::forSpark)
+        : tables;
   }
 }

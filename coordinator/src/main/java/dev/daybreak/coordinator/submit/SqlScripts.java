@@ -92,7 +92,7 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
             places,
             job.team(),
             job.grants(),
-            given,
+            SqlPlanning.asReadBy(asked, given),
             Stored.digest(job.team() + " " + asked.sql()),
             job.listed());
     TableWrite write = TableWrite.of(asked.output(), asked.overwrite(), asked.write());
@@ -172,7 +172,8 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
         places,
         job.team(),
         job.grants(),
-        Requests.visible(script.tables(), job.namedTables(), job.grants()),
+        SqlPlanning.asReadBy(
+            script, Requests.visible(script.tables(), job.namedTables(), job.grants())),
         Stored.digest(job.team() + " " + sql + new TreeMap<>(script.parameters())),
         job.listed());
   }
