@@ -10,7 +10,8 @@
 
 - A path that could take long on its document gets a step before each of its own, which asks for a variable. That is where it stops. The test compares 3,000 random paths with and without those steps.
 - One step can still be quadratic, so a large document is searched in `LongCalls`, and the task gives up its slot at once.
-- `BlindSteps` counts the ways in which a pattern can get anywhere without reading. Usual patterns have under ten, however long they are. One with too many for its text is refused.
+- `BlindSteps` counts the ways in which a pattern can get anywhere without reading. Usual patterns have under ten, however long they are. One with more gets a look-ahead at each group, which reads the text and always holds.
+  At first such patterns were refused. An independent tester (a model) showed that this refused a pattern for 30 optional fields, which matches at once. Only those with `(?x)` still are.
 - A search for a long text checks between positions.
 
 **Not chosen.** A bound on XPath's cost from its axes would refuse quick paths on documents of 5,000 nodes. Another library for either would differ from Spark, which uses the JDK's.

@@ -1,5 +1,6 @@
 package dev.daybreak.engine.spark;
 
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -19,6 +20,9 @@ final class BlindSteps {
           | \\\\Q.*?(?:\\\\E|\\z) | \\\\[pPNx]\\{[^}]*+} | \\\\c?. | (?<class> \\[\\^?]? ) | .
           """);
 
+  /** Matches nothing in one way, wherever it is, and looks at the text to do so. */
+  private static final String GLANCE = "(?=\\b|)";
+
   private static final Pattern FREE_SPACING = Pattern.compile("\\(\\?[a-zA-Z]*x");
   private static final Pattern SPACING = Pattern.compile("(\\\\.)|\\s|#.*");
 
@@ -33,6 +37,7 @@ final class BlindSteps {
   private final Matcher token;
   private boolean more;
   private double most = 1;
+  private final StringBuilder sighted = new StringBuilder();
 
   private BlindSteps(String pattern) {
     token = TOKEN.matcher(pattern);
@@ -48,6 +53,16 @@ final class BlindSteps {
                 : pattern);
     var _ = steps.alternatives(1);
     return steps.most;
+  }
+
+  /** The same pattern, with a look at the text wherever it could go on blind. */
+  static Optional<String> without(String pattern) {
+    if (FREE_SPACING.matcher(pattern).find() || pattern.contains("\\Q\\E")) {
+      return Optional.empty();
+    }
+    var steps = new BlindSteps(pattern);
+    var _ = steps.alternatives(1);
+    return steps.more ? Optional.empty() : Optional.of(steps.sighted.toString());
   }
 
   private Ways alternatives(double entered) {
@@ -69,7 +84,7 @@ final class BlindSteps {
     double before = most;
     most = entered;
     Ways ways = atom(entered);
-    for (; is("repeat"); advance()) {
+    if (is("repeat")) {
       double least =
           token.group("least") instanceof String count
               ? Double.parseDouble(count)
@@ -78,6 +93,7 @@ final class BlindSteps {
       most *= ways.through > 0 ? Math.max(1, least) : 1;
       double through = least == 0 ? ways.through + 1 : Math.pow(ways.through, least);
       ways = noted(through, Math.max(ways.reached, entered * through));
+      advance();
     }
     most = Math.max(most, before);
     return ways;
@@ -85,9 +101,13 @@ final class BlindSteps {
 
   private Ways atom(double entered) {
     boolean look = is("look");
+    if (look || is("open") || is("empty") || is("repeat")) {
+      sighted.append(GLANCE);
+    }
     if (look || is("open")) {
       advance();
       Ways inner = alternatives(entered);
+      sighted.append(GLANCE);
       advance();
       return look ? new Ways(1, entered) : inner;
     }
@@ -126,6 +146,7 @@ final class BlindSteps {
   }
 
   private void advance() {
+    sighted.append(more ? token.group() : "");
     more = token.find();
   }
 }

@@ -3,6 +3,7 @@ package dev.daybreak.engine.spark;
 import dev.daybreak.engine.memory.Effort;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  * reads.
  */
 final class JavaPattern {
-  /** Some seconds' worth. */
+  /** In the longest text, so many at each character take some seconds. */
+  private static final int FEW_BLIND_STEPS = 16;
+
   private static final double MAX_BLIND_STEPS = 1 << 30;
 
   private final Effort effort = new Effort();
@@ -27,18 +30,22 @@ final class JavaPattern {
   private long copied;
 
   JavaPattern(String pattern) {
-    matcher = Pattern.compile(pattern).matcher("");
+    Pattern plain = Pattern.compile(pattern);
     double steps = BlindSteps.of(pattern);
-    blindSteps = steps <= MAX_BLIND_STEPS ? (long) steps : Long.MAX_VALUE;
+    Optional<String> sighted =
+        steps <= FEW_BLIND_STEPS ? Optional.empty() : BlindSteps.without(pattern);
+    matcher = sighted.map(Pattern::compile).orElse(plain).matcher("");
+    blindSteps = sighted.isPresent() ? 1 : (long) Math.min(steps, 2 * MAX_BLIND_STEPS);
   }
 
   Matcher on(String text) {
     if (blindSteps * (text.length() + 1.0) > MAX_BLIND_STEPS) {
       throw new JobException(
           ErrorCode.LIMIT_EXCEEDED,
-          "This regular expression has too many ways to match nothing. Write (a*)? as (a*).");
+          "This regular expression has too many ways to match nothing. Write (a*)? as (a*), or leave out (?x).");
     }
-    return matcher.reset(new Counted(text));
+    // An empty text has nothing to read, but with such bounds a look at it asks for its length.
+    return matcher.useTransparentBounds(text.isEmpty()).reset(new Counted(text));
   }
 
   /** As {@link Matcher#appendReplacement}, which may copy the match any number of times. */
@@ -62,6 +69,7 @@ final class JavaPattern {
 
     @Override
     public int length() {
+      effort.spend(1);
       return text.length();
     }
 
