@@ -8,6 +8,7 @@ import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Cursor;
 import dev.daybreak.coordinator.log.Ending;
+import dev.daybreak.coordinator.log.InputDigest;
 import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.log.Turn;
 import dev.daybreak.plan.ErrorCode;
@@ -326,12 +327,18 @@ final class ScriptRun extends JobRun {
     return turn.inserts() != null
         || turn.jobs().stream()
             .skip(succeededIn(turn))
-            .map(job -> Optional.ofNullable(leader.log().get(job).input()))
+            .map(
+                job ->
+                    Optional.ofNullable(leader.log().get(job).input())
+                        .map(InputDigest::withoutBulk))
             .toList()
             .equals(
                 next.jobs().stream()
                     .filter(Change.Pinned.class::isInstance)
-                    .map(job -> Optional.ofNullable(((Change.Pinned) job).input()))
+                    .map(
+                        job ->
+                            Optional.ofNullable(((Change.Pinned) job).input())
+                                .map(InputDigest::withoutBulk))
                     .toList());
   }
 

@@ -42,7 +42,7 @@ public record InputDigest(
     return new InputDigest(outputTable, rest, List.copyOf(listed));
   }
 
-  InputDigest withoutBulk() {
+  public InputDigest withoutBulk() {
     return new InputDigest(outputTable, rest);
   }
 
