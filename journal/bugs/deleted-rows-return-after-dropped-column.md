@@ -12,3 +12,5 @@ The library types every partitioning by the current columns. It wrote null for `
 
 ## Fix
 The snapshot is built on a copy of the table that has those columns again (`DroppedSources`). Only the snapshot goes into the real version.
+
+The first form of this fix made a table unwritable once a new column had the dropped one's name, as a tester of the fix found. The old field now gets another name too (`TableSafetyTest.aTableTakesRowsOnceAPartitionsSourceWasDroppedAndAddedAgain`).

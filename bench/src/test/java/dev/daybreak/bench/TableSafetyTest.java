@@ -181,6 +181,42 @@ class TableSafetyTest {
     assertThat(rig.run("SELECT * FROM lake.t")).containsExactly("3,c");
   }
 
+  @ParameterizedTest
+  @CsvSource({"WAREHOUSE,1", "WAREHOUSE,2", "REST,2"})
+  void aTableTakesRowsOnceAPartitionsSourceWasDroppedAndAddedAgain(ScriptRig.Kind kind, int format)
+      throws Exception {
+    rig = new ScriptRig(kind, scratch);
+    assertThat(
+            rig.run(
+"""
+CREATE TABLE lake.t PARTITIONED BY (day) TBLPROPERTIES ('format-version' = '%d') AS SELECT 1 AS id, 'x' AS day;
+ALTER TABLE lake.t DROP PARTITION FIELD day;
+ALTER TABLE lake.t DROP COLUMN day;
+ALTER TABLE lake.t ADD COLUMN day INT;
+INSERT INTO lake.t VALUES (2, 7);
+UPDATE lake.t SET day = 8 WHERE id = 1;
+SELECT * FROM lake.t"""
+                    .formatted(format)))
+        .containsExactly("1,8", "2,7");
+    assertThat(
+            rig.run(
+                "CREATE OR REPLACE TABLE lake.t AS SELECT 3 AS id, array(9) AS day; SELECT id, day[0] FROM lake.t"))
+        .containsExactly("3,9");
+  }
+
+  @Test
+  void aTableMayHaveItsOwnColumnOfTheNameOfRowIds() throws Exception {
+    rig = new ScriptRig(ScriptRig.Kind.WAREHOUSE, scratch);
+    assertThat(
+            rig.run(
+"""
+CREATE TABLE lake.t TBLPROPERTIES ('format-version' = '3') AS SELECT id, nullif(id * 100, 200) AS _row_id FROM range(3);
+DELETE FROM lake.t WHERE _row_id = 0;
+CALL system.rewrite_data_files(table => 'lake.t', options => map('rewrite-all', 'true'));
+SELECT * FROM lake.t"""))
+        .containsExactly("1,100", "2,");
+  }
+
   @Test
   void anInsertRunsAgainAfterItsColumnsWereReordered() throws Exception {
     rig = new ScriptRig(ScriptRig.Kind.WAREHOUSE, scratch);

@@ -132,7 +132,7 @@ public record TableStatement(
   private static Select withNewLineage(Select select) {
     var ids = new Ids(select.nextId());
     List<Symbol> lineage =
-        RowLineage.COLUMNS.stream()
+        RowLineage.beside(select.names()).stream()
             .map(column -> ids.symbol(column.name(), column.type()))
             .toList();
     List<Symbol> columns = new ArrayList<>(select.columns());

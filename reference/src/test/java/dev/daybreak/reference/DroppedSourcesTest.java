@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -49,6 +50,7 @@ class DroppedSourcesTest {
       ReferenceScript.run(
           "DELETE FROM t WHERE id = 4", named, null, tables.store, TestTable.options());
       assertThat(tables.query("SELECT id FROM t")).containsExactly("1", "2", "3", "5");
+      tables.table().updateSchema().addColumn("hub", Types.IntegerType.get()).commit();
       ReferenceScript.run(
           "DELETE FROM t WHERE id = 2", named, null, tables.store, TestTable.options());
       assertThat(tables.query("SELECT id FROM t")).containsExactly("1", "3", "5");

@@ -1,6 +1,7 @@
 package dev.daybreak.plan.table;
 
 import dev.daybreak.plan.Field;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
 import java.util.ArrayList;
@@ -21,7 +22,25 @@ public record RowLineage(long firstId, long sequence) {
       new TableOutput.Column(2147483540, "_row_id", Type.BIGINT, false);
   public static final TableOutput.Column SEQUENCE =
       new TableOutput.Column(2147483539, "_last_updated_sequence_number", Type.BIGINT, false);
-  public static final List<TableOutput.Column> COLUMNS = List.of(ID, SEQUENCE);
+  private static final List<TableOutput.Column> COLUMNS = List.of(ID, SEQUENCE);
+
+  public static boolean is(TableOutput.Column column) {
+    return column.id() == ID.id() || column.id() == SEQUENCE.id();
+  }
+
+  /** Readers go by their ids, so they give way to a table's own columns of the same names. */
+  public static List<TableOutput.Column> beside(List<String> taken) {
+    return COLUMNS.stream()
+        .map(
+            column -> {
+              String name = column.name();
+              while (taken.stream().anyMatch(NameCase.sameAs(name))) {
+                name += "_";
+              }
+              return new TableOutput.Column(column.id(), name, column.type(), false);
+            })
+        .toList();
+  }
 
   public static boolean isIn(PinnedTable table) {
     return table.files().stream()
@@ -35,7 +54,7 @@ public record RowLineage(long firstId, long sequence) {
     Map<Integer, String> names = new TreeMap<>(ids.columns());
     List<Field> columns = new ArrayList<>(schema.columns());
     int end = columns.size() - (columns.contains(RowEdit.ROW) ? 1 : 0);
-    for (TableOutput.Column column : COLUMNS) {
+    for (TableOutput.Column column : beside(columns.stream().map(Field::name).toList())) {
       names.put(column.id(), column.name());
       columns.add(end++, new Field(column.name(), column.type()));
     }
@@ -49,7 +68,7 @@ public record RowLineage(long firstId, long sequence) {
 
   public static TargetTable shownIn(TargetTable table) {
     List<TargetTable.Column> more =
-        COLUMNS.stream()
+        beside(table.columns().stream().map(TargetTable.Column::name).toList()).stream()
             .map(
                 each ->
                     new TargetTable.Column(

@@ -113,7 +113,7 @@ public record TableOutput(
 
   /** Without those of {@link RowLineage}. */
   public List<Column> ownColumns() {
-    return columns.stream().filter(column -> !RowLineage.COLUMNS.contains(column)).toList();
+    return columns.stream().filter(column -> !RowLineage.is(column)).toList();
   }
 
   private boolean adds(Column column) {

@@ -39,6 +39,16 @@ final class DroppedSources {
                     .put("type", type.toString()));
       }
     }
+    for (JsonNode spec : json.withArrayProperty("partition-specs")) {
+      for (JsonNode field : spec.path("fields")) {
+        // A field that has a column's name must have that column for its source.
+        if (dropped.containsKey(field.path("source-id").asInt())
+            && table.schema().findField(field.path("name").asText()) != null) {
+          ((ObjectNode) field)
+              .put("name", "daybreak_dropped_field_" + field.path("field-id").asInt());
+        }
+      }
+    }
     return TableMetadataParser.fromJson(json);
   }
 

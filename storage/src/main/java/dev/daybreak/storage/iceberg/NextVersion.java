@@ -156,7 +156,7 @@ final class NextVersion {
     }
     if (output.edit() instanceof RowEdit edit
         && (edit.keepsRows() || output.removesRows())
-        && !output.columns().contains(RowLineage.ID)
+        && output.columns().stream().noneMatch(RowLineage::is)
         && removed.values().stream().anyMatch(file -> file.firstRowId() != null)) {
       throw changed("the ids of its rows");
     }

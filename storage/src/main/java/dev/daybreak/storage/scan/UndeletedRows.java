@@ -57,8 +57,8 @@ final class UndeletedRows implements RowSource {
   /** Negative unless the request has this column of {@link RowLineage}. */
   static int placeOf(TableOutput.Column column, ScanRequest request) {
     return request.schema().fieldIds() instanceof FieldIds ids
-            && ids.columns().containsKey(column.id())
-        ? request.columns().stream().map(Symbol::name).toList().indexOf(column.name())
+            && ids.columns().get(column.id()) instanceof String name
+        ? request.columns().stream().map(Symbol::name).toList().indexOf(name)
         : -1;
   }
 
