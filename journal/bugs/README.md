@@ -561,7 +561,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 - [A job stayed late for another team's cancelled job](after-makes-others-late.md)
 - [A deferred task outlived its timeout](airflow-deferred-never-times-out.md)
-- [A task that is marked failed after its process died still publishes](airflow-failed-after-death-publishes.md) (open)
+- [A task that is marked failed after its process died still publishes](airflow-failed-after-death-publishes.md)
 - [With no triggerer, a task that was marked failed still published](airflow-failed-without-triggerer.md)
 - [A retry whose parameters had changed was always refused](airflow-retry-never-runs.md)
 - [Templates in a `Table` were not rendered](airflow-table-not-templated.md)

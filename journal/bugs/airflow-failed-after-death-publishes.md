@@ -3,7 +3,6 @@
 - **Harm:** misleads
 - **Found by:** an independent tester (a model), clients and connectors
 - **Test:** `test_airflow.py`, `test_a_task_that_is_marked_failed_after_its_machine_died_loses_its_job`
-- **Open:** no fix was built
 
 ## How it showed
 
@@ -15,5 +14,5 @@ Only its own process cancels the job of a task that is not deferred.
 
 ## Fix
 
-None. The plugin knows a deferred task's job and pool from its trigger. Of any other it has neither, and a search by key could cancel another Airflow's job.
-Each try would have to leave them in Airflow's database.
+Before it submits, each try leaves its key and pool in an XCom, and the plugin cancels by that key when the task is marked failed.
+The job's id would come too late for a process that dies as it submits, and a search by the keys' prefix could cancel another Airflow's job.

@@ -137,10 +137,6 @@ def test_each_job_runs_once_through_a_killed_task_and_a_killed_leader(cluster: C
     assert (cluster.folder / "best.csv").read_text() == "city,total\nOslo,12\n"
 
 
-class OldJobKept(AssertionError):
-    pass
-
-
 @pytest.mark.parametrize("with_scheduler", [False, True])
 def test_a_task_that_is_cleared_after_its_machine_died_keeps_no_stale_job(
     cluster: Cluster, airflow: Airflow, with_scheduler: bool
@@ -174,7 +170,6 @@ def test_a_task_that_is_cleared_after_its_machine_died_keeps_no_stale_job(
     assert [job.state for job in jobs_of(cluster, "sales.clean")] == [State.SUCCEEDED] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=OldJobKept, reason="Known issue: airflow-failed-after-death-publishes")
 def test_a_task_that_is_marked_failed_after_its_machine_died_loses_its_job(cluster: Cluster, airflow: Airflow) -> None:
     cluster.hold_work()
     airflow.run("dags", "trigger", "sales")
@@ -182,8 +177,7 @@ def test_a_task_that_is_marked_failed_after_its_machine_died_loses_its_job(clust
     airflow.lose_machine_of("clean")
     airflow.mark_failed("sales", "clean")
     cluster.release_work()
-    if cluster.client.wait(job.id).state is not State.CANCELLED:
-        raise OldJobKept
+    assert cluster.client.wait(job.id).state is State.CANCELLED
 
 
 def test_failing_a_run_cancels_the_jobs_of_its_running_and_deferred_tasks(cluster: Cluster, airflow: Airflow) -> None:

@@ -12,7 +12,7 @@ from airflow.sdk.execution_time.task_runner import RuntimeTaskInstance
 from airflow.triggers.base import BaseTrigger, TriggerEvent
 from asgiref.sync import sync_to_async
 
-from .airflow_plugin import JOB_ENDED
+from .airflow_plugin import JOB_ENDED, JOB_XCOM
 from .airflow_tries import OUTPUT_AS_WRITTEN, Tries, stopped_halfway
 from .client import Client, Dialect, Parameter, WriteMode
 from .model import DaybreakError, Job, JobFailed, Refused, Table, Unreachable
@@ -83,7 +83,7 @@ class DaybreakOperator(BaseOperator):
     def execute(self, context: Context) -> str:
         client = Client.from_file(self.cluster_file)
         self._tries = self._tries_of(client, context)
-        job = self._job = self._job_of_this_try(client, self._tries)
+        job = self._job = self._job_of_this_try(client, self._tries, context)
         self.log.info("Daybreak job %s is %s", job.id, job.state)
         if self._killed:
             self.on_kill()  # The kill came before there was a job.
@@ -130,12 +130,14 @@ class DaybreakOperator(BaseOperator):
     def _tries_of(self, client: Client, context: Context) -> Tries:
         return Tries(client, self.team, context, lambda job: client.compare(job.id, self.sql, **self._request()))
 
-    def _job_of_this_try(self, client: Client, tries: Tries) -> Job:
+    def _job_of_this_try(self, client: Client, tries: Tries, context: Context) -> Job:
         found = tries.job_or_next_keys()
         if isinstance(found, Job):
+            self._tell_plugin(context, job_id=found.id)
             return found
         for key in found:
             self._key = key
+            self._tell_plugin(context, key=key, team=self.team)
             if self._killed:
                 raise AirflowException("The task was killed before it had a job.")
             try:
@@ -146,7 +148,13 @@ class DaybreakOperator(BaseOperator):
                     break
                 if refusal.code != "CANCELLED" or key == found[-1]:
                     raise
-        return self._job_of_this_try(client, tries)
+        return self._job_of_this_try(client, tries, context)
+
+    def _tell_plugin(self, context: Context, **job: str | None) -> None:
+        try:
+            context["ti"].xcom_push(JOB_XCOM, job | {"cluster_file": self.cluster_file})
+        except Exception:
+            self.log.warning("If this process dies, marking the task failed will not cancel its job.", exc_info=True)
 
     def _submit(self, client: Client, key: str) -> Job:
         return client.submit(

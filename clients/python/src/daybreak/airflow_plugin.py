@@ -1,4 +1,4 @@
-"""Cancels the job of a deferred task that fails, which has no process to do so."""
+"""Cancels the job of a task that fails while it has no process to do so."""
 
 import sys
 from typing import Any
@@ -9,6 +9,7 @@ from airflow.plugins_manager import AirflowPlugin
 from .client import Client
 
 JOB_ENDED = "daybreak.airflow.JobEnded"
+JOB_XCOM = "daybreak_job"
 PATIENCE_S = 5
 
 
@@ -18,8 +19,13 @@ class DaybreakPlugin(AirflowPlugin):
 
 
 @hookimpl
-def on_task_instance_failed(task_instance: Any) -> None:
+def on_task_instance_failed(previous_state: Any, task_instance: Any) -> None:
     _cancel_if_abandoned(task_instance)
+    # Only a task that is marked failed has no previous state. Its process may have died.
+    if previous_state is None and (
+        job := task_instance.xcom_pull(task_instance.task_id, key=JOB_XCOM, map_indexes=task_instance.map_index)
+    ):
+        _cancel(job)
 
 
 @hookimpl
@@ -33,4 +39,12 @@ def _cancel_if_abandoned(task_instance: Any) -> None:
     # A task's own process calls the listeners too, and what it passes has no trigger.
     trigger = getattr(task_instance, "trigger", None)
     if trigger and trigger.classpath == JOB_ENDED and task_instance.state != "deferred":
-        Client.from_file(trigger.kwargs["cluster_file"], patience_s=PATIENCE_S).cancel(trigger.kwargs["job_id"])
+        _cancel(trigger.kwargs)
+
+
+def _cancel(job: Any) -> None:
+    client = Client.from_file(job["cluster_file"], patience_s=PATIENCE_S)
+    if "job_id" in job:
+        client.cancel(job["job_id"])
+    else:
+        client._cancel_key(job["key"], job["team"])
