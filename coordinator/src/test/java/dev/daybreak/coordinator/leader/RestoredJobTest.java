@@ -285,6 +285,20 @@ class RestoredJobTest {
         () -> assertThat(world.status(JOB).errorCode()).isNotEqualTo("OUTCOME_UNKNOWN"));
   }
 
+  @Test
+  void anOutputThatWasTakenIsNotPublishedAgainAfterARestore() throws IOException {
+    Path output = root.resolve("taken.csv");
+    var world = new World(store, store, root.resolve("state"));
+    world.submit(JOB, World.job(output), null);
+    var backup = world.backUp();
+    world.settle();
+    Files.delete(output);
+    world.restore(backup);
+    world.settle();
+    KnownIssue.shows(
+        "restored-job-publishes-twice", "not to exist", () -> assertThat(output).doesNotExist());
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"TRY_AGAIN", "REFUSED"})
   void aTableThatCannotBeReadAtSubmissionIsNotTakenForNone(StoreException.Kind fault)

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.daybreak.api.JobState;
 import dev.daybreak.coordinator.submit.RealScripts;
 import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ScriptRunTest {
   private RealScripts real;
@@ -33,5 +36,29 @@ class ScriptRunTest {
     world.settle();
 
     assertThat(world.status("s").state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CREATE SCHEMA b; DROP SCHEMA b CASCADE, CREATE SCHEMA other",
+    "ALTER TABLE a.t ADD COLUMN m INT, CREATE TABLE a.t (n INT)"
+  })
+  void aScriptOutlivesAPlainRestart(String rest, String meanwhile) {
+    world.propose(real.submitted("first", "CREATE SCHEMA a"));
+    world.settle();
+    world.hangs = call -> call.job().equals("s");
+    world.propose(real.submitted("s", "CREATE SCHEMA scratch; " + rest + "; DROP SCHEMA scratch"));
+    world.propose(real.submitted("other", meanwhile));
+    world.runUntil(() -> world.logged("other").ending() != null);
+    world.hangs = _ -> false;
+    int until = rest.contains("CASCADE") ? 1 : 0;
+    world.runUntil(() -> world.logged("s").cursor().turns().size() > until);
+    world.putBack(world.backUp());
+    world.settle();
+
+    KnownIssue.shows(
+        "restart-fails-script",
+        "OUTCOME_UNKNOWN",
+        () -> assertThat(world.status("s").errorCode()).isNull());
   }
 }
