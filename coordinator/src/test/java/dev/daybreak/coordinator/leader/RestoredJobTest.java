@@ -21,6 +21,7 @@ import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;

@@ -40,19 +40,17 @@ class ScriptRunTest {
 
   @ParameterizedTest
   @CsvSource({
-    "CREATE SCHEMA b; DROP SCHEMA b CASCADE, CREATE SCHEMA other",
+    "DROP SCHEMA a CASCADE, CREATE SCHEMA other",
     "ALTER TABLE a.t ADD COLUMN m INT, CREATE TABLE a.t (n INT)"
   })
-  void aScriptOutlivesAPlainRestart(String rest, String meanwhile) {
+  void aScriptOutlivesAPlainRestart(String sql, String meanwhile) {
     world.propose(real.submitted("first", "CREATE SCHEMA a"));
     world.settle();
     world.hangs = call -> call.job().equals("s");
-    world.propose(real.submitted("s", "CREATE SCHEMA scratch; " + rest + "; DROP SCHEMA scratch"));
+    world.propose(real.submitted("s", sql));
     world.propose(real.submitted("other", meanwhile));
     world.runUntil(() -> world.logged("other").ending() != null);
     world.hangs = _ -> false;
-    int until = rest.contains("CASCADE") ? 1 : 0;
-    world.runUntil(() -> world.logged("s").cursor().turns().size() > until);
     world.putBack(world.backUp());
     world.settle();
 

@@ -3,7 +3,13 @@ package dev.daybreak.coordinator.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import dev.daybreak.api.Submission;
+import dev.daybreak.api.TableDefinition;
+import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.coordinator.submit.RealScripts;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Query;
@@ -17,10 +23,13 @@ import dev.daybreak.planner.Explain;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -102,10 +111,37 @@ class StoredPlansTest {
 
   /** It has {@code t JOIN k USING (id) WHERE try(term::INTERVAL) > INTERVAL 1 DAY}. */
   @Test
-  void aSavedQueryWithAGuardedCastIsReadWhole() throws IOException {
+  void aSavedQueryFailsOnNoRowThatItsJoinDrops(@TempDir Path root) throws IOException {
     Query saved = readWhole(SAMPLES.resolveSibling("query-guarded-cast"), Query.class);
-    assertThat(Nodes.find(saved.select().root(), Node.Scan.class).getFirst().filters())
-        .isNotEmpty();
+    Path t = Files.writeString(root.resolve("t.csv"), "id,term\n1,2 days\n2,3 months\n");
+    Path k = Files.writeString(root.resolve("k.csv"), "id\n1\n");
+    var job =
+        new Submission(
+            "SELECT id FROM t JOIN k USING (id) WHERE try(term::INTERVAL) > INTERVAL 1 DAY",
+            Map.of("t", TableDefinition.of(t.toString()), "k", TableDefinition.of(k.toString())),
+            Map.of(),
+            root + "/out.csv",
+            false,
+            "a",
+            null,
+            null,
+            null,
+            List.of());
+    BlockingCalls calls = RealScripts.in(root).calls();
+    var earlier =
+        new Query(saved.select(), calls.compile(job, Instant.EPOCH, null).tables(), saved.format());
+
+    var pinned =
+        (BlockingCall.Pinned)
+            calls.run(new BlockingCall.Pin("job", job, Instant.EPOCH, null, Blob.of(earlier)));
+
+    assertThat(scanFiltersOf(saved)).anyMatch(Failures::mayReject);
+    assertThat(scanFiltersOf(pinned.query().decode(Query.class))).noneMatch(Failures::mayReject);
+  }
+
+  private static Stream<Expr> scanFiltersOf(Query query) {
+    return Nodes.find(query.select().root(), Node.Scan.class).stream()
+        .flatMap(scan -> scan.filters().stream());
   }
 
   /** The codec skips fields that it does not know, so only writing them again shows a loss. */
