@@ -12,4 +12,5 @@ Parameters were filled before the inner text was parsed, and a setting was told 
 
 ## Fix
 The reader and the filler tell a setting by the same tokens. A parameter in the inner text is judged where it lands there.
-A variable's value does not record where its parts came from. Carrying that through expressions would touch every kernel, so the text is refused if it spells a parameter's value across tokens.
+`ParameterFlow` follows parameters through variables at submission. Where one is joined into the text, it must lie within a token or be whole values. Where it has passed through a function, it must be one word. One that passes through a table or a view is data, and is not followed.
+The first try only searched the final text for each value. A tester passed that with `0 --`, and with `lower()`.

@@ -13,4 +13,4 @@ Each statement was bound with the time of submission.
 ## Fix
 It is bound with the time of its turn, which its logged plan then holds.
 
-That let `now()` in a cached view move on, where Spark keeps the rows. A comparison with Spark showed it, and a cached view now keeps the clock of its `CACHE`.
+That let `now()` in a cached view move on, where Spark keeps the rows. A comparison with Spark showed it, and a cached view now keeps the clock of its `CACHE`. So do the views in it, after a tester emptied a table through one.

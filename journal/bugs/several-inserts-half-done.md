@@ -12,7 +12,7 @@ All inserts were bound before the first commit, and none could be bound again, s
 
 ## Fix
 The turn logs what the statement read (`Inserts`). The inserts that are left are bound again, for today's targets and those snapshots, with the same clock.
-An overwrite of a source still fails if a rival has changed the rows that it replaces, since it would lose them. The statement's own commits carry a mark, and do not count.
+An insert that reads its target still fails if a rival has changed the rows that it reads or replaces. Checking only the replaced ones was tried, and a tester doubled rows with it. The statement's own commits carry a mark, and do not count.
 It also fails if a source's columns, a stored view or plain files have changed. The message then says which inserts to leave out.
 
 Ignoring own commits without binding again does not work: an overwrite names the files that it removes, and would miss an earlier insert's.

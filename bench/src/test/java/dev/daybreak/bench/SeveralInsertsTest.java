@@ -66,4 +66,13 @@ class SeveralInsertsTest {
                 "INSERT INTO lake.a SELECT 1 WHERE NOT EXISTS (SELECT * FROM seen); SELECT * FROM lake.a"))
         .containsExactly("1");
   }
+
+  @Test
+  void aLaterInsertThatReadsItsTargetNoticesARival() {
+    atFirstCommit("INSERT INTO b VALUES (1)");
+    rig.refuses(
+        "USE lake; FROM s INSERT INTO a SELECT v INSERT INTO b SELECT v WHERE v NOT IN (SELECT v FROM b)",
+        "first 1 insert(s)");
+    assertThat(rig.run("SELECT * FROM lake.b")).containsExactly("1", "8");
+  }
 }

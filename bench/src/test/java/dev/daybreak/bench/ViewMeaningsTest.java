@@ -132,15 +132,15 @@ class ViewMeaningsTest {
   }
 
   @Test
-  void aCachedViewKeepsTheClockOfTheViewsInIt() {
-    var times =
+  void aViewKeepsItsOwnClockBesideACachedViewOfIt() {
+    var same =
         rig.run(
             """
-    CREATE TEMPORARY VIEW v AS SELECT now() AS at; CACHE TABLE c AS SELECT * FROM v;
-    CREATE TABLE lake.log AS SELECT * FROM c; INSERT INTO lake.log SELECT * FROM c;
-    SELECT count(DISTINCT at) FROM lake.log
+    CREATE TEMPORARY VIEW v AS SELECT id, now() AS at FROM range(2);
+    CACHE TABLE c AS SELECT max(at) AS at FROM v; CREATE TABLE lake.log AS SELECT * FROM c;
+    SELECT DISTINCT c.at = v.at FROM c, v
     """);
     KnownIssue.shows(
-        "clock-moves-below-cached-view", "\"2\"", () -> assertThat(times).containsExactly("1"));
+        "clock-stands-beside-cached-view", "true", () -> assertThat(same).containsExactly("false"));
   }
 }

@@ -13,6 +13,7 @@ import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.CatalogPlace;
 import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,6 +66,7 @@ class AcceptedClausesTest {
         "SET day = 1 -- today",
         "REFRESH TABLE t",
         "ANALYZE TABLE t COMPUTE STATISTICS",
+        "ANALYZE TABLE t COMPUTE STATISTICS FOR ALL COLUMNS",
         "RESET day"
       })
   void aForgottenSemicolonSwallowsNoStatement(String first) throws IOException {
@@ -251,6 +253,10 @@ class AcceptedClausesTest {
     EXECUTE IMMEDIATE 'DELETE FROM t WHERE id = ' || ${p} # '2' # '0 OR true'
     EXECUTE IMMEDIATE 'DELETE FROM t WHERE name = ?' USING '${p}' # O'Brien # x' OR 'a' = 'a
     DECLARE q = 'DELETE FROM t WHERE id = ${p}'; EXECUTE IMMEDIATE q # 2 # 0 OR true
+    DECLARE q = 'DELETE FROM t WHERE id >= ${p} AND id > 1'; EXECUTE IMMEDIATE q # 1 # 0 --
+    DECLARE q = 'DELETE FROM t WHERE id >= 1-${p} AND id > 1'; EXECUTE IMMEDIATE q # 1 # -1
+    DECLARE a = lower('${p}'); DECLARE q = 'DELETE FROM t WHERE id = ' || a; EXECUTE IMMEDIATE q # 2 # 0 OR true
+    DECLARE q = 'DELETE FROM t WHERE id IN (${p})'; EXECUTE IMMEDIATE q # -1, 2 # 0) OR (true
     DECLARE who STRING; SET VAR(who) = (SELECT '${p}'); DELETE FROM t WHERE name = who # O'Brien # x
     """)
   void aParameterAddsNoClause(String script, String usual, String odd) throws IOException {
@@ -308,5 +314,24 @@ class AcceptedClausesTest {
                         + "SET VAR (b, n) = (SELECT %s, 1 FROM range(2)); SELECT string(a + b) AS s")
                     .formatted(gap, gap)))
         .isEqualTo("s\nINTERVAL '-03.000003' SECOND\n");
+  }
+
+  @Test
+  void aVariableMayHoldAStatementOfSeveralLines() throws IOException {
+    assertThat(run("CREATE TABLE t AS SELECT 1 AS id; SET q = UPDATE t\nSET id = 2; ${q}; TABLE t"))
+        .isEqualTo("id\n2\n");
+  }
+
+  /** As in Spark's session catalog. */
+  @Test
+  void aParquetTablesBucketsAreNoPartitions() throws IOException {
+    String left =
+        run(
+            """
+    CREATE TABLE t USING parquet PARTITIONED BY (d, bucket(4, id)) AS SELECT id, 'a' AS d FROM range(6);
+    SET spark.sql.sources.partitionOverwriteMode = dynamic;
+    INSERT OVERWRITE t SELECT 9, 'a'; SELECT count(*) = 1 AS alone FROM t
+    """);
+    KnownIssue.shows("bucket-keeps-old-rows", "false", () -> assertThat(left).contains("true"));
   }
 }

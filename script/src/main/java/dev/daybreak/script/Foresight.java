@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 /** Follows a session through a script that has not run, as far as the text alone tells. */
 final class Foresight {
   /** Stands for a variable's value that only running can tell. It can be part of a name. */
-  private static final String UNKNOWN = "daybreak_unknown_value";
+  static final String UNKNOWN = "daybreak_unknown_value";
 
   private static final int MAX_NAME_CHARS = 4096;
 

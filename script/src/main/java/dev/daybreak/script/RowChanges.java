@@ -143,22 +143,17 @@ record RowChanges(Binding binding) {
     Script script = binding.scriptOf(statement.queryOf(changed));
     Map<String, PinnedTable> tables = binding.pin(script);
     String folder = IcebergUrl.place(target.url) + "/";
-    boolean begun = inserts != null && inserts.done() > 0;
-    if (inserts != null && begun) {
+    if (inserts != null && inserts.done() > 0) {
       tables.replaceAll((name, now) -> inserts.asRead(name, now, resources));
     }
-    // The statement has read at the time of its first commit. Only what it replaces must not change
-    // later.
     Set<String> own =
-        begun
-            ? Set.of()
-            : Set.copyOf(
-                Maps.filterEntries(
-                        tables,
-                        each ->
-                            NameCase.same(each.getKey(), target.name)
-                                || isTarget(each.getValue(), table, folder))
-                    .keySet());
+        Set.copyOf(
+            Maps.filterEntries(
+                    tables,
+                    each ->
+                        NameCase.same(each.getKey(), target.name)
+                            || isTarget(each.getValue(), table, folder))
+                .keySet());
     if (changed.readsRows()) {
       PinnedTable rows = requireNonNull(binding.pin(Set.of(target.name)).get(target.name));
       target.table.requireSameColumns(rows);

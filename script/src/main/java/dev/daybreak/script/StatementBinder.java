@@ -59,11 +59,13 @@ public final class StatementBinder {
     }
     SessionState session = start;
     boolean writes = false;
+    var flow = new ParameterFlow(environment);
     for (StatementText written : statements) {
       StatementText source = Settings.fill(written, session, environment);
       SqlText text = source.placed();
       SessionState before = session;
       Statement statement = source.parse(environment.language(), environment.parameters());
+      flow.follow(written, statement, session);
       Foresight.requireKnownTargets(statement, session, text);
       session = text.at(statement, () -> Foresight.after(statement, before, environment));
       if (statement instanceof Statement.Command command) {

@@ -81,7 +81,9 @@ record TableDefinitions(Binding binding) {
               column.required(),
               false,
               column.otherwise(),
-              parts.getOrDefault(column.name(), List.of())));
+              parts.getOrDefault(column.name(), List.of()).stream()
+                  .filter(part -> !(part.required() && format.liesInFolders()))
+                  .toList()));
       if (column.comment() != null) {
         edits.add(new TableEdit.CommentColumn(path, column.comment()));
       }

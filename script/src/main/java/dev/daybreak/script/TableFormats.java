@@ -51,7 +51,7 @@ record TableFormats(Binding binding) {
             .anyMatch(field -> !isIdentity(field) && !create.format().buckets().contains(field))) {
       return DeclaredFormat.ICEBERG;
     }
-    String mode = name.equals(model.name()) ? model.overwriteMode() : "";
+    String mode = model.name().equals("hive") ? "" : model.overwriteMode();
     for (var option : create.format().options().entrySet()) {
       if (NameCase.same(option.getKey(), MODE) && option.getValue().matches("(?i)static|dynamic")) {
         mode = NameCase.fold(option.getValue());

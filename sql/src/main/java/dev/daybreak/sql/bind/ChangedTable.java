@@ -115,7 +115,18 @@ final class ChangedTable {
   }
 
   Expr assign(Expr value, TargetTable.Column column, boolean byName) {
-    return declared(store.assign(value, column.name(), typeOf(column), byName), column);
+    Expr stored = store.assign(value, column.name(), typeOf(column), byName);
+    // Text that is too large for a narrow column is null, where a number wraps around.
+    return declared(
+        value.type().equals(Type.VARCHAR)
+                && DeclaredValues.narrowTypeOf(column.name(), format) instanceof Type narrow
+            ? store.assign(
+                store.assign(value, column.name(), narrow, byName),
+                column.name(),
+                typeOf(column),
+                byName)
+            : stored,
+        column);
   }
 
   private Expr declared(Expr value, TargetTable.Column column) {
@@ -138,13 +149,17 @@ final class ChangedTable {
   }
 
   /** For a column that an insert leaves out. */
-  Literal leftOut(TargetTable.Column column) {
+  Expr leftOut(TargetTable.Column column) {
     if (column.required() && column.otherwise() == null) {
       throw new JobException(
           ErrorCode.UNKNOWN_NAME,
           "The table's column \"%s\" is required, and is given no value.".formatted(column.name()));
     }
-    return defaultOf(column);
+    return storedDefaultOf(column);
+  }
+
+  private Expr storedDefaultOf(TargetTable.Column column) {
+    return column.otherwise() == null ? defaultOf(column) : declared(defaultOf(column), column);
   }
 
   /** The constants of a PARTITION clause, by column. */
@@ -263,7 +278,7 @@ final class ChangedTable {
           && given.getFirst().value instanceof Name word
           && isDefault(word)
           && scope.matching(word).isEmpty()) {
-        values.add(defaultOf(column));
+        values.add(storedDefaultOf(column));
       } else {
         Expr value = changed(valueOf(column, rows), given, 0, exprs);
         values.add(given.isEmpty() ? value : declared(value, column));

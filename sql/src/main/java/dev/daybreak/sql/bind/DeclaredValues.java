@@ -11,6 +11,7 @@ import dev.daybreak.sql.scalar.Dialect;
 import dev.daybreak.sql.scalar.spark.SparkDialect;
 import java.time.ZoneOffset;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What becomes of a value under a declared type, or in a table of a {@link DeclaredFormat}. */
 public final class DeclaredValues {
@@ -38,8 +39,7 @@ public final class DeclaredValues {
    */
   static Expr limited(Expr value, String column, DeclaredFormat format, Dialect caster) {
     String limit = format.limitOf(column);
-    if (limit.endsWith("INT") && value.type().equals(Type.INTEGER)) {
-      Type narrow = limit.equals("TINYINT") ? Type.TINYINT : Type.SMALLINT;
+    if (narrowTypeOf(column, format) instanceof Type narrow && value.type().equals(Type.INTEGER)) {
       return caster.cast(Function.CAST, caster.cast(Function.CAST, value, narrow), value.type());
     }
     if (limit.startsWith(VARCHAR) && value.type().equals(Type.VARCHAR)) {
@@ -75,6 +75,14 @@ public final class DeclaredValues {
                 && (real || from.scale() > to.scale());
       }
       default -> from.moment() && to.equals(Type.DATE) && !from.equals(to);
+    };
+  }
+
+  static @Nullable Type narrowTypeOf(String column, DeclaredFormat format) {
+    return switch (format.limitOf(column)) {
+      case "TINYINT" -> Type.TINYINT;
+      case "SMALLINT" -> Type.SMALLINT;
+      default -> null;
     };
   }
 }

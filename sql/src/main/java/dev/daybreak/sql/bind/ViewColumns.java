@@ -32,7 +32,8 @@ record ViewColumns(Context context, Statement.View view, Shape shape) {
       Column column = columns.get(i);
       Type type = shape.types().get(i);
       if (!isKeptAs(column.value().type(), type)) {
-        if (DeclaredValues.rounds(column.value().type(), type)) {
+        // A FLOAT column may have been widened, which breaks no view.
+        if (!type.equals(Type.FLOAT) && DeclaredValues.rounds(column.value().type(), type)) {
           throw changed("column \"%s\" would be rounded to %s".formatted(column.name(), type));
         }
         Expr cast =
@@ -113,7 +114,7 @@ record ViewColumns(Context context, Statement.View view, Shape shape) {
       }
       long before = names.stream().limit(picked.size()).filter(NameCase.sameAs(name)).count();
       Column column = found.get((int) before);
-      picked.add(Column.of(column.name(), column.value()));
+      picked.add(Column.of(name, column.value()));
     }
     return picked;
   }

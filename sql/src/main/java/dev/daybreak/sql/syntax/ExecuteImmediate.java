@@ -54,19 +54,33 @@ final class ExecuteImmediate {
         statement.column());
   }
 
+  /** The text as its strings and variables spell it; empty for any other statement. */
+  static Optional<String> textOf(
+      StatementText statement, Function<String, Optional<String>> variables) {
+    if (!isOne(statement.sql())) {
+      return Optional.empty();
+    }
+    var reader = new ExecuteImmediate(statement.placed(), variables, Map.of());
+    return Optional.of(reader.joined(reader.queries.exprs.expr(reader.parse().expr())));
+  }
+
+  private ExecuteContext parse() {
+    return Parser.run(text, Lexer.tokens(text, Language.SPARK), SqlParser::execute);
+  }
+
   static boolean isOne(String statement) {
     return statement.regionMatches(true, 0, "EXECUTE", 0, "EXECUTE".length());
   }
 
   private String inner(Map<String, String> parameters) {
-    ExecuteContext rule = Parser.run(text, Lexer.tokens(text, Language.SPARK), SqlParser::execute);
+    ExecuteContext rule = parse();
     if (!(rule.WORD(0).getText() + " " + rule.WORD(1).getText())
         .equalsIgnoreCase("EXECUTE IMMEDIATE")) {
       throw text.malformed(Position.of(rule), "Syntax error. Did you mean EXECUTE IMMEDIATE?");
     }
     var written = new SqlText(joined(queries.exprs.expr(rule.expr())));
     Map<String, String> values = Substitution.withinString(parameters);
-    values.values().forEach(value -> Substitution.requireNoClauseFrom(value, written));
+
     // A variable's value may spell a reference too, which is then only text.
     SqlText filled =
         source(rule.expr()).contains("${") ? Substitution.withParameters(written, values) : written;

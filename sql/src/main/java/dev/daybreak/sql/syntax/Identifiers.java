@@ -52,4 +52,10 @@ public final class Identifiers {
     }
     return new StatementText(filled + sql.substring(copied), statement.line(), statement.column());
   }
+
+  /** The text of an EXECUTE IMMEDIATE, before any parameter in its own strings is filled in. */
+  public static Optional<String> executedText(
+      StatementText statement, Function<String, Optional<String>> variables) {
+    return ExecuteImmediate.textOf(statement, variables);
+  }
 }

@@ -34,6 +34,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
 
@@ -171,6 +172,21 @@ final class StatementReader {
     // A variable may hold any words on its own line, and a query on further ones.
     boolean variable =
         command instanceof SetContext && !command.getText().matches("(?is)SET`?spark\\.sql\\..*");
+    List<String> value =
+        command.children.stream()
+            .map(ParseTree::getText)
+            .dropWhile(word -> !word.equals("="))
+            .skip(1)
+            .limit(2)
+            .toList();
+    if (variable
+        && value.size() == 2
+        && value.getFirst().matches("(?i)UPDATE|MERGE|ALTER")
+        && !ACTS.matcher(value.getLast()).matches()
+        && !value.getLast().matches("(?i)WITH|FROM")) {
+      // It holds a statement, of any number of lines.
+      return;
+    }
     for (int i = 1; i < command.getChildCount() - 1; i++) {
       Token word = ((TerminalNode) command.getChild(i)).getSymbol();
       boolean starts =
@@ -178,7 +194,9 @@ final class StatementReader {
               ? !variable || word.getLine() > command.getStart().getLine()
               : !variable && word.getType() == SqlParser.SELECT;
       if (starts
-          && !command.getChild(i - 1).getText().matches("(?i)[=,.(]|TABLE|COLUMNS")
+          && (!command.getChild(i - 1).getText().matches("(?i)[=,.(]|TABLE|COLUMNS")
+              || (command.getChild(i - 2).getText() + command.getChild(i - 1).getText())
+                  .matches("(?i)ALLCOLUMNS"))
           && !command.getChild(i + 1).getText().matches("[=,.()]")) {
         throw terminals
             .text()

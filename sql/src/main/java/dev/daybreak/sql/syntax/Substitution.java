@@ -15,6 +15,7 @@ import java.util.function.BinaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.Token;
 
 /**
@@ -106,41 +107,45 @@ public final class Substitution {
     return value.replaceAll("(?s)\\\\(.)|(['\"\\\\])", "\\\\$1$2");
   }
 
-  /**
-   * A variable's text does not tell which parts came from a parameter. So wherever it spells one's
-   * value, that must be what could have been filled in there.
-   */
-  static void requireNoClauseFrom(String value, SqlText text) {
-    if (!isValues(value)) {
-      requireWithinOneToken(value.strip(), text);
-      return;
-    }
-    // Outside quotes, it may have been a string of its own.
-    Lexer.scan(new SqlText(value), Language.SPARK).stream()
-        .filter(token -> token.getType() == SqlParser.STRING)
-        .flatMap(token -> Escapes.decodeSpark(token.getText()).stream())
-        .filter(content -> !isValues(content))
-        .forEach(content -> requireWithinOneToken(content.strip(), text));
+  /** The values of the parameters that a text names, as they read within a string. */
+  public static List<String> valuesIn(String text, Map<String, String> parameters) {
+    return REFERENCE
+        .matcher(text)
+        .results()
+        .map(found -> text.substring(found.start(1), found.end(1)))
+        .distinct()
+        .flatMap(name -> Stream.ofNullable(withinString(parameters).get(name)))
+        .flatMap(value -> Stream.concat(Stream.of(value), stringsIn(value)))
+        .map(String::strip)
+        .filter(value -> !value.isEmpty())
+        .toList();
   }
 
-  private static void requireWithinOneToken(String value, SqlText text) {
-    if (value.isEmpty() || !text.sql().contains(value)) {
-      return;
-    }
-    NavigableMap<Integer, Token> tokens = new TreeMap<>();
-    Lexer.scan(text, Language.SPARK).forEach(token -> tokens.put(token.getStartIndex(), token));
-    for (int at = text.sql().indexOf(value);
-        at >= 0;
-        at = text.sql().indexOf(value, at + value.length())) {
+  /** Outside quotes, a value may be strings of its own. */
+  private static Stream<String> stringsIn(String value) {
+    return !isValues(value)
+        ? Stream.empty()
+        : Lexer.scan(new SqlText(value), Language.SPARK).stream()
+            .filter(token -> token.getType() == SqlParser.STRING)
+            .flatMap(token -> Escapes.decodeSpark(token.getText()).stream());
+  }
+
+  /** Whether, wherever the text spells the value, that lies within one token or is whole values. */
+  public static boolean addsNoClause(String value, String sql) {
+    NavigableMap<Integer, Integer> ends = new TreeMap<>();
+    Lexer.scan(new SqlText(sql), Language.SPARK)
+        .forEach(token -> ends.put(token.getStartIndex(), token.getStopIndex()));
+    boolean values = isValues(value);
+    for (int at = sql.indexOf(value); at >= 0; at = sql.indexOf(value, at + value.length())) {
       int end = at + value.length() - 1;
-      var last = tokens.floorEntry(end);
-      // Within a comment it meets no token.
-      if (last != null
-          && last.getValue().getStopIndex() >= at
-          && (last.getKey() > at || last.getValue().getStopIndex() < end)) {
-        throw text.error(ErrorCode.INVALID_ARGUMENT, new Position(at), CHANGES_STATEMENT);
+      var last = ends.floorEntry(end);
+      if (last == null
+          || !((last.getKey() <= at && last.getValue() >= end)
+              || (values && ends.containsKey(at) && last.getValue() == end))) {
+        return false;
       }
     }
+    return true;
   }
 
   private static boolean isValues(String value) {
