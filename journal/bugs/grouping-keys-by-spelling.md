@@ -15,3 +15,6 @@
 ## Fix
 
 A key is also found by its bound value. Sums of intervals keep their order, and a parameter goes by its place.
+
+A tester (a model) then showed that `if` was taken for a `CASE`, which binds alike. Of 64 pairs of spellings that were put to Spark, six bind alike here and
+are two keys there. `Shapes` lists them, so another such pair may exist.

@@ -15,3 +15,7 @@ Spark turns that null to false, but only after its optimizer has brought each `N
 ## Fix
 
 Such a flag has a negation of its own, which travels beside it as a hidden column (`Negations`).
+
+A tester (a model) broke the first version. It did not note the way back, so a flag that was negated twice was true for a null, and a `DELETE` took that row.
+It also passed windows, `LIMIT` and a join's select list, which Spark's `NOT` does not. A grouping is still open (`not-misses-in-flag`): Spark filters below
+it, which changes the groups, and no column beside the flag can give that.

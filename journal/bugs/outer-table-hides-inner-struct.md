@@ -15,3 +15,4 @@ Every scope was searched for a table before any was searched for a struct.
 ## Fix
 
 `Scope.withFields` tries both in each scope, innermost first.
+A first version let any nested column hide the table, even a list of numbers, as a tester (a model) found. It must have the field.

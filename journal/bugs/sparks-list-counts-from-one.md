@@ -16,3 +16,4 @@ The rule looked only at the syntax before the subscript.
 ## Fix
 
 The mark travels with the value (`SparkLists`).
+A first version marked a whole struct, so DuckDB's own list in it counted from 0, as a tester (a model) found. The mark is now followed by fields and items.

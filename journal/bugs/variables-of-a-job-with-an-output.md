@@ -17,3 +17,4 @@ Such a job writes each variable out at its uses. And only the first part of a na
 
 If any definition has a check, all variables are computed in a branch of a union that gives no row. Qualified names are noted. `CACHE TABLE … AS`
 still only names its query, so an `assert_true` in it is refused.
+A variable that nothing reads is computed too, since a tester (a model) showed that `1 / count(*)` can be a check.

@@ -15,3 +15,4 @@ The session's zone was normalised when it was set.
 ## Fix
 
 It keeps its name, and is normalised only for arithmetic.
+A first version also named `+00:00` UTC, as a tester (a model) found. Only the default is so named.

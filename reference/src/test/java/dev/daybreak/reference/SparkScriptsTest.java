@@ -17,6 +17,7 @@ import dev.daybreak.sql.syntax.CatalogStatement;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +31,8 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares clauses, names and statements with the answers that real Spark gave. */
 class SparkScriptsTest {
@@ -74,6 +77,18 @@ class SparkScriptsTest {
     List<String> blocks =
         Splitter.onPattern("```\\w*\n").splitToList(Files.readString(Path.of("../docs/spark.md")));
     assertThat(run(blocks.get(1))).hasContent(blocks.get(5));
+  }
+
+  /** Spark drops a LIMIT that VALUES cannot reach. */
+  @ParameterizedTest
+  @ValueSource(strings = {"GROUP BY id, known", "EXCEPT SELECT 9, true", "LIMIT 5"})
+  void notReachesAnInWhereverSparkBringsIt(String step) {
+    String sql =
+        "SELECT id FROM (SELECT id, known FROM (SELECT id, id IN (SELECT x FROM VALUES (1), (2) AS k(x)) AS known FROM VALUES (1), (3), (NULL) AS i(id)) %s) WHERE NOT known";
+    KnownIssue.shows(
+        "not-misses-in-flag",
+        "\\[;3\\]",
+        () -> assertThat(answer(sql.formatted(step))).isEqualTo("id | int | [3]"));
   }
 
   @Test

@@ -21,6 +21,11 @@ public record Environment(
   }
 
   /** In UTC, without parameters. */
+  /** A pattern may print the zone, and Spark's default has a name. */
+  public Environment {
+    zone = zone.equals(ZoneOffset.UTC) ? ZoneId.of("UTC") : zone;
+  }
+
   public static Environment at(Instant now) {
     return new Environment(now, ZoneOffset.UTC, Map.of());
   }

@@ -108,6 +108,7 @@ final class Aggregation {
                     context.ids.symbol(
                         Names.fold(function.name()), Accumulator.resultType(function, args)));
         calls.put(result, request);
+        context.sparkLists.passChosen(args, result);
         return result;
       }
 

@@ -95,6 +95,7 @@ final class ExprBinder {
   /** The items of the select list, while it is bound. */
   private List<Expression> selectList = List.of();
 
+  private boolean selectsFromJoin;
   private boolean afterGrouping;
   private int columnsNamed;
   private int ownColumnsNamed;
@@ -140,21 +141,25 @@ final class ExprBinder {
   }
 
   /** Binds each item of a select list. */
-  void inSelectList(List<Expression> items, Consumer<Expression> bind) {
+  void inSelectList(List<Expression> items, boolean overJoin, Consumer<Expression> bind) {
     selectList = items;
+    selectsFromJoin = overJoin;
     aliasRule = context.spark ? Aliases.LATERAL : Aliases.AFTER_COLUMNS;
     items.forEach(bind);
     aliasRule = Aliases.AFTER_COLUMNS;
     selectList = List.of();
+    selectsFromJoin = false;
   }
 
   /**
    * Whether Spark's optimizer would write a value out where this stands, and so see a NOT before
-   * it. It does not in ORDER BY, or for a column that a select list has twice.
+   * it. It does not in ORDER BY, in the select list of a join, or for a column that a select list
+   * has twice.
    */
   boolean isWrittenOut(Expression value) {
     return !(value instanceof Name name)
         || (!isOnlyAlias(name)
+            && !selectsFromJoin
             && aliasRule != Aliases.BEFORE_COLUMNS
             && selectList.stream().noneMatch(Star.class::isInstance)
             && selectList.stream()
@@ -297,7 +302,10 @@ final class ExprBinder {
               context.charge(bound);
               // Spark finds a key by its meaning, so substr(s, 2) is the key substring(s, 2).
               return context.spark && seesKeys() && !meansAlias(node)
-                  ? aggregation.keys().withValue(bound).orElse(bound)
+                  ? aggregation
+                      .keys()
+                      .withValue(bound, shape -> shapes.mayBeSynonyms(shape, shapes.of(node)))
+                      .orElse(bound)
                   : bound;
             });
     context.expressionDepth--;

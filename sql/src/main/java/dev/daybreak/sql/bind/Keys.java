@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
@@ -45,7 +47,7 @@ final class Keys {
 
   private final List<Set<Expr>> sets;
   private final Map<Expr, Expr> values = new LinkedHashMap<>();
-  private final Map<Integer, Expr> byShape = new HashMap<>();
+  private final Map<Integer, Expr> byShape = new TreeMap<>();
   private final Map<Integer, Expr> byOutput = new HashMap<>();
 
   private Keys(List<Set<Expr>> sets) {
@@ -144,12 +146,16 @@ final class Keys {
   }
 
   /** Among several sets, the key that this call computes anew from other keys. */
-  Optional<Expr> withValue(Expr call) {
+  Optional<Expr> withValue(Expr call, IntPredicate mayHaveShape) {
     if (sets.size() == 1 || !(call instanceof Call) || Exprs.symbols(call).isEmpty()) {
       return Optional.empty();
     }
     Expr overRows = Trees.replace(call, values);
-    return values.keySet().stream().filter(key -> overRows.equals(values.get(key))).findFirst();
+    return byShape.entrySet().stream()
+        .filter(each -> mayHaveShape.test(each.getKey()))
+        .map(Map.Entry::getValue)
+        .filter(key -> overRows.equals(values.get(key)))
+        .findFirst();
   }
 
   Optional<Expr> ofOutput(int output) {

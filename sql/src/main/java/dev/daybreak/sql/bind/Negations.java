@@ -11,6 +11,7 @@ import dev.daybreak.plan.Symbol;
 import dev.daybreak.sql.scalar.Build;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,6 +32,7 @@ final class Negations {
 
   void put(Expr flag, Expr negation) {
     known.put(flag, negation);
+    known.put(negation, flag);
   }
 
   /** Whether the negation of this condition is more than a NOT around it. */
@@ -65,10 +67,14 @@ final class Negations {
         .toList();
   }
 
-  /** Adds the negations of the flags among the values, which the rows have as these columns. */
-  List<Symbol> computeFor(List<Expr> values, List<Symbol> columns, Relation rows) {
+  /**
+   * Adds the negations of the flags among the values, which the rows have as these columns.
+   *
+   * @param sealed whether the rows pass a window or a LIMIT, below which Spark moves no NOT
+   */
+  List<Symbol> computeFor(List<Expr> values, List<Symbol> columns, Relation rows, boolean sealed) {
     for (int i = 0; i < values.size(); i++) {
-      if (!context.spark) {
+      if (!context.spark || sealed) {
         forget(columns.get(i));
       } else if (hasOwn(values.get(i))) {
         List<Symbol> negation = rows.compute(List.of(not(values.get(i))));
@@ -98,7 +104,7 @@ final class Negations {
    * @param inGroup each key's value in a group, to which this adds the negations'
    */
   void afterGrouping(Map<Expr, Expr> inGroup) {
-    Map.copyOf(inGroup)
+    new LinkedHashMap<>(inGroup)
         .forEach(
             (flag, key) -> {
               if (known.remove(flag) instanceof Expr negation) {

@@ -233,6 +233,8 @@ public final class QueryBinder {
         IntStream.range(0, width)
             .mapToObj(i -> context.ids.symbol("col" + i, typed.get(i).getFirst().type()))
             .toList();
+    IntStream.range(0, width)
+        .forEach(i -> context.sparkLists.pass(rows.getFirst().get(i), columns.get(i)));
     List<String> names = columns.stream().map(Symbol::name).toList();
     if (rows.stream().anyMatch(row -> !Exprs.symbols(row).isEmpty())) {
       return Table.of(

@@ -3,6 +3,7 @@ package dev.daybreak.sql.bind;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.Type;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Names;
@@ -108,7 +109,7 @@ record Scope(List<Column> columns, Map<String, WithQuery> withQueries, @Nullable
       if (!each.matching(name).isEmpty()) {
         return name;
       }
-      if (each.hasPartsIn(start)) {
+      if (each.hasPartsIn(name)) {
         break;
       }
     }
@@ -118,14 +119,26 @@ record Scope(List<Column> columns, Map<String, WithQuery> withQueries, @Nullable
         : name;
   }
 
-  /** Whether the name, or a start of it, is a nested column of the innermost FROM. */
+  /** Whether a start of the name is a column of the innermost FROM, which has the next part. */
   private boolean hasPartsIn(Name name) {
-    return IntStream.rangeClosed(1, name.parts().size())
+    return IntStream.range(1, name.parts().size())
         .mapToObj(length -> name.parts().subList(0, length))
         .anyMatch(
             start ->
                 columns.stream()
-                    .anyMatch(column -> matches(column, start) && column.value().type().nested()));
+                    .anyMatch(
+                        column ->
+                            matches(column, start)
+                                && hasField(
+                                    column.value().type(), name.parts().get(start.size()))));
+  }
+
+  private static boolean hasField(Type type, String name) {
+    return switch (type.kind()) {
+      case STRUCT -> type.children().stream().anyMatch(field -> NameCase.same(field.name(), name));
+      case ARRAY -> hasField(type.element(), name);
+      default -> type.kind() == Type.Kind.MAP;
+    };
   }
 
   private boolean has(Name name) {

@@ -24,6 +24,7 @@ import dev.daybreak.sql.syntax.Expression.Star;
 import dev.daybreak.sql.syntax.GroupingItem;
 import dev.daybreak.sql.syntax.OrderItem;
 import dev.daybreak.sql.syntax.Query;
+import dev.daybreak.sql.syntax.Source;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -205,7 +206,10 @@ final class SelectBinder {
   private @Nullable Table bindList(Query.Block select) {
     select.windows().forEach(exprs.windowBinder::declare);
     Table unnested =
-        exprs.calls.allowingUnnest(() -> exprs.inSelectList(select.items(), outputs::add));
+        exprs.calls.allowingUnnest(
+            () ->
+                exprs.inSelectList(
+                    select.items(), select.from() instanceof Source.Join, outputs::add));
     if (outputs.columns().isEmpty()) {
       throw context.text.error(
           ErrorCode.SYNTAX_ERROR, select, "EXCLUDE leaves this SELECT no columns.");
@@ -294,7 +298,9 @@ final class SelectBinder {
         outputs.columns().stream().map(column -> perGroup.apply(column.value())).toList();
     List<Symbol> symbols = rows.compute(values);
     List<Symbol> visible = symbols.stream().distinct().toList();
-    List<Symbol> negations = context.negations.computeFor(values, symbols, rows);
+    boolean limited = tail != null && (tail.offset() != null || tail.limit() != null);
+    List<Symbol> negations =
+        context.negations.computeFor(values, symbols, rows, limited || !exprs.windows.isEmpty());
     context.subqueries.settle(visible);
     Map<Expr, Expr> computed = new HashMap<>();
     for (int i = 0; i < values.size(); i++) {
@@ -328,7 +334,7 @@ final class SelectBinder {
                     visible.stream(), sortKeys.stream().map(SortKey::symbol), negations.stream())
                 .distinct()
                 .toList());
-    if (tail != null && (tail.offset() != null || tail.limit() != null)) {
+    if (limited) {
       node =
           new Node.Sort(
               node,

@@ -87,6 +87,7 @@ final class SelectList {
       case Name name ->
           Scope.EMPTY.nested(from).withFields(name, _ -> false) instanceof Expression.Member;
       case Star star -> isOfStruct(star);
+      case Invocation call -> call.name().equals("unnest");
       default -> item instanceof Expression.Member;
     };
   }
@@ -221,7 +222,10 @@ final class SelectList {
   /** Binds a key of GROUP BY. One that repeats an output column is that column. */
   Key key(Expression node) {
     Key key = keyAsWritten(node);
-    return exprs.context.spark && key.value() instanceof Call && !key.isNamedByAlias()
+    return exprs.context.spark
+            && key.value() instanceof Call
+            && !key.isNamedByAlias()
+            && position(node) < 0
         ? keysByValue.computeIfAbsent(key.value(), _ -> key)
         : key;
   }

@@ -3,6 +3,7 @@ package dev.daybreak.sql.bind;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
+import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.JobException;
@@ -21,6 +22,7 @@ import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.Origin;
 import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.Statement;
+import dev.daybreak.sql.syntax.Syntax;
 import dev.daybreak.sql.syntax.SyntaxTrees;
 import dev.daybreak.sql.syntax.TypeName;
 import java.util.ArrayList;
@@ -32,6 +34,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -71,8 +74,12 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
               () ->
                   context.text.at(
                       statement, () -> context.session.with(definition, used, context)));
-      if (checks && statement instanceof Statement.Variable) {
-        context.session.variable(Names.fold(statement.name()), context).ifPresent(required::add);
+      if (statement instanceof Statement.Variable && (checks || !isRead(definition, script))) {
+        context
+            .session
+            .variable(Names.fold(statement.name()), context)
+            .filter(value -> !(Constants.fold(value) instanceof Literal))
+            .ifPresent(required::add);
       }
       if (!(statement instanceof Statement.Variable)) {
         SyntaxTrees.find(statement, Name.class)
@@ -82,6 +89,26 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
       }
     }
     return required;
+  }
+
+  /** Whether anything names a variable before it is set again, and so computes its value. */
+  private static boolean isRead(Script.Definition variable, Script script) {
+    String name = Names.fold(variable.statement().name());
+    Predicate<Syntax> reads =
+        text ->
+            SyntaxTrees.find(text, Name.class)
+                .anyMatch(each -> unqualified(Names.fold(each.toString())).equals(name));
+    List<Script.Definition> all = script.defined();
+    for (Script.Definition later : all.subList(all.indexOf(variable) + 1, all.size())) {
+      if (reads.test(later.statement())) {
+        return true;
+      }
+      if (later.statement() instanceof Statement.Variable next
+          && Names.fold(next.name()).equals(name)) {
+        return false;
+      }
+    }
+    return reads.test(script.query());
   }
 
   private Session seenBy(Script.Definition definition) {

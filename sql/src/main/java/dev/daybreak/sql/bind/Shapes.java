@@ -25,7 +25,9 @@ import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.SyntaxTrees;
 import dev.daybreak.sql.syntax.TypeName;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +45,14 @@ final class Shapes {
 
   private static final Map<String, String> MIRRORED =
       Map.of("=", "=", "<>", "<>", "<=>", "<=>", "<", ">", ">", "<", "<=", ">=", ">=", "<=");
+
+  /** These bind as other calls do, such as {@code if} as CASE, but to Spark are not the same. */
+  private static final Set<String> LOOKALIKES =
+      Set.of(
+          "if", "nullif", "between", "not between", "element_at", "try_element_at", "log", "instr");
+
+  /** Those that each shape has, at any depth. */
+  private final Map<Integer, Set<String>> lookalikes = new HashMap<>();
 
   private final Context context;
   private final Scope scope;
@@ -117,6 +127,13 @@ final class Shapes {
     return shape;
   }
 
+  /** Whether Spark takes two expressions for one key, given that they bind alike. */
+  boolean mayBeSynonyms(int shape, int other) {
+    return lookalikes
+        .getOrDefault(shape, Set.of())
+        .equals(lookalikes.getOrDefault(other, Set.of()));
+  }
+
   /** A parameter goes by its place, and hides any column or alias of its name. */
   private int ofLambda(Expression.Lambda lambda) {
     List<String> outer = parameters;
@@ -151,9 +168,10 @@ final class Shapes {
     if (call.window() != null || call.hasAggregateClauses() || call.ignoreNulls()) {
       return unique();
     }
-    if (!context.spark
-        && call.isOperator()
+    if (call.isOperator()
         && call.name().equals("not")
+        && (!context.spark
+            || (call.args().getFirst() instanceof Invocation inner && inner.name().equals("=")))
         && opposite(call.args().getFirst()) instanceof Expression test) {
       return of(test);
     }
@@ -167,10 +185,11 @@ final class Shapes {
         && call.isOperator()
         && COMMUTE.contains(call.name())
         && !addsIntervals(call)) {
-      return number(
-          List.of(
-              call.name(),
-              Invocation.terms(call, call.name()).stream().map(this::of).sorted().toList()));
+      return ofParts(
+          call.name(),
+          Invocation.terms(call, call.name()).stream()
+              .sorted(Comparator.comparingInt(this::of))
+              .toList());
     }
     return ofParts(
         "call " + call.name(),
@@ -194,7 +213,9 @@ final class Shapes {
                     });
   }
 
-  /** DuckDB reads {@code NOT a = b} as {@code a <> b}, and so takes the two for one key. */
+  /**
+   * DuckDB takes any negated test and its opposite for one key. Spark does so only for {@code =}.
+   */
   private static @Nullable Expression opposite(Expression test) {
     return switch (test) {
       case In in when !in.negated() || in.among() instanceof Row ->
@@ -213,9 +234,16 @@ final class Shapes {
 
   private int ofParts(Object head, List<Expression> parts) {
     List<Object> shape = new ArrayList<>(List.of(head));
+    Set<String> within = new HashSet<>();
+    LOOKALIKES.stream().filter(name -> head.equals("call " + name)).forEach(within::add);
+    if (head.equals("call nvl2")) {
+      within.add("if");
+    }
     for (Expression part : parts) {
       shape.add(of(part));
+      within.addAll(lookalikes.getOrDefault(of(part), Set.of()));
     }
+    lookalikes.put(number(shape), within);
     return number(shape);
   }
 

@@ -6,6 +6,7 @@ import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Lambdas;
+import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.SortKey;
@@ -33,6 +34,9 @@ final class SplitTexts {
     Symbol part =
         context.ids.symbol("part", text.type().nested() ? text.type().element() : Type.VARCHAR);
     Symbol position = context.ids.symbol("position", Type.BIGINT);
+    if (part.type().nested()) {
+      context.sparkLists.pass(NestedExprs.element(text, position), part);
+    }
     return new Table(
         new Node.Unnest(
             rows.node(),

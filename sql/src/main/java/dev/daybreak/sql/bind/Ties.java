@@ -50,9 +50,12 @@ final class Ties {
   }
 
   Symbol add(AggregateFunction function, List<Expr> args) {
-    return calls.computeIfAbsent(
-        new Kernel(function, args),
-        _ -> context.ids.symbol(Names.fold(function.name()), args.getFirst().type()));
+    Symbol result =
+        calls.computeIfAbsent(
+            new Kernel(function, args),
+            _ -> context.ids.symbol(Names.fold(function.name()), args.getFirst().type()));
+    context.sparkLists.passChosen(args, result);
+    return result;
   }
 
   /** The first call that has an order of its own decides the others' ties. */

@@ -91,6 +91,7 @@ final class Windows {
             new Over(request, spec),
             _ -> context.ids.symbol(Names.fold(request.function.name()), type));
     put(result, request, spec);
+    context.sparkLists.passChosen(request.args, result);
     return result;
   }
 

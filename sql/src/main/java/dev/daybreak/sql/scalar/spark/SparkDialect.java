@@ -44,11 +44,6 @@ public record SparkDialect(boolean ansi, ZoneId zone, boolean lastKeyWins) imple
     this(ansi, zone, false);
   }
 
-  /** A zone keeps its name, which a pattern may print. The default has none. */
-  public SparkDialect {
-    zone = zone.equals(ZoneOffset.UTC) ? ZoneId.of("UTC") : zone;
-  }
-
   boolean isUtc() {
     return zone.normalized().equals(ZoneOffset.UTC);
   }
