@@ -334,7 +334,7 @@ final class SelectBinder {
                     visible.stream(), sortKeys.stream().map(SortKey::symbol), negations.stream())
                 .distinct()
                 .toList());
-    if (limited) {
+    if (tail != null && limited) {
       node =
           new Node.Sort(
               node,
