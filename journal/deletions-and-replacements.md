@@ -16,7 +16,7 @@ The answers come from reading. "Mended" has a test and a file in `bugs`. A store
 | `TableSweep.dropTemporaryNames` | No manifest has a name that does not end in `.parquet` | |
 | `Expiry` and `DeadFiles` | A look that has the job's receipt. Every snapshot that stays is read, and any failure of that stops it | Mended: an old reply. **Left:** in a REST catalog, another engine's tag that is made between the look and the commit goes with its snapshot. No requirement can say "no new tag" |
 | `FolderDrop`, files and versions | A tombstone of that UUID is present. Numbers are never used again, and versions go on `If-Match` | Mended: a second copy's refusal, and a late tombstone. **Left:** Spark restarts at version 1, in a store that ignores `If-Match`; `drop-fails-reader` |
-| `TableFolder.deleteStraysOf` | Two equal looks, the job's own id, and a store that was just seen to heed `If-Match` | **Left:** `failed-jobs-version-stays` |
+| `TableFolder.deleteStraysOf` | Two equal looks, the job's own id, and a number that a drop has used up, or a store that was just seen to heed `If-Match` | **Left:** `failed-jobs-version-stays` |
 | `TableFolder.settled`, Hadoop's temporary file | Its writer then commits again, and a further version hides a slow copy | Mended: a wait stood for a fence |
 | `VersionHint` | `If-Match`, and it only rises. Readers list the folder without it | Mended: a hint that outlived its table |
 | `creating-NUMBER` | That number has been used, so no creation can take it | |

@@ -12,3 +12,6 @@ Five lookups had their own rules, and most tried only the written spelling and l
 
 ## Fix
 `Directory.spellings` and `speltSchema` serve them all, and list names when those two are absent. In a warehouse, racing creators of two spellings stop each other as a schema's drop stops them.
+
+A tester of that fix still got twins from two racing `CREATE SCHEMA IF NOT EXISTS`. For schemas, and for a REST catalog's tables, the leader now creates one spelling at a time, and looks for others first (`NewSpellings`).
+Two pools can still race. A fence in the store was not chosen: a schema's folder counts as a schema before its file is written, so a first, empty file would make it appear and vanish.

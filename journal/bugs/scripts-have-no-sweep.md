@@ -16,3 +16,6 @@ Every change that lost a reply is swept at growing pauses for 15 minutes. Only t
 
 ## Not chosen
 Putting the table back: others may have seen its name free, and used it.
+
+## Later
+The check of scripts (seed 481102) found a warehouse's tombstone that had landed again after its drop, and that other engines took for a table. The sweep now removes it (`CreationsTest.aSweepRemovesATombstoneThatHasLandedAgain`).

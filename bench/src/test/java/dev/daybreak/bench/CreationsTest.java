@@ -2,9 +2,17 @@ package dev.daybreak.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.script.CatalogChanges;
+import dev.daybreak.script.CatalogIntent;
+import dev.daybreak.script.Resources;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,6 +83,89 @@ WAREHOUSE | CREATE FUNCTION lake.f() RETURNS INT RETURN 1 | put .*function.json 
             .renameTable(TableIdentifier.of("lake", "t"), TableIdentifier.of("lake", "old rates"));
       }
       assertThat(rig.run("SHOW TABLES IN lake")).containsExactly("lake,old rates,false");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+"""
+WAREHOUSE | CREATE SCHEMA IF NOT EXISTS Twin | SHOW SCHEMAS LIKE 'twin'
+REST | CREATE SCHEMA IF NOT EXISTS Twin | SHOW SCHEMAS LIKE 'twin'
+REST | CREATE TABLE IF NOT EXISTS lake.Twin (n INT) | SHOW TABLES IN lake
+""")
+  void aCreationIsBoundAgainOnceAnotherSpellingExists(
+      ScriptRig.Kind kind, String creation, String list) throws Exception {
+    try (var rig = new ScriptRig(kind, scratch)) {
+      CatalogIntent late = rig.intent(creation);
+      rig.run(creation.replace("Twin", "TWIN"));
+      assertThatThrownBy(() -> rig.apply(late, "job", false))
+          .isInstanceOfSatisfying(
+              JobException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.WRITE_CONFLICT));
+      assertThat(rig.run(list)).hasSize(1);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CREATE SCHEMA Twin,/namespaces", "CREATE TABLE lake.Twin (n INT),/rename"})
+  void andWaitsWhileItsLeaderCreatesOne(String creation, String path) throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
+      Resources leader = rig.resourcesOver(rig.stores);
+      CatalogIntent rival = rig.intent(creation.replace("Twin", "TWIN"));
+      var due = new AtomicBoolean(true);
+      var end = new AtomicReference<Throwable>();
+      rig.proxy.follow(
+          request -> {
+            if (request.method().equals("POST")
+                && request.target().endsWith(path)
+                && due.getAndSet(false)) {
+              end.set(catchThrowable(() -> CatalogChanges.apply(rival, "rival", false, leader)));
+            }
+            return request.pass();
+          });
+      CatalogChanges.apply(rig.intent(creation), "job", false, leader);
+      assertThat(end.get()).hasMessageContaining("in another letter case");
+    }
+  }
+
+  @Test
+  void theLoserOfTwoDropsIfExistsSucceeds() throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
+      var due = new AtomicBoolean(true);
+      rig.proxy.follow(
+          request -> {
+            if (request.method().equals("POST") && due.getAndSet(false)) {
+              rig.run("DROP SCHEMA lake");
+            }
+            return request.pass();
+          });
+      assertThat(rig.run("DROP SCHEMA IF EXISTS lake; SHOW SCHEMAS")).isEmpty();
+    }
+  }
+
+  @Test
+  void aSweepRemovesATombstoneThatHasLandedAgain() throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.WAREHOUSE, scratch)) {
+      rig.run("CREATE TABLE lake.t AS SELECT 1 AS n");
+      CatalogIntent drop = rig.intent("DROP TABLE lake.t");
+      Runnable sweep = () -> CatalogChanges.sweep(drop, "job", rig.resourcesOver(rig.stores));
+      sweep.run();
+      assertThat(rig.run("SELECT * FROM lake.t")).containsExactly("1");
+      Path tombstone = Path.of(rig.folder, "lake/t/metadata/v2.metadata.json");
+      Interrupted.run(
+          rig,
+          "DROP TABLE lake.t; CREATE TABLE lake.t AS SELECT 2 AS n",
+          Interrupted.COMMIT,
+          call -> {
+            Object reply = call.call();
+            Files.copy(tombstone, scratch.resolve("copy"));
+            return reply;
+          });
+      Files.copy(scratch.resolve("copy"), tombstone);
+      sweep.run();
+      assertThat(tombstone).doesNotExist();
+      assertThat(rig.run("SELECT * FROM lake.t")).containsExactly("2");
     }
   }
 

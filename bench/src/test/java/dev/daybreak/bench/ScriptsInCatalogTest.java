@@ -10,6 +10,7 @@ import dev.daybreak.bench.cluster.EmbeddedCatalog;
 import dev.daybreak.bench.cluster.RealCluster;
 import dev.daybreak.bench.faults.StoreProxy;
 import dev.daybreak.bench.faults.StoreRequest;
+import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -142,7 +143,44 @@ class ScriptsInCatalogTest {
   }
 
   @Test
-  void aCreationThatLandsAfterItsScriptIsSwept() throws Exception {
+  void theReplyToACancellationSaysHowTheScriptEnds() {
+    succeeds(submit("CREATE TABLE lake.held (n INT)"));
+    var asked = new AtomicBoolean();
+    var go = new AtomicBoolean();
+    proxy.follow(
+        request -> {
+          if (request.method().equals("POST") && request.target().endsWith("/held")) {
+            asked.set(true);
+            Waiting.until(go::get);
+          }
+          return request.pass();
+        });
+    JobStatus job = submit("INSERT INTO lake.held VALUES (1); INSERT INTO lake.held VALUES (2)");
+    Waiting.until(asked::get);
+    JobState said = cluster.client().cancel(job.id()).state();
+    go.set(true);
+    assertThat(Waiting.forEnd(cluster.client(), job).state()).isEqualTo(JobState.CANCELLED);
+    KnownIssue.shows(
+        "cancel-reply-says-running",
+        "(?i)but was: running",
+        () -> assertThat(said).isEqualTo(JobState.CANCELLED));
+  }
+
+  @Test
+  void theNextLeaderSweepsALateCreation() throws Exception {
+    List<StoreRequest> held = holdFirstCreation();
+    succeeds(submit("CREATE SCHEMA other; CREATE TABLE other.t (n INT)"));
+    cluster.kill(cluster.leader());
+    var _ = held.getFirst().pass();
+    up();
+    succeeds(submit("INSERT INTO other.t VALUES (1)"));
+    KnownIssue.shows(
+        "failover-forgets-late-creation",
+        "daybreak_new",
+        () -> assertThat(catalog.tables().listTables(Namespace.of("other"))).hasSize(1));
+  }
+
+  private static List<StoreRequest> holdFirstCreation() {
     List<StoreRequest> held = new CopyOnWriteArrayList<>();
     proxy.follow(
         request ->
@@ -151,6 +189,12 @@ class ScriptsInCatalogTest {
                     && held.add(request)
                 ? request.reply(504, "Late")
                 : request.pass());
+    return held;
+  }
+
+  @Test
+  void aCreationThatLandsAfterItsScriptIsSwept() throws Exception {
+    List<StoreRequest> held = holdFirstCreation();
     succeeds(submit("CREATE TABLE lake.late (n INT)"));
     assertThat(new String(held.getFirst().pass(), UTF_8)).startsWith("HTTP/1.1 200");
     Waiting.until(() -> tables().stream().noneMatch(name -> name.startsWith("daybreak_new")));

@@ -135,9 +135,8 @@ public final class CatalogChanges {
       case CatalogIntent.DropStored(var kind, var name, var folder, var uuid, var receipt) ->
           writer.dropStored(kind, name, folder, uuid, receipt);
       case CatalogIntent.CreateSchema(var name, var ifTaken, var properties) ->
-          writer.changeSchema(
+          writer.createSchema(
               name,
-              null,
               old -> {
                 if (old.isPresent() && ifTaken == IfTaken.FAIL) {
                   throw taken("schema", name);

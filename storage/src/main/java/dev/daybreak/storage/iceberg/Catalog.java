@@ -26,6 +26,8 @@ public final class Catalog {
   /** A table, and its name as the catalog spells it. */
   record Found(String name, LoadedTable table) {}
 
+  final NewSpellings newSchemas = new NewSpellings();
+
   private final @Nullable CatalogSettings settings;
   private final @Nullable Warehouse warehouse;
   private @Nullable CatalogClient client;

@@ -136,6 +136,8 @@ final class CatalogClient {
         }
       };
 
+  final NewSpellings newEntries = new NewSpellings();
+
   private final CatalogSettings settings;
   private final CatalogHttp http;
   private final Set<String> secrets = new CopyOnWriteArraySet<>();

@@ -7,8 +7,8 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Clears what a statement that has ended may have left half done in a REST catalog. It begins
- * nothing, and may be repeated at any time. A null kind stands for a table.
+ * Clears what a statement that has ended may have left half done in the catalog. It begins nothing,
+ * and may be repeated at any time. A null kind stands for a table.
  *
  * @param check throws for a place that may not be written
  */
@@ -31,6 +31,9 @@ public record CatalogSweep(Catalog catalog, ObjectStore store, Consumer<String> 
       new NameChange(kindOf(kind), nameOf(kind, name), null, uuid, job)
           .finish(
               client.get(), last -> new DropNote(job, last).write(new StoreIo(store, check), note));
+    } else if (kind == null) {
+      String root = folderOf(url);
+      new FolderDrop(StoreIo.below(root, store, check), root, uuid).finish();
     }
   }
 

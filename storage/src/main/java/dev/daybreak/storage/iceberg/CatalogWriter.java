@@ -132,6 +132,18 @@ public record CatalogWriter(
     return catalog.directory(name).stored(kind, name, new StoreIo(store, check));
   }
 
+  /** As {@link #changeSchema}, but it is a conflict if the schema exists in another letter case. */
+  public void createSchema(String name, UnaryOperator<Optional<Map<String, String>>> edit) {
+    catalog.newSchemas.creating(
+        name,
+        () -> {
+          if (!catalog.directory(name + ".any").speltSchema(name).orElse(name).equals(name)) {
+            throw Attempt.conflict(name);
+          }
+          changeSchema(name, null, edit);
+        });
+  }
+
   /** The edit is given the schema's properties, if it exists. */
   public void changeSchema(
       String name, @Nullable String receipt, UnaryOperator<Optional<Map<String, String>>> edit) {

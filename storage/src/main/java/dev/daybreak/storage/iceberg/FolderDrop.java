@@ -78,6 +78,24 @@ record FolderDrop(StoreIo io, String root, String uuid) {
       attempt.accepted();
       return false;
     }
+    finish(home);
+    return true;
+  }
+
+  /** For a job that has ended, whose tombstone may have landed since, or landed again. */
+  void finish() {
+    var _ =
+        io.briefly(
+            root,
+            () -> {
+              var home = new TableFolder(io, root);
+              var _ = home.settled();
+              finish(home);
+              return true;
+            });
+  }
+
+  private void finish(TableFolder home) {
     if (home.tombstoneOf(uuid).orElse(null) instanceof TableHome.Version tombstone) {
       home.mark(tombstone);
       home.deleteVersions(tombstone, false);
@@ -88,6 +106,5 @@ record FolderDrop(StoreIo io, String root, String uuid) {
       home.deleteVersions(tombstone, true);
       home.deleteStaleHint();
     }
-    return true;
   }
 }

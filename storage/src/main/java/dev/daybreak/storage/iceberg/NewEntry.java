@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.StoreException;
@@ -126,7 +127,7 @@ final class NewEntry {
       if (isKeptBack(note)) {
         withdraw();
         throw new JobException(
-            ErrorCode.OUTPUT_EXISTS,
+            hasTwin() ? ErrorCode.WRITE_CONFLICT : ErrorCode.OUTPUT_EXISTS,
             "Cannot create %s: another writer's table or view took the name first."
                 .formatted(name));
       }
@@ -209,7 +210,26 @@ final class NewEntry {
    * that finds it under another name proves success: someone may have dropped it under its first.
    */
   void publish() {
+    names.client().newEntries.creating(name.toString(), this::rename);
+  }
+
+  /** Whether a table or a view has the name in another letter case. */
+  private boolean hasTwin() {
+    return RestNames.allOf(names.client()).stream()
+        .flatMap(
+            kind ->
+                Directory.ifAllowed(
+                    () -> kind.in(name.namespace()).map(TableIdentifier::name).toList()))
+        .anyMatch(other -> NameCase.same(other, name.name()) && !other.equals(name.name()));
+  }
+
+  private void rename() {
     Note note = requireNonNull(created);
+    if (hasTwin()) {
+      withdraw();
+      throw new StoreException(
+          StoreException.Kind.CONDITION_FAILED, "Another writer has taken %s.".formatted(name));
+    }
     try {
       names.rename(note.name, name);
     } catch (StoreException e) {

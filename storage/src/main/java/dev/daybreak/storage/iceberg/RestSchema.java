@@ -125,11 +125,19 @@ final class RestSchema implements Slot<Map<String, String>> {
   }
 
   private void update(UpdateNamespacePropertiesRequest.Builder request) {
-    var _ =
-        client.post(
-            paths -> paths.namespaceProperties(name),
-            request.build(),
-            UpdateNamespacePropertiesResponse.class);
+    try {
+      var _ =
+          client.post(
+              paths -> paths.namespaceProperties(name),
+              request.build(),
+              UpdateNamespacePropertiesResponse.class);
+    } catch (StoreException e) {
+      // A namespace that has gone is a lost race, and no refusal.
+      throw e.kind() == StoreException.Kind.REFUSED && get().isEmpty()
+          ? new StoreException(
+              StoreException.Kind.CONDITION_FAILED, String.valueOf(e.getMessage()), e)
+          : e;
+    }
   }
 
   private void drop() {

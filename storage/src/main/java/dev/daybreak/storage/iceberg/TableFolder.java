@@ -40,8 +40,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a job's version is hinted only after a look has found it current. One that the hint
  * has not reached may be a <em>stray</em>, which landed after its table was dropped. A stray is
- * deleted only on condition, since a late delete could take a real version of its number. One that
- * stays is replaced, on condition, once the table gets there.
+ * deleted only on condition, or if a drop has used its number up, since a late delete could take a
+ * real version of its number. One that stays is replaced, on condition, once the table gets there.
  */
 final class TableFolder implements TableHome {
   private static final String ENDING = "(?:\\.gz)?\\.metadata\\.json(?:\\.gz)?";
@@ -554,9 +554,13 @@ final class TableFolder implements TableHome {
     var _ = current();
     String job = trace.job();
     for (Stray stray : strays) {
+      boolean usedUp =
+          stray.name.number <= marks.floor()
+              && numbered.filter(live -> live.number() <= marks.floor()).isEmpty();
       if (job.equals(stray.job)
-          && io.files().deletesOnCondition(NextVersion.manifestPrefix(root, job) + "trial")) {
-        io.files().delete(stray.name.file.url(), stray.name.file.etag());
+          && (usedUp
+              || io.files().deletesOnCondition(NextVersion.manifestPrefix(root, job) + "trial"))) {
+        io.deleteIfStill(stray.name.file.url(), stray.name.file.etag());
       }
     }
   }
