@@ -16,3 +16,4 @@ Beside `tags ->> 0`, `len(tags)` counted characters, `tags[1]` was `[`, and sort
 
 The column stays nested, and a printed value comes from the file's own text. It is text only if the query cannot otherwise run, as with `tags LIKE '%a%'`, which 0.4.0
 answered. It then has a doubt, so a use that means something else for a list is refused.
+Trying one column at a time missed two of text beside two nested ones, as a second tester (a model) found. The search now follows each new error.

@@ -15,3 +15,4 @@ Types were inferred, and doubts were kept, only for whole columns.
 ## Fix
 
 Each leaf is sampled as a column is. `DoubtTree` follows the doubts of a value's parts through fields, elements, lambdas and aggregates.
+A second tester (a model) found that this refused plain strings in Spark's dialect, and made null of an empty string among dates. Both are text again.

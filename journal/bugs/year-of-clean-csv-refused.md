@@ -19,3 +19,6 @@ That chance is an estimate for independent amounts. Labelled rows are refused as
 
 The cost is that a short total with no label, such as a `ROLLUP`'s `,165`, is now a record, as it is for Spark and DuckDB. The tests that demanded its refusal were replaced.
 The first rule for subtotals refused a firm named Total whose two rows came to the three of the others. Subtotals now need two rows each, on average.
+
+A second tester (a model) then had clean tables refused whose amounts were multiples of a unit, such as whole GiB in bytes: their many digits passed for evidence.
+`Grain` now finds the unit that the rows at a file's ends may share. `GRAND_TOTAL`, `Total*` and `Totals 2026` had been caught only by their sums, and are now labels.

@@ -9,6 +9,7 @@ import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.testkit.DuckDb;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -224,5 +225,53 @@ class FileMeaningsTest {
     write("a.csv", "id,s\n1,\"say \\\"hi\\\", ok\"\n");
     assertThatThrownBy(() -> run("SELECT length(s) FROM t"))
         .hasMessageContainingAll("a.csv", "b.csv", "escape");
+  }
+
+  @Test
+  void severalColumnsAreTextBesideSeveralNestedOnes() throws IOException {
+    write("a.json", "{\"p\": {\"a\": 1}, \"q\": {\"a\": 2}, \"r\": [1, 2, 3], \"s\": [1]}\n");
+    assertThat(
+            run(
+                Language.SPARK,
+                "SELECT get_json_object(p, '$.a'), get_json_object(q, '$.a'), size(r), size(s) FROM t"))
+        .isEqualTo("1,2,3,1");
+  }
+
+  @Test
+  void nestedStringsThatTheEngineKeepsAreText() throws IOException {
+    write(
+        "a.json",
+        """
+        {"app": {"v": "1.10", "us": "01/02/2026", "due": "2026-01-02"}}
+        {"app": {"v": "1.9", "us": "03/04/2026", "due": ""}}
+        """);
+    assertThat(run(Language.SPARK, "SELECT count(DISTINCT app.v), max(app.us) FROM t"))
+        .isEqualTo("2,03/04/2026");
+    assertThat(run("SELECT count(app.due), max(app.due) FROM t")).isEqualTo("2,2026-01-02");
+  }
+
+  @Test
+  void aStringAmongObjectsHasNoKeys() throws IOException {
+    write(
+        "a.json",
+        """
+        {"p": {"w": "{\\"q\\": 5}"}}
+        {"p": {"w": {"q": 1}}}
+        """);
+    String found = run("SELECT count(p.w ->> 'q') FROM t");
+    KnownIssue.shows(
+        "json-string-read-as-object",
+        "keys found",
+        () -> assertThat(found).as("keys found").isEqualTo("1"));
+  }
+
+  @Test
+  void aZeroKeepsItsSignInACorrelatedSubquery() throws IOException {
+    write("a.csv", "id,x\n1,-0.0\n2,1.5\n");
+    String shown = run(Language.SPARK, "SELECT (SELECT string(t.x)) FROM t");
+    KnownIssue.shows(
+        "outer-zero-loses-sign",
+        "outer values",
+        () -> assertThat(shown).as("outer values").isEqualTo("-0.0 1.5"));
   }
 }

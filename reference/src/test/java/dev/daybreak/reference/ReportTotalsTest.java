@@ -58,8 +58,8 @@ class ReportTotalsTest {
         "hub,kg Oslo,1204 Lyon,377 Total,1582",
         "hub,kg Oslo,617.27 Lyon,308.64 Rome,308.64 Overall,1234.54",
         "hub,kg Oslo,617 Lyon,308 Rome,308 Overall,1234",
-        "hub,kg Oslo,183427.19 Lyon,277190.82 Rome,90511.36 ,551129.37",
-        "hub,kg Oslo,183427.19 Lyon,277190.82 Rome,90511.36 Europe,551129.37",
+        "hub,kg a,1834271.19 b,2771908.82 c,905113.36 d,4410257.03 e,618394.77 ,10539945.17",
+        "hub,kg a,1834271.19 b,2771908.82 c,905113.36 d,4410257.03 e,618394.77 Europe,10539945.17",
         "hub,kg Oslo,100 Lyon,65 Total,165 a,0 b,0 c,0 d,0 e,0 f,0 g,0 h,0 i,0 j,0 k,0 l,0"
       })
   void aTotalIsRefused(String lines) {
@@ -83,9 +83,11 @@ class ReportTotalsTest {
   @ValueSource(ints = {123, 400_001})
   void alsoAtTheTop(int rows) {
     for (String label : List.of("", "World")) {
-      String top = "hub,kg %s,%d ".formatted(label, 1_234_567L * rows);
+      String top = "hub,kg %s,%d ".formatted(label, 1_234_567L * rows + 10_539_943);
       assertRefused(
-          top + "Kristiansand,1234567 ".repeat(rows) + "Average,1234567",
+          top
+              + "Kristiansand,1234567 ".repeat(rows)
+              + "a,1834271 b,2771908 c,905113 d,4410257 e,618394 Average,1",
           "total of the rows below");
     }
   }
@@ -101,27 +103,28 @@ class ReportTotalsTest {
     assertRefused(ledger(1_237).replace("Balance", "Total"), ABOVE);
   }
 
-  /** Three splits, of which only the second has a negative amount. They come to 1,237.4561. */
+  /** Three splits, of which only the second has negative amounts. They come to 1,237.45613947. */
   private static String cutLedger() {
     String half = ("x".repeat(98) + ",9000.0 ").repeat(120_000);
-    return half + "out,-2159998762.5439 " + half;
+    return half + "out,-2159998762 out,-0.54386053 " + half;
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Balance,1237.4561", ",1237.4561 Printed,2026"})
+  @ValueSource(strings = {"Balance,1237.45613947", ",1237.45613947 Printed,2026"})
   void alsoIfSeveralTasksReadIt(String end) {
-    assertRefused("item,kg " + cutLedger() + end, "the line at byte 25440029: it is the " + ABOVE);
+    assertRefused("item,kg " + cutLedger() + end, "the line at byte 25440040: it is the " + ABOVE);
   }
 
   @Test
   void alsoAtTheTopOfSuchAFile() {
     assertRefused(
-        "item,kg Balance,1237.4561 " + cutLedger(), "byte 8: it is the total of the rows below");
+        "item,kg Balance,1237.45613947 " + cutLedger(),
+        "byte 8: it is the total of the rows below");
   }
 
   @Test
   void aLastEntryThatRoundingDoesNotExplainIsData() throws IOException {
-    assertThat(count("item,kg " + cutLedger() + "Balance,1250.4561")).isEqualTo(240_002);
+    assertThat(count("item,kg " + cutLedger() + "Balance,1250.45613947")).isEqualTo(240_002);
   }
 
   /** Too long for its types' sample. Its first 100 entries are negative, and the rest random. */

@@ -14,11 +14,14 @@ import dev.daybreak.plan.table.Doubt;
 import dev.daybreak.plan.table.JsonTextColumn;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.sql.SqlException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
@@ -35,6 +38,8 @@ public final class JsonColumns {
   public interface Compiler {
     Select compile(Map<String, TableSchema> tables);
   }
+
+  private static final int TRIES_FOR_A_COLUMN = 32;
 
   private record Column(String table, String name) {}
 
@@ -63,28 +68,42 @@ public final class JsonColumns {
             table.columns().stream()
                 .filter(column -> inferredFromJson.contains(name) && column.type().nested())
                 .forEach(column -> all.add(new Column(name, column.name()))));
-    List<Set<Column>> choices = new ArrayList<>(List.of(Set.of(), all));
-    all.forEach(column -> choices.add(Set.of(column)));
-    all.forEach(column -> choices.add(Sets.difference(all, Set.of(column))));
-    Set<Column> text =
-        all.isEmpty()
-            ? all
-            : choices.stream().distinct().filter(this::runs).findFirst().orElse(Set.of());
+    Set<Column> text = all.isEmpty() ? all : search(all);
     for (Column column : List.copyOf(text)) {
       Set<Column> fewer = Sets.difference(text, Set.of(column)).immutableCopy();
-      text = runs(fewer) ? fewer : text;
+      text = obstacleTo(fewer).isEmpty() ? fewer : text;
     }
     return all.isEmpty() ? tables : withDoubts(prepared(text), text);
   }
 
-  private boolean runs(Set<Column> text) {
+  /** Columns as whose text the query runs. A choice is followed up if it meets a new obstacle. */
+  private Set<Column> search(Set<Column> all) {
+    Set<String> met = new HashSet<>();
+    Queue<Set<Column>> choices = new ArrayDeque<>(List.of(Set.of(), all));
+    for (int tries = 0; tries < TRIES_FOR_A_COLUMN * all.size() && !choices.isEmpty(); tries++) {
+      Set<Column> text = choices.remove();
+      String obstacle = obstacleTo(text);
+      if (obstacle.isEmpty()) {
+        return text;
+      }
+      if (met.add(obstacle)) {
+        all.forEach(
+            column -> choices.add(Sets.symmetricDifference(text, Set.of(column)).immutableCopy()));
+      }
+    }
+    return Set.of();
+  }
+
+  /** Empty if the query runs. */
+  private String obstacleTo(Set<Column> text) {
     try {
-      return misfits.applyAsInt(compiler.compile(prepared(text))) == 0;
-    } catch (SqlException _) {
-      return false;
+      int count = misfits.applyAsInt(compiler.compile(prepared(text)));
+      return count == 0 ? "" : count + " columns do not fit";
+    } catch (SqlException e) {
+      return e.toString();
     } catch (JobException e) {
       if (e.code() == ErrorCode.NOT_SUPPORTED) {
-        return false; // A value is printed where its text is no longer known.
+        return e.toString(); // A value is printed where its text is no longer known.
       }
       throw e;
     }

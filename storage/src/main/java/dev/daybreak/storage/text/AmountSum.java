@@ -5,8 +5,10 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds up a column's amounts as a report writes them, such as {@code $1,200.50}. */
@@ -167,19 +169,26 @@ final class AmountSum {
 
   /**
    * About the chance that one more of the column's amounts agrees with this sum as well as the
-   * value does. Round numbers agree no further than their last digit that is not zero.
+   * value does. Round numbers agree no further than their last digit that is not zero, and none
+   * further than the unit that it shares with its neighbours.
    *
    * <p>The sum of n amounts is spread at least √n times as widely as one of them. Amounts that
    * recur and cancel, as in a ledger, leave one of themselves as their sum, which then shows
    * nothing.
    */
-  double chanceOfComingTo(String value) {
+  double chanceOfComingTo(String value, List<String> neighbours) {
     BigDecimal total = Objects.requireNonNull(amountOf(value)).stripTrailingZeros();
     double size = total.abs().doubleValue();
     double window =
         Math.max(2 * total.subtract(sum()).abs().doubleValue(), total.ulp().doubleValue());
+    int decimals = sum().scale();
+    Grain grain =
+        neighbours.stream()
+            .flatMap(field -> Stream.ofNullable(amountOf(field)))
+            .map(amount -> Grain.of(amount, decimals))
+            .reduce(Grain.NONE, Grain::common);
     boolean recurs = size == largest || size == Math.abs(firstTerm);
-    return recurs ? 1 : window / size / Math.sqrt((double) terms);
+    return recurs ? 1 : Math.max(window, grain.size()) / size / Math.sqrt((double) terms);
   }
 
   /**

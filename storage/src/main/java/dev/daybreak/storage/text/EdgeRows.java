@@ -16,6 +16,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,6 +143,8 @@ final class EdgeRows {
     if (!rows.isEmpty() && isCount(fields.getLast())) {
       return refuse(rows.getLast(), "it counts the rows above, and would be read as one more");
     }
+    List<List<String>> edge =
+        Stream.concat(top.stream().map(row -> row.text.fields()), fields.stream()).toList();
     RowSums above = body.newEmpty();
     top.forEach(row -> above.add(row.text));
     above.add(body);
@@ -155,7 +158,8 @@ final class EdgeRows {
     for (int i = 0; i < rows.size(); i++) {
       Row row = rows.get(i);
       if (hasNumber(fields.get(i)) && !above.isEmpty()) {
-        if (problemOf(fields.subList(i, rows.size()), above, whole) instanceof String problem) {
+        var judged = new TotalRow(fields.get(i), above, whole, edge);
+        if (problemOf(fields.subList(i, rows.size()), judged) instanceof String problem) {
           return refuse(row, problem);
         }
         below.add(row.text);
@@ -165,7 +169,7 @@ final class EdgeRows {
     if (first == null || below.isEmpty()) {
       return null;
     }
-    if (new TotalRow(first.text.fields(), below, whole).isTotal(allowedChance(true))) {
+    if (new TotalRow(first.text.fields(), below, whole, edge).isTotal(allowedChance(true))) {
       return refuse(first, "it is the total of the rows below, which would count twice");
     }
     return TotalRow.hasSubtotals(all)
@@ -184,10 +188,10 @@ final class EdgeRows {
   }
 
   /** Of the first of a file's last rows. */
-  private @Nullable String problemOf(List<List<String>> last, RowSums above, RowSums.Sums whole) {
+  private @Nullable String problemOf(List<List<String>> last, TotalRow judged) {
     List<String> row = last.getFirst();
     List<List<String>> later = last.subList(1, last.size());
-    var judged = new TotalRow(row, above, whole);
+
     String problem =
         judged.isTotal(allowedChance(later.stream().noneMatch(EdgeRows::hasNumber)))
             ? "it is the total of the rows above, which would count twice"

@@ -63,6 +63,10 @@ final class JsonShape {
     final Map<String, Place> children = new LinkedHashMap<>();
     Kind kind = Kind.UNSEEN;
     TypeGuess guess = TypeGuess.NOTHING;
+
+    /** Such a string would be lost among dates, so they stay text, as in DuckDB. */
+    boolean sawBlank;
+
     @Nullable TextValues values;
 
     TextValues values() {
@@ -113,6 +117,7 @@ final class JsonShape {
     } else {
       boolean string = token == JsonToken.VALUE_STRING;
       note(place, string ? Kind.STRING : Kind.NUMBER_OR_BOOLEAN);
+      place.sawBlank |= parser.getString().isBlank();
       place.guess = string ? place.guess : place.guess.merge(TypeGuess.of(parser.getString()));
       // One number is enough to show that later strings lie among numbers.
       if (place.kind != Kind.NUMBER_OR_BOOLEAN || place.values == null) {
@@ -129,6 +134,7 @@ final class JsonShape {
   private void addAll(@Nullable Place place, Place other) {
     if (place != null && other.kind != Kind.UNSEEN) {
       note(place, other.kind);
+      place.sawBlank |= other.sawBlank;
       place.guess = place.guess.merge(other.guess);
       if (other.values != null) {
         place.values().addAll(other.values);
@@ -175,7 +181,7 @@ final class JsonShape {
   private static Type typeOf(Place place, boolean moments, boolean sorted) {
     if (!isNested(place)) {
       return switch (place.kind) {
-        case STRING -> moments ? place.values().type() : Type.VARCHAR;
+        case STRING -> moments && !place.sawBlank ? place.values().type() : Type.VARCHAR;
         case NUMBER_OR_BOOLEAN -> place.guess.type();
         default -> Type.VARCHAR;
       };

@@ -59,7 +59,11 @@ public final class TextSchemas {
                     irregular.add(path);
                   }
                   if (leaf.values() instanceof TextValues own && leaf.type().string()) {
-                    doubts.compute(name, (_, _) -> own.doubt(path, spec.url(), whole));
+                    // Spark guesses nothing of a nested string, and neither engine of dates among
+                    // blanks.
+                    if (!spec.options().readBySpark() && own.type().string()) {
+                      doubts.compute(name, (_, _) -> own.doubt(path, spec.url(), whole));
+                    }
                   } else if (leaf.values() instanceof TextValues own) {
                     dateOrders.compute(name, (_, _) -> own.dateOrder());
                     dateSeparators.compute(name, (_, _) -> own.dateSeparator());

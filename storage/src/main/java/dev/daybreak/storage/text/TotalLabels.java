@@ -14,11 +14,11 @@ final class TotalLabels {
   /** As spreadsheets write it in English, German, French, Spanish, Italian and Dutch. */
   private static final Pattern TOTAL =
       Pattern.compile(
-          "(?iu)((grand )?(totals?|sum)|overall|(gesamt)?summe|gesamt(ergebnis)?|total result|somme|suma|totale?( g[eé]n[eé]ral| complessivo)?|(eind)?totaal):?");
+          "(?iu)((grand[ _-]?)?(totals?|sum)|overall|(gesamt)?summe|gesamt(ergebnis)?|total result|somme|suma|totale?( g[eé]n[eé]ral| complessivo)?|(eind)?totaal)[:*]*");
 
   /** These are also ordinary values, such as the firm Total Access. pandas' margins are All. */
   private static final Pattern OTHER_LABEL =
-      Pattern.compile("(?i)all|.+ (total|result)|total .+|sub-?(total.*|sum)");
+      Pattern.compile("(?i)all|.+ (total|result)|totals?[ _].+|sub[ _-]?(total.*|sum)");
 
   private static final Pattern MEAN =
       Pattern.compile(

@@ -29,6 +29,7 @@ final class TotalRow {
   private static final int MIN_TERMS_UNLABELLED = 3;
 
   private final List<String> row;
+  private final List<List<String>> edge;
   private final Sums whole;
   private final RowSums others;
   private final Map<BitSet, Sums> byLabels;
@@ -37,8 +38,10 @@ final class TotalRow {
   /**
    * @param others one row or more
    * @param whole of all the file's rows
+   * @param edge the rows at the file's ends, with this one
    */
-  TotalRow(List<String> row, RowSums others, Sums whole) {
+  TotalRow(List<String> row, RowSums others, Sums whole, List<List<String>> edge) {
+    this.edge = edge;
     this.whole = whole;
     this.row = row;
     this.others = others;
@@ -104,7 +107,7 @@ final class TotalRow {
             && sum.comesTo(field)
             && !sum.doublesTo(field)
             && !(sum.cancels() && balances(column))
-        ? sum.chanceOfComingTo(field)
+        ? sum.chanceOfComingTo(field, edge.stream().map(each -> each.get(column)).toList())
         : 1;
   }
 

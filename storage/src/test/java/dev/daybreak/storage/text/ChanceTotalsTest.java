@@ -16,7 +16,7 @@ class ChanceTotalsTest {
   @ParameterizedTest
   @CsvSource({"5, 3", "5, 12", "16, 4", "16, 200", "40, 30", "100, 12"})
   void aRoundedTotalThatChanceCannotExplainIsRefused(int columns, int rows) {
-    assertThat(refused(FILES, columns, rows, 1000, 10, true)).isEqualTo(FILES);
+    assertThat(refused(FILES, columns, rows, 1000, rows < 10 ? 14 : 10, true)).isEqualTo(FILES);
   }
 
   @ParameterizedTest
@@ -29,6 +29,24 @@ class ChanceTotalsTest {
   @CsvSource({"768, 6", "128, 8"})
   void embeddingsAreData(int columns, int decimals) {
     assertThat(refused(FILES, columns, 30, 0.036, decimals, false)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1073741824, 16, 0",
+    "0.45359237, 70, 8",
+    "0.45359237, 70, 6",
+    "0.016666666666666666, 480, 15"
+  })
+  void multiplesOfAUnitAreData(double unit, int most, int decimals) {
+    var random = new Random(1);
+    for (int file = 0; file < 30_000; file++) {
+      var edges = new EdgeRows(new RowSums(1, "."), 1);
+      for (int row = 0; row < 5; row++) {
+        fill(edges.add(row), new double[] {unit * random.nextInt(1, most + 1)}, decimals);
+      }
+      assertThat(edges.refusal()).isNull();
+    }
   }
 
   private static int refused(
