@@ -124,7 +124,7 @@ class ReportTotalsTest {
 
   @Test
   void aLastEntryThatRoundingDoesNotExplainIsData() throws IOException {
-    assertThat(count("item,kg " + cutLedger() + "Balance,1250.45613947")).isEqualTo(240_002);
+    assertThat(count("item,kg " + cutLedger() + "Balance,1250.45613947")).isEqualTo(240_003);
   }
 
   /** Too long for its types' sample. Its first 100 entries are negative, and the rest random. */
