@@ -431,9 +431,11 @@ def test_a_call_after_a_cancellation_sees_what_the_cancelled_one_had_set(pool):
 
 
 def test_a_connections_settings_are_values(pool):
-    settings = {"a": "eu--07", "b": "it's", "c": "s3://lake/*.csv", "d": "x; y", "e": " `it's` "}
+    settings = {"a": "eu--07", "b": "it's", "c": "s3://lake/*.csv", "d": "x; y", "e": "`it's`"}
     connection = connect(pool, configuration=settings)
     assert [run(connection, f"SET {name}")[0] for name in settings] == list(settings.items())
+    nested = connect(pool, configuration={"set:hivevar:day": " 7", "set:hivevar:path": "/in/${hivevar:day}"})
+    assert run(nested, "SELECT '${path}'") == [("/in/7",)]
     run(connection, "CREATE SCHEMA kept_first; CREATE TABLE kept_first.t (n INT); RESET")
     assert run(connection, "SHOW TABLES IN kept_first") == [("t", "kept_first", False)]
     with pytest.raises(hive.OperationalError, match="team cannot change"):

@@ -15,3 +15,5 @@ A job's digest had only files and columns.
 ## Fix
 
 It also has the stored views and functions that were used, for queries and scripts alike.
+
+The first fix excused every name that the script itself defines or drops. An independent tester (a model) showed that this hid others' changes. Now a view's receipt decides, and a table's last statement.

@@ -15,3 +15,5 @@ The gateway wrote a `SET` for each, and kept its own among the user's.
 ## Fix
 
 A request carries settings as values. `RESET` keeps those that begin with `daybreak.`, and a change of team is refused.
+
+The first fix left `${day}` in another setting's value unfilled, which an independent tester (a model) found before any release.

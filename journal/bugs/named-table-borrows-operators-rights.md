@@ -19,3 +19,5 @@ A table that a team's token names is marked, and is read and written under that 
 ## What else was considered
 
 A check as it is named would miss a table that is created or moved later, a revoked grant, and the right to write.
+
+The first fix judged such a table only as it was pinned. An independent tester (a model) showed that a revocation then spared the operator's unfinished jobs, so each job now logs which of its tables need the team's rights.

@@ -125,3 +125,26 @@ def test_a_job_has_changed_once_a_view_or_function_that_it_used_is_replaced(clus
         assert [client.compare(job, sql, output=out, dialect="spark") for job, sql, out in jobs] == [["input"]] * 2
     own = "CREATE VIEW lake.own AS SELECT 1 AS n; CREATE TABLE lake.of_own AS FROM lake.own; DROP VIEW lake.own"
     assert client.compare(run(own), own, dialect="spark") == []
+
+
+def changes_after(cluster: Cluster, before: str, script: str, after: str) -> list[str]:
+    client = cluster.client
+    jobs = [client.wait(client.submit(sql, dialect="spark").id).check() for sql in (before, script, after)]
+    return client.compare(jobs[1].id, script, dialect="spark")
+
+
+def test_others_changes_count_also_under_names_that_the_script_defines(cluster: Cluster) -> None:
+    view = "CREATE OR REPLACE VIEW lake.kept AS SELECT {} AS n"
+    script = "CREATE VIEW IF NOT EXISTS lake.kept AS SELECT 0 AS n; CREATE TABLE lake.of_kept AS FROM lake.kept"
+    assert changes_after(cluster, view.format(1), script, view.format(2)) == ["input"]
+    script = "DROP TABLE IF EXISTS lake.remade; CREATE TABLE lake.remade AS SELECT 1 AS n"
+    assert changes_after(cluster, "SELECT 1", script, "SELECT 1") == []
+    assert changes_after(cluster, "SELECT 1", script, "DROP TABLE lake.remade") == ["output"]
+    script = f"CREATE TABLE lake.before_new AS FROM lake.kept; {view.format(3)}"
+    assert changes_after(cluster, "SELECT 1", script, "SELECT 1") == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue: own-alter-counts-as-change")
+def test_a_script_that_alters_a_table_it_has_read_is_unchanged(cluster: Cluster) -> None:
+    script = "CREATE TABLE lake.of_narrow AS FROM lake.narrow; ALTER TABLE lake.narrow ADD COLUMN z INT"
+    assert changes_after(cluster, "CREATE TABLE lake.narrow AS SELECT 1 AS n", script, "SELECT 1") == []

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import Cluster, running
+from conftest import Cluster, running, until
 
 from daybreak import Client, DaybreakError, State
 
@@ -91,6 +91,26 @@ def test_a_revoked_read_fails_the_jobs_that_have_pinned_files_there(pool: Cluste
     finally:
         pool.release_work()
     assert [reader.wait(job.id).state for job in jobs] == [State.FAILED] * 2 + [State.SUCCEEDED] * 2
+
+
+def test_a_revocation_reaches_an_operators_jobs_on_a_table_that_the_team_has_named(pool: Cluster) -> None:
+    client, own = owner(pool, "loser")
+    client._leader.send("PUT", "/v1/teams/loser/tables/rates", {"path": "catalog:loser.t"})
+
+    def submit(sql: str, **options: Any) -> str:
+        return pool.client.submit(sql, team="loser", dialect="spark", **options).id
+
+    pool.hold_work()
+    try:
+        spared = submit("INSERT INTO loser.t VALUES ('by its own name')")
+        scripts = [submit("INSERT INTO rates VALUES ('new')"), submit("CREATE TABLE loser.copy AS FROM rates")]
+        queries = [submit("FROM rates", output=pool.folder / f"loser{n}.csv", after=[spared][:n]) for n in (0, 1)]
+        until(lambda: all(pool.client.status(job).state is State.RUNNING for job in scripts))
+        pool.command("team", "revoke", "loser", "--read", own, "--write", own)
+    finally:
+        pool.release_work()
+    assert {pool.client.wait(job).state for job in scripts + queries} == {State.FAILED}
+    pool.client.wait(spared).check()
 
 
 def test_no_property_puts_metadata_outside_the_grant(pool: Cluster) -> None:

@@ -30,7 +30,7 @@ public interface Resources {
   default void used(StoredSql.Kind kind, CatalogLookup.Stored definition) {}
 
   /** These resources, with only the rights of whoever has named that table. */
-  default Resources forTable(String name) {
+  default Resources forWriting(String name, String url) {
     return this;
   }
 

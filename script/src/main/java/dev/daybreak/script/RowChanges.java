@@ -103,7 +103,7 @@ record RowChanges(Binding binding) {
             .findFirst()
             .orElse(null);
     String url = given == null ? binding.locate(name) : locate(resources.table(given).url());
-    Resources rights = given == null ? resources : resources.forTable(given);
+    Resources rights = given == null ? resources : resources.forWriting(given, url);
     var _ = Catalog.checkFolder(url, "write", () -> rights.writable(url));
     DescribedTarget found =
         DescribedTarget.look(resources.store(), resources.catalog(), url, rights::checkWrite);

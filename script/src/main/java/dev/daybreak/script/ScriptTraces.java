@@ -31,6 +31,7 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,8 +121,16 @@ public final class ScriptTraces {
 
   /** Whether the table is gone, and is one that the script drops or renames. */
   public boolean hasRemoved(String url) {
-    return uses.values().stream()
-        .flatMap(List::stream)
+    return hasRemoved(url, uses.values().stream().flatMap(List::stream));
+  }
+
+  /** The same, unless the script goes on to make it again. */
+  public boolean endsWithout(String url) {
+    return hasRemoved(url, uses.values().stream().map(List::getLast));
+  }
+
+  private boolean hasRemoved(String url, Stream<Use> among) {
+    return among
         .filter(use -> use.kind == Kind.TABLE && use.effect == Effect.REMOVES)
         .anyMatch(
             use -> use.name != null && isNameOf(use.name, url) && historyOf(use).uuid() == null);

@@ -12,6 +12,7 @@ import dev.daybreak.sql.syntax.RowChange;
 import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.StatementText;
+import dev.daybreak.sql.syntax.Substitution;
 import dev.daybreak.storage.store.StoreException;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +32,7 @@ public final class StatementBinder {
 
   private StatementBinder() {}
 
-  /** The session with settings that were given as values. */
+  /** The session with settings that were given as values. Each may name those before it. */
   public static SessionState configure(
       SessionState start, Map<String, String> settings, Environment environment) {
     if (settings.size() > MAX_STATEMENTS) {
@@ -40,7 +41,12 @@ public final class StatementBinder {
     }
     SessionState session = start;
     for (var setting : settings.entrySet()) {
-      session = Settings.with(setting.getKey(), setting.getValue(), session, environment);
+      session =
+          Settings.with(
+              setting.getKey(),
+              Substitution.plain(setting.getValue().strip(), session.settings()),
+              session,
+              environment);
     }
     return session;
   }

@@ -20,6 +20,7 @@ import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.plan.stage.Step;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.script.Inserts;
 import dev.daybreak.storage.iceberg.WrittenFiles;
@@ -52,7 +53,7 @@ public sealed interface BlockingCall {
    *
    * @param places whose disks must be there meanwhile
    */
-  record JudgeInputs(String job, Query query, List<String> places, Grants grants)
+  record JudgeInputs(String job, List<PinnedTable> tables, List<String> places, Grants grants)
       implements BlockingCall {}
 
   /** Reads a job's logged plan. */

@@ -158,7 +158,7 @@ public final class BlockingCalls {
         inputs.places(),
         null,
         () -> {
-          planning.requireReadable(inputs.query(), inputs.grants());
+          planning.requireReadable(inputs.tables(), inputs.grants());
           return new BlockingCall.InputsGranted(inputs.grants());
         });
   }

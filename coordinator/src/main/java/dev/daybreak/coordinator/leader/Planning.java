@@ -10,6 +10,7 @@ import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.storage.iceberg.Catalog;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +40,8 @@ public interface Planning {
     return query;
   }
 
-  /** Refuses a query that has pinned a file outside the grants. */
-  default void requireReadable(Query query, Grants grants) {}
+  /** Refuses tables that have a file outside the grants. */
+  default void requireReadable(List<PinnedTable> tables, Grants grants) {}
 
   /** The sizes of those of a job's tables that could be pinned now. */
   default Map<String, Long> tableBytes(Submission submission, @Nullable Grants grants) {

@@ -143,10 +143,11 @@ final class QueryRun extends JobRun implements Commit.Context {
   }
 
   private boolean lostGrantToWrite(LoggedJob job) {
-    return grantsOf(job) instanceof Grants grants
+    return job.writesAsTeam()
         && !(job.action() instanceof Action.ReturnRows)
         && !job.upload().committing()
-        && !Grants.anyHolds(grants.write(), IcebergUrl.place(job.output()));
+        && !Grants.anyHolds(
+            leader.log().settings().grantsOf(job.team()).write(), IcebergUrl.place(job.output()));
   }
 
   private boolean awaitsLook() {

@@ -1,8 +1,12 @@
 package dev.daybreak.coordinator.leader;
 
+import com.google.common.collect.Maps;
 import dev.daybreak.api.Grants;
 import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.log.Settings;
+import dev.daybreak.plan.table.PinnedTable;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,11 +27,14 @@ final class ReadCheck {
 
   /** Whether the job may go on. Otherwise a call is out, whose failure is the job's. */
   boolean allows(LoggedJob job, Staging plan, Settings settings) {
-    if (!job.submitted().confined() || job.upload().committing()) {
+    Map<String, PinnedTable> tables = Maps.filterKeys(plan.query().tables(), job::readsAsTeam);
+    if (tables.isEmpty() || job.upload().committing()) {
       return true;
     }
     Grants now = settings.grantsOf(job.team());
-    if (job.pinnedAt() instanceof Long pinned && settings.version() < pinned) {
+    if (job.submitted().confined()
+        && job.pinnedAt() instanceof Long pinned
+        && settings.version() < pinned) {
       covering = now;
     }
     if (covering != null
@@ -37,7 +44,8 @@ final class ReadCheck {
     if (!underWay) {
       underWay = true;
       calls.run(
-          new BlockingCall.JudgeInputs(job.id(), plan.query(), plan.someInputs().toList(), now));
+          new BlockingCall.JudgeInputs(
+              job.id(), List.copyOf(tables.values()), plan.someInputs().toList(), now));
     }
     return false;
   }

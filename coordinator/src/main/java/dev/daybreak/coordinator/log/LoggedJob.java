@@ -7,7 +7,9 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.Rows;
 import dev.daybreak.api.Submission;
+import dev.daybreak.api.TableDefinition;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.table.IcebergUrl;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -91,6 +93,27 @@ public record LoggedJob(
   /** The script whose statement it is, if any. */
   public @Nullable String parent() {
     return submitted.part() instanceof Change.Submitted.Part part ? part.script() : null;
+  }
+
+  /** Whether its team must be allowed to read the table that its plan has under this name. */
+  public boolean readsAsTeam(String table) {
+    return submitted.confined()
+        || (submission().tables().get(table) instanceof TableDefinition named
+            && named.grants() != null)
+        || needing(TableDigest.Right.READ).anyMatch(each -> each.name().equals(table));
+  }
+
+  /** Whether its team must be allowed to write its output. */
+  public boolean writesAsTeam() {
+    return submitted.confined()
+        || needing(TableDigest.Right.WRITE)
+            .anyMatch(each -> IcebergUrl.place(each.url()).equals(IcebergUrl.place(output())));
+  }
+
+  private Stream<TableDigest> needing(TableDigest.Right right) {
+    return input != null && input.tables() instanceof List<TableDigest> tables
+        ? tables.stream().filter(table -> table.needs() == right)
+        : Stream.empty();
   }
 
   public Action action() {

@@ -2,6 +2,7 @@ package dev.daybreak.coordinator.log;
 
 import static tools.jackson.databind.SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.daybreak.api.Api;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.plan.table.PinnedTable;
@@ -10,6 +11,7 @@ import dev.daybreak.storage.iceberg.CatalogLookup;
 import dev.daybreak.storage.iceberg.StoredSql;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One table as a script's statement found it, before any filter left files out. So listing it again
@@ -17,8 +19,24 @@ import java.util.stream.Stream;
  *
  * @param name as the statement's plan has it
  * @param url in the form that a job's output would have
+ * @param needs the right that the team must keep, if it has named the table and the job is an
+ *     operator's
  */
-public record TableDigest(String name, String url, String digest) {
+public record TableDigest(
+    String name,
+    String url,
+    String digest,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Right needs) {
+  /** A table that is written has an entry of its own, with no digest. */
+  public enum Right {
+    READ,
+    WRITE
+  }
+
+  public TableDigest(String name, String url, String digest) {
+    this(name, url, digest, null);
+  }
+
   /** A stored view or function, which has its kind in place of a URL. */
   public static TableDigest of(StoredSql.Kind kind, CatalogLookup.Stored stored) {
     return new TableDigest(
@@ -35,6 +53,10 @@ public record TableDigest(String name, String url, String digest) {
 
   public static TableDigest of(String name, TableDefinition definition, PinnedTable table) {
     String url = table.read() instanceof TableRead read ? read.url() : definition.path();
-    return new TableDigest(name, url, InputDigest.ofTable(definition, table));
+    return new TableDigest(
+        name,
+        url,
+        InputDigest.ofTable(definition, table),
+        definition.grants() == null ? null : Right.READ);
   }
 }

@@ -102,18 +102,19 @@ record ScriptComparisons(SqlScripts scripts, Comparisons queries) {
     boolean inputChanged =
         jobs.stream()
             .flatMap(each -> requireNonNull(requireNonNull(each.input()).tables()).stream())
+            .filter(table -> table.needs() != TableDigest.Right.WRITE)
             .distinct()
             .anyMatch(
                 table ->
                     table.kindOfDefinition().orElse(null) instanceof StoredSql.Kind kind
-                        ? isRedefined(kind, table, job, traces)
+                        ? isRedefined(kind, table, script.id(), job, traces)
                         : !isLatest(written.get(keyOf(table.url())), job)
                             && !traces.hasRemoved(table.url())
                             && !isAsListed(table, job)
                             && !isLatest(writing.get(keyOf(table.url())), job));
     Set<String> touchedSince =
         Maps.filterValues(
-                written, last -> !traces.hasRemoved(last.output()) && !isLatest(last, job))
+                written, last -> !traces.endsWithout(last.output()) && !isLatest(last, job))
             .keySet();
     boolean outputChanged =
         script.state() == JobState.SUCCEEDED
@@ -129,15 +130,21 @@ record ScriptComparisons(SqlScripts scripts, Comparisons queries) {
     return new Comparison(false, inputChanged, outputChanged);
   }
 
-  /** One that the script itself defines or drops does not count. */
+  /** What the script itself has defined or dropped does not count. */
   private boolean isRedefined(
-      StoredSql.Kind kind, TableDigest then, ScriptPlanning.Job job, ScriptTraces traces) {
+      StoredSql.Kind kind,
+      TableDigest then,
+      String script,
+      ScriptPlanning.Job job,
+      ScriptTraces traces) {
     TeamResources resources = scripts.resourcesOf(job, "");
     return new CatalogLookup(resources.catalog(), resources.store(), resources::checkRead, "read")
-            .stored(kind, then.name())
-            .filter(now -> TableDigest.of(kind, now).equals(then))
-            .isEmpty()
-        && !traces.pin().byName().containsKey(kind + " " + NameCase.fold(then.name()));
+                .stored(kind, then.name())
+                .orElse(null)
+            instanceof CatalogLookup.Stored now
+        ? !TableDigest.of(kind, now).equals(then)
+            && !String.valueOf(now.receipt()).startsWith(script + "-")
+        : !traces.pin().byName().containsKey(kind + " " + NameCase.fold(then.name()));
   }
 
   private boolean isLatest(@Nullable LoggedJob writer, ScriptPlanning.Job job) {

@@ -40,6 +40,7 @@ import dev.daybreak.storage.table.Tables;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -147,8 +148,8 @@ public final class SqlPlanning implements Planning {
   }
 
   @Override
-  public void requireReadable(Query query, Grants grants) {
-    query.tables().values().stream()
+  public void requireReadable(List<PinnedTable> tables, Grants grants) {
+    tables.stream()
         .flatMap(table -> table.files().stream())
         .flatMap(PinnedFile::withDeleteFiles)
         .forEach(file -> guard.checkListed(file.url(), grants));

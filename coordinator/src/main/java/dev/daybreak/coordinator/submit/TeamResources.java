@@ -81,7 +81,10 @@ record TeamResources(
   }
 
   @Override
-  public Resources forTable(String name) {
+  public Resources forWriting(String name, String url) {
+    if (ownGrantsOf(name) != null) {
+      listed.put("WRITE " + name, new TableDigest(name, url, "", TableDigest.Right.WRITE));
+    }
     return new TeamResources(
         store,
         planning,
