@@ -6,4 +6,5 @@
 - **Open**
 
 Where a JSON place holds both, a string is read without its quotes, so that `p.w = 'none'` works. `p.w ->> 'q'` then fails on it, or looks into it if it spells JSON. DuckDB gives null.
-Keeping the quotes would silently break that comparison, since there is no JSON type. `JsonTexts` could supply the file's text here. That has not been tried.
+Keeping the quotes would silently break that comparison, since there is no JSON type. `JsonTexts` now supplies the file's text for a field or an element that is written in the call.
+It does not follow a text through an alias, nor know a whole column of this kind.

@@ -258,7 +258,8 @@ class FileMeaningsTest {
         {"p": {"w": "{\\"q\\": 5}"}}
         {"p": {"w": {"q": 1}}}
         """);
-    String found = run("SELECT count(p.w ->> 'q') FROM t");
+    assertThat(run("SELECT count(p.w ->> 'q'), max(p.w ->> 'q') FROM t")).isEqualTo("1,1");
+    String found = run("SELECT count(w ->> 'q') FROM (SELECT p.w AS w FROM t)");
     KnownIssue.shows(
         "json-string-read-as-object",
         "keys found",

@@ -124,7 +124,7 @@ public final class JsonColumns {
     try {
       return Nodes.find(compiler.compile(used).root(), Node.class).stream()
               .flatMap(node -> Trees.exprs(node).stream())
-              .anyMatch(JsonColumns::prints)
+              .anyMatch(this::prints)
           ? withHiddenTexts(used)
           : used;
     } catch (SqlException _) {
@@ -132,10 +132,11 @@ public final class JsonColumns {
     }
   }
 
-  private static boolean prints(Expr expr) {
+  private boolean prints(Expr expr) {
     return expr instanceof Call call
         && (JsonTexts.printedBy(call) != null
-            || call.args().stream().anyMatch(JsonColumns::prints));
+            || JsonTexts.irregularIn(call, tables) != null
+            || call.args().stream().anyMatch(this::prints));
   }
 
   /** For a query that prints a nested value. */

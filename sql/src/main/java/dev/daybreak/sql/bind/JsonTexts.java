@@ -19,6 +19,7 @@ import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.JsonTextColumn;
 import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.plan.table.TextSchema;
 import dev.daybreak.sql.scalar.PrintedJson;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,8 @@ public final class JsonTexts {
           Function.CASE,
           Function.COALESCE,
           Function.LET);
+
+  private record Place(Type holder, int position) {}
 
   private final Map<String, TableSchema> tables;
   private final Ids ids;
@@ -81,6 +85,46 @@ public final class JsonTexts {
     return casts && call.type().string() && call.args().getFirst().type().nested()
         ? call.args().getFirst()
         : PrintedJson.valueIn(call);
+  }
+
+  /**
+   * The part into which a {@code ->>} looks, if it is of an irregular place. A string there was
+   * read without its quotes, and would be taken for JSON.
+   */
+  static @Nullable Call irregularIn(Call call, Map<String, TableSchema> tables) {
+    if (call.function() != Function.JSON_TEXT
+        || !call.args().get(1).equals(Exprs.TRUE)
+        || !(call.args().getFirst() instanceof Call part)
+        || !(part.function() == Function.FIELD || part.function() == Function.ELEMENT)) {
+      return null;
+    }
+    var place =
+        new Place(
+            part.args().getFirst().type(),
+            part.function() == Function.FIELD ? NestedExprs.fieldPosition(part) : 0);
+    return tables.values().stream()
+            .flatMap(
+                table ->
+                    table.columns().stream()
+                        .flatMap(
+                            column ->
+                                placesAmong(
+                                    table.text().irregular(), column.name(), column.type())))
+            .anyMatch(place::equals)
+        ? part
+        : null;
+  }
+
+  private static Stream<Place> placesAmong(List<String> paths, String path, Type type) {
+    return IntStream.range(0, type.children().size())
+        .boxed()
+        .flatMap(
+            i -> {
+              String inner = TextSchema.pathOf(path, type.children().get(i));
+              return paths.contains(inner)
+                  ? Stream.of(new Place(type, i))
+                  : placesAmong(paths, inner, type.child(i));
+            });
   }
 
   /** The operator, whose outputs also have the known text of each. */
@@ -220,6 +264,13 @@ public final class JsonTexts {
             call.function(),
             call.args().stream().map(arg -> supplied(arg, whole)).toList(),
             call.type());
+    if (irregularIn(changed, tables) instanceof Call part
+        && sourceAmong(part.args()).isPresent()
+        && textOfPicked(part) instanceof Expr text) {
+      List<Expr> args = new ArrayList<>(changed.args());
+      args.set(0, text);
+      return new Call(call.function(), List.copyOf(args), call.type());
+    }
     Expr value = printedBy(changed);
     // A cast of a computed value, such as list_sort(tags), asks for that value's own form.
     if (value == null || (PrintedJson.valueIn(changed) == null && isComputed(value))) {
@@ -269,9 +320,10 @@ public final class JsonTexts {
     if (sourceAmong(List.of(value)).isEmpty()) {
       return PrintedJson.of(value);
     }
-    if (!(value instanceof Call call)) {
-      return texts.get(value);
-    }
+    return value instanceof Call call ? textOfPicked(call) : texts.get(value);
+  }
+
+  private @Nullable Expr textOfPicked(Call call) {
     List<Expr> args = call.args();
     Expr first = args.getFirst();
     return switch (call.function()) {
