@@ -14,7 +14,7 @@ The answers come from reading. "Mended" has a test and a file in `bugs`. A store
 | `TableSweep.discard`, a failed job's files | The job ended with a proof from the table of its UUID, and the table is asked again. With no proof, a `keep` file or `OUTCOME_UNKNOWN` spares them | Mended: a table that a rename hid from the search |
 | `TableSweep.tidy`, manifests of lost tries | The job's own snapshot is present, and does not name them. An old reply lacks it, so nothing goes | |
 | `TableSweep.dropTemporaryNames` | No manifest has a name that does not end in `.parquet` | |
-| `Expiry` and `DeadFiles` | A look that has the job's receipt. Every snapshot that stays is read, and any failure of that stops it | Mended: an old reply. **Left:** in a REST catalog, another engine's tag that is made between the look and the commit goes with its snapshot. No requirement can say "no new tag" |
+| `Expiry` and `DeadFiles` | A look that has the job's receipt. Every snapshot that stays is read, and any failure of that stops it | Mended: an old reply. **Left:** in a REST catalog, another engine's tag that is made between the look and the commit goes with its snapshot. No requirement can say "no new tag": `expiry-takes-racing-tag` |
 | `FolderDrop`, files and versions | A tombstone of that UUID is present. Numbers are never used again, and versions go on `If-Match` | Mended: a second copy's refusal, and a late tombstone. **Left:** Spark restarts at version 1, in a store that ignores `If-Match`; `drop-fails-reader` |
 | `TableFolder.deleteStraysOf` | Two equal looks, the job's own id, and a number that a drop has used up, or a store that was just seen to heed `If-Match` | **Left:** `failed-jobs-version-stays` |
 | `TableFolder.settled`, Hadoop's temporary file | Its writer then commits again, and a further version hides a slow copy | Mended: a wait stood for a fence |
