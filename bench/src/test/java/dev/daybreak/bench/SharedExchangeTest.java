@@ -40,6 +40,8 @@ class SharedExchangeTest {
   private RealCluster cluster;
   private DuckDb duckDb;
   private Path table;
+  private String sql = SQL;
+  private String rows = ROWS;
 
   @BeforeEach
   void makeTable() {
@@ -93,6 +95,30 @@ class SharedExchangeTest {
     }
   }
 
+  @Test
+  void aTotalInAFileThatTheFilterSkipsFailsNobody() throws Exception {
+    table = folder.resolve("t");
+    sql =
+        SQL.replace("ORDER BY k", "ORDER BY total DESC, k LIMIT 9")
+            .replace("WHERE", "WHERE depot <> 'north' AND");
+    Path east = Files.createDirectories(table.resolve("depot=east")).resolve("0.csv");
+    Path north = Files.createDirectories(table.resolve("depot=north")).resolve("0.csv");
+    rows =
+        "SELECT note, k, v, w FROM (%s)"
+            .formatted(ROWS.replace("40000", "3500000").replace("5003", "3000017"));
+    duckDb.execute("COPY (%s) TO %s".formatted(rows, DuckDb.quote(east)));
+    // Only a file that is cut among tasks is judged by the leader.
+    duckDb.execute(
+        "COPY (WITH r AS (%s WHERE v < 40) FROM r UNION ALL SELECT 'Total', sum(k), sum(v), sum(w) FROM r) TO %s"
+            .formatted(rows, DuckDb.quote(north)));
+    start(3, 1, 16_384);
+    List<String> jobs = submitWhileWorkersAreDrained(_ -> {});
+
+    for (int job = 0; job < JOBS; job++) {
+      assertRight(jobs, job);
+    }
+  }
+
   /** A reader has work for only two workers of so many slots. */
   @Test
   void aSmallTableIsGatheredTwiceFromOneScan() throws Exception {
@@ -126,7 +152,7 @@ class SharedExchangeTest {
           client
               .submit(
                   Submission.of(
-                      SQL.formatted(job),
+                      sql.formatted(job),
                       Map.of("t", TableDefinition.of(table.toString())),
                       output(job).toString()))
               .id());
@@ -145,7 +171,10 @@ class SharedExchangeTest {
   private void assertRight(List<String> jobs, int job) throws Exception {
     cluster.run("wait", jobs.get(job)).orThrow();
     assertThat(duckDb.rows("FROM " + DuckDb.quote(output(job))))
-        .isEqualTo(duckDb.rows("WITH t AS (%s) %s".formatted(ROWS, SQL.formatted(job))));
+        .isEqualTo(
+            duckDb.rows(
+                "WITH t AS (%s) %s"
+                    .formatted(rows, sql.replace("depot", "'east'").formatted(job))));
   }
 
   private Path output(int job) {

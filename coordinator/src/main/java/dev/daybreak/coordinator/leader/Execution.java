@@ -160,6 +160,16 @@ final class Execution {
     calls.runAfterFailures(again, ++waitsForWorkersDisks);
   }
 
+  /** A shared scan reads files that the job's filters skip, so their faults are not yet its own. */
+  boolean tryAlone() {
+    boolean shared = plan.sharesStages();
+    if (shared) {
+      advanced(null);
+      stopSharing();
+    }
+    return shared;
+  }
+
   void stopSharing() {
     leader.exchanges().withdraw(plan);
     plan.goAlone();

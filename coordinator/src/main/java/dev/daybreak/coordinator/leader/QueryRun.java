@@ -357,7 +357,7 @@ final class QueryRun extends JobRun implements Commit.Context {
         || passing
         || (job.state() == JobState.COMMITTING && commit.outlivesRefusal())) {
       calls.retry(call, failed);
-    } else {
+    } else if (!(call instanceof BlockingCall.Advance) || !execution().tryAlone()) {
       fail(failed.code(), failed.message());
     }
   }

@@ -215,6 +215,10 @@ final class Staging {
     return toOffer != null || offering != null;
   }
 
+  boolean sharesStages() {
+    return !alone && !sharedDigests.isEmpty();
+  }
+
   boolean isShared(int stage) {
     return sharedDigests.containsKey(stage);
   }
@@ -304,7 +308,7 @@ final class Staging {
         query,
         before == null ? null : before.withTurns(Map.copyOf(turns)),
         offering,
-        new TreeMap<>(complete),
+        alone && offering != null ? Map.of() : new TreeMap<>(complete),
         pool,
         finished,
         outlines.isEmpty() ? plan : null);

@@ -73,3 +73,8 @@ FROM (SELECT * EXCLUDE (s) REPLACE (i + 1 AS i) FROM few ORDER BY id LIMIT 2 + 1
 SELECT k FROM few UNION SELECT g FROM mid INTERSECT SELECT 1 EXCEPT SELECT 7;
 SELECT id FROM mid WHERE k IN ((SELECT 7) UNION (SELECT g FROM few) ORDER BY 1 LIMIT 3);
 SELECT NOT i = k, NOT i IN (1, 2), count(*) FROM few GROUP BY ROLLUP (i <> k, i NOT IN (1, 2), i, k);
+SELECT * FROM (VALUES ('OSL'), ('OSL'), ('AMS')) p(hub) CROSS JOIN (VALUES ('fuel', 3), ('toll', 5)) f(kind, fee) PIVOT (sum(fee) FOR kind IN ('fuel', 'toll'));
+SELECT * FROM (VALUES ('OSL'), ('OSL')) p(hub), (VALUES ('fuel', 3)) f(kind, fee) PIVOT (sum(fee) FOR kind IN ('fuel'));
+SELECT if(n > 5, 1, 0), ifnull(n, 2), count(*) FROM (VALUES (7), (3), (NULL)) v(n) GROUP BY ROLLUP (n, CASE WHEN n > 5 THEN 1 ELSE 0 END, coalesce(n, 2));
+SELECT * FROM (VALUES (1), (1)) o(z), (VALUES ('OSL'), ('OSL')) p(hub) CROSS JOIN (VALUES ('fuel', 3)) f(kind, fee) PIVOT (sum(fee) FOR kind IN ('fuel'));
+SELECT * FROM (VALUES ('7'), ('07'), ('x')) v(s) PIVOT (count(*) FOR s IN (7, 10));

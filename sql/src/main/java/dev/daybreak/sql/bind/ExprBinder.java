@@ -327,7 +327,7 @@ final class ExprBinder {
         && scope.matching(name).isEmpty()) {
       return calls.invoke(Invocation.function(name.at(), "grouping_id", List.of()));
     }
-    return scope.withFields(name, this::isAliasOrVariable) instanceof Member field
+    return scope.withFields(name, this::isAliasOrVariable, context.spark) instanceof Member field
         ? bind(field)
         : column(name);
   }

@@ -146,7 +146,7 @@ final class Pivots {
       case Name name when parameters.contains(Names.fold(name.parts().getFirst())) ->
           Stream.empty();
       case Name name ->
-          scope.withFields(name, _ -> false) instanceof Expression.Member field
+          scope.withFields(name, _ -> false, context.spark) instanceof Expression.Member field
               ? columnsIn(field.owner(), scope, parameters)
               : scope.matching(name).stream();
       case Aliased named -> columnsIn(named.value(), scope, parameters);
@@ -197,10 +197,13 @@ final class Pivots {
     };
   }
 
-  /** Spark casts each value to its column's type. */
+  /** Spark casts each value to its column's type. DuckDB does so for a column of text. */
   private Expression typedAs(Name axis, Expression value, Table source) {
     if (!context.spark) {
-      return value;
+      return FromBinder.column(source, axis, context.text).value().type().equals(Type.VARCHAR)
+              && !(value instanceof Expression.Text)
+          ? new Cast(value.at(), value, Parser.type("VARCHAR", Language.DUCKDB), false, false)
+          : value;
     }
     Expr type =
         context.dialect.call(

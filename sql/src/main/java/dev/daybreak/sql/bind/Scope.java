@@ -99,8 +99,9 @@ record Scope(List<Column> columns, Map<String, WithQuery> withQueries, @Nullable
    * the name. An inner query's struct comes before an outer query's table.
    *
    * @param isOwn which other bare names have values
+   * @param spark whether a list has the fields of its items
    */
-  Expression withFields(Name name, Predicate<Name> isOwn) {
+  Expression withFields(Name name, Predicate<Name> isOwn, boolean spark) {
     if (name.isSimple()) {
       return name;
     }
@@ -109,18 +110,18 @@ record Scope(List<Column> columns, Map<String, WithQuery> withQueries, @Nullable
       if (!each.matching(name).isEmpty()) {
         return name;
       }
-      if (each.hasPartsIn(name)) {
+      if (each.hasPartsIn(name, spark)) {
         break;
       }
     }
-    Expression owner = withFields(start, isOwn);
+    Expression owner = withFields(start, isOwn, spark);
     return owner instanceof Expression.Member || has(start) || isOwn.test(start)
         ? new Expression.Member(name.at(), owner, name.last())
         : name;
   }
 
   /** Whether a start of the name is a column of the innermost FROM, which has the next part. */
-  private boolean hasPartsIn(Name name) {
+  private boolean hasPartsIn(Name name, boolean spark) {
     return IntStream.range(1, name.parts().size())
         .mapToObj(length -> name.parts().subList(0, length))
         .anyMatch(
@@ -129,6 +130,7 @@ record Scope(List<Column> columns, Map<String, WithQuery> withQueries, @Nullable
                     .anyMatch(
                         column ->
                             matches(column, start)
+                                && (spark || column.value().type().kind() != Type.Kind.ARRAY)
                                 && hasField(
                                     column.value().type(), name.parts().get(start.size()))));
   }

@@ -85,7 +85,8 @@ final class SelectList {
   private boolean isField(Expression item) {
     return switch (item) {
       case Name name ->
-          Scope.EMPTY.nested(from).withFields(name, _ -> false) instanceof Expression.Member;
+          Scope.EMPTY.nested(from).withFields(name, _ -> false, exprs.context.spark)
+              instanceof Expression.Member;
       case Star star -> isOfStruct(star);
       case Invocation call -> call.name().equals("unnest");
       default -> item instanceof Expression.Member;

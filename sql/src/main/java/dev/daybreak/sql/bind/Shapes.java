@@ -90,7 +90,7 @@ final class Shapes {
                         parameters.lastIndexOf(Names.fold(name.parts().getFirst())),
                         name.parts().stream().skip(1).map(Names::fold).toList()));
             case Name name ->
-                scope.withFields(name, _ -> false) instanceof Member field
+                scope.withFields(name, _ -> false, context.spark) instanceof Member field
                     ? of(field)
                     : ofName(name);
             case Text text -> number("'" + text.value());
@@ -190,6 +190,10 @@ final class Shapes {
           Invocation.terms(call, call.name()).stream()
               .sorted(Comparator.comparingInt(this::of))
               .toList());
+    }
+    // DuckDB's parser reads these two as CASE and COALESCE.
+    if (!context.spark && call.name().matches("if|ifnull")) {
+      return ofParts(call.name().equals("if") ? "case" : "call coalesce", call.args());
     }
     return ofParts(
         "call " + call.name(),

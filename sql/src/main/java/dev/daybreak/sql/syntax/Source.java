@@ -31,7 +31,11 @@ public sealed interface Source extends Syntax {
       boolean seesLeft,
       @Nullable Expression on,
       List<Name> using)
-      implements Source {}
+      implements Source {
+    Join between(Source first, Source second) {
+      return new Join(at, type, first, second, natural, asOf, seesLeft, on, using);
+    }
+  }
 
   enum JoinType {
     COMMA,

@@ -65,8 +65,12 @@ final class SourceReader {
       throw text.malformed(at, "A NATURAL JOIN takes no ON or USING.");
     }
     RelationContext right = rule.relation();
-    // Spark's PIVOT and UNPIVOT take all that is joined so far.
-    boolean reshapesAll = terminals.spark() && rule.ON() == null && rule.USING() == null;
+    // PIVOT and UNPIVOT take all that is joined so far, but in DuckDB nothing before a comma.
+    boolean reshapesAll =
+        (terminals.spark() || type != JoinType.COMMA)
+            && !reshapings(right).isEmpty()
+            && rule.ON() == null
+            && rule.USING() == null;
     Source joined =
         new Source.Join(
             at,
@@ -78,7 +82,26 @@ final class SourceReader {
             !terminals.spark() || (right.table() != null && right.table().LATERAL() != null),
             exprs.optional(rule.expr()),
             terminals.names(rule.names()));
+    if (reshapesAll && !terminals.spark() && lastComma(left) instanceof Source.Join comma) {
+      return comma.between(comma.left(), reshaped(afterComma(joined), reshapings(right)));
+    }
     return reshapesAll ? reshaped(joined, reshapings(right)) : joined;
+  }
+
+  private static Source afterComma(Source source) {
+    var join = (Source.Join) source;
+    return join.type() == JoinType.COMMA
+        ? join.right()
+        : join.between(afterComma(join.left()), join.right());
+  }
+
+  private static Source.@Nullable Join lastComma(Source source) {
+    for (Source left = source; left instanceof Source.Join join; left = join.left()) {
+      if (join.type() == JoinType.COMMA) {
+        return join;
+      }
+    }
+    return null;
   }
 
   /** The last word that names a type decides, as in LEFT SEMI. */
