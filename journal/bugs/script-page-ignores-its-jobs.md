@@ -16,3 +16,4 @@ Reports took a script and its statements for unrelated jobs, and a script's own 
 ## Fix
 
 A script's detail adds up its jobs' waits and losses, and names the statement that ran longest. Counts leave statements out.
+Taking the state from a statement that never began contradicted the script's reason, as the check of the promises found. It stays cancelled, with no start, which the page shows as not run.

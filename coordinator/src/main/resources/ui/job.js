@@ -85,7 +85,8 @@ function details(main) {
   const showStatements = table(main, "Statements", (/** @type {Statement} */ statement) => String(statement.number), {
     Number: (statement) => String(statement.number),
     Line: (statement) => String(statement.line),
-    State: ({ state }) => ({ text: state ?? "not run", tone: state ?? "" }),
+    State: ({ state, started_at }) =>
+      !state || (state === "cancelled" && !started_at) ? "not run" : { text: state, tone: state },
     Took: ({ started_at: start, finished_at: end }) =>
       start && end ? seconds((Date.parse(end) - Date.parse(start)) / 1000) : "",
     Job: ({ jobs }) => jobs.flatMap((job) => [jobLink(job), jobs.length > 1 ? ` (${job.state}) ` : ""]),

@@ -33,7 +33,7 @@ public final class ScriptReports {
         while (end < turns.size() && turns.get(end).statement() == n) {
           end++;
         }
-        // The turn that only ends a cancelled script begins no statement.
+        // The turn that only ends a cancelled script begins no statement, so that has no times.
         boolean spared = n == at && state == JobState.CANCELLED && end - first == 1;
         List<Turn> own = spared ? List.of() : turns.subList(first, end);
         boolean over = !own.isEmpty() && (n < at || state.ended());
@@ -43,7 +43,7 @@ public final class ScriptReports {
                 n + 1,
                 statements.get(n).line(),
                 sql.length() <= MAX_SHOWN_SQL ? sql : sql.substring(0, MAX_SHOWN_SQL) + "...",
-                n < at ? JobState.SUCCEEDED : n == at && !spared ? state : null,
+                n < at ? JobState.SUCCEEDED : n == at ? state : null,
                 own.stream()
                     .anyMatch(
                         turn ->

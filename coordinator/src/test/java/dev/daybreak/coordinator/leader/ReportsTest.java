@@ -259,7 +259,8 @@ class ReportsTest {
             JobState.CANCELLED, List.of(Turn.last(1, Instant.EPOCH)), Map.of(), Set.of());
     var text = new StatementText("SELECT 1", 1, 1);
     assertThat(script.describe(List.of(text, text)))
-        .extracting(StatementStatus::state)
-        .containsExactly(JobState.SUCCEEDED, null);
+        .last()
+        .extracting(StatementStatus::state, StatementStatus::startedAt)
+        .containsExactly(JobState.CANCELLED, null);
   }
 }
