@@ -1,4 +1,4 @@
-# What the fixes of 0.3.0 cost in time
+# What the fixes of 0.3.0 and 0.5.0 cost in time
 
 Each bug's own file has what its fix costs in availability, formats and protocol.
 
@@ -26,3 +26,16 @@ The same was run with seed 71187 on `dcb9f72d`, after which only one condition o
 | | `dcb9f72d` | 20.3, 18.8, 19.3 | 354, 331, 337 | 3.7, 4.0, 3.6 |
 
 Clean nights differ by less than the runs do. With losses, the median makespan and CPU time are 4% higher, and the small jobs' p95 is again higher in all three runs, by 0.5 to 1.1 s.
+
+## The fixes of 0.5.0, up to `bb510581`
+
+The same was run with seed 80109. Every answer was right. The host was busy during the second run of `bb510581`.
+
+| The night | Commit | Makespan, s | CPU, s | Small jobs' p95, s |
+|---|---|---|---|---|
+| Clean | `ea6dbdd6` | 12.3, 12.7, 13.5 | 226, 230, 239 | 3.9, 4.2, 3.8 |
+| | `bb510581` | 13.0, 14.0, 13.4 | 233, 250, 237 | 3.7, 4.7, 4.4 |
+| With three losses | `ea6dbdd6` | 16.1, 15.1, 17.3 | 280, 257, 292 | 3.5, 3.0, 4.5 |
+| | `bb510581` | 15.5, 17.8, 16.2 | 271, 304, 283 | 3.5, 4.8, 3.1 |
+
+The median makespan is 6% higher clean, and 1% with losses. Both lie within the range of the old runs. Scripts were not timed.

@@ -73,3 +73,21 @@ def test_a_socket_that_closes_behind_a_second_call_cancels_its_statement(pool):
         assert pool.client.wait(job.id, timeout_s=20).state is State.CANCELLED
     finally:
         pool.release_work()
+
+
+def test_waiting_statements_leave_their_teams_frames_readable(pool, sockets):
+    token, length = token_of(pool, "waiting"), 2 << 20
+    pool.hold_work()
+    try:
+        for _ in range(70):
+            connection = connect(pool, token=token)
+            sockets.callback(connection._transport.close)
+            padded = TExecuteStatementReq(connection.sessionHandle, f"FROM range(9) /* {'x' * 950_000} */")
+            connection.client.send_ExecuteStatement(padded)
+        until(lambda: any(not job.state.ended for job in pool.client.jobs()))
+        probe = log_in(pool, token, sockets)[0]
+        probe.sendall(struct.pack(">i", length) + b"\xff" * length)
+        assert probe.recv(1) == b""
+    finally:
+        sockets.close()
+        pool.release_work()

@@ -16,3 +16,6 @@ and is given up at three crashes if it had the turn in one. What may have taken 
 **Cost.** A file made and deleted for each call, unsynced, and one listing of the store in each term. A kill by the kernel for lack of memory counts as a kill from outside.
 
 **Tests.** `CrashesTest`, and `CostlyJobsTest.aJobThatKeepsBringingItsLeaderDownIsFailed`, which is unchanged.
+
+**A mistake in the fix.** At first work took turns after one crash. An independent tester (a model) showed that a job on a slow prefix then held up healthy ones.
+Turns now begin after the second crash, which is as late as still finds the culprit at the third. From then on that delay remains, for up to an hour. The test is `CrashesTest.afterOneCrashNoWorkWaitsForOther`.

@@ -11,7 +11,9 @@ The statement's job looks only for its own id, and each cold start gives it anot
 **Fix.** The commit itself now refuses a table whose receipts have this statement's effect under any id, or a later one of its script. That needs no foresight, and the table's condition makes it atomic.
 A drop leaves no receipt to ask, so the look stays. It now takes `USE` from the binder, and keeps a variable's type.
 
-**Left.** A variable whose type only running can tell is taken for text. If it is an integer that is later set to `'09'`, the look watches the wrong name, and only the receipts guard it.
+An independent tester (a model) then made it drop a newer table, through a variable whose type only running could tell and that was set to `'09'`. Such a name is now refused as unknown.
+
+**Left.** After two restores, the current statement is guarded only by a table's last 100 receipts (`second-restore-repeats-statement`). The lead is to look before an inherited turn acts.
 0.4.0 still repeats a statement if its backup is restored after this version has run that, so the upgrade's steps warn of it.
 
 **Tests.** `ForgottenCommitsTest`, and `ForgottenStatementsTest.aNameIsForeseenAsItWillBeBound`.

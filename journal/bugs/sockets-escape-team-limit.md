@@ -10,3 +10,6 @@
 since closing its socket would cancel the session's statements. Polls and cancellations are too small to count, so they never wait. A frame has 60 s.
 
 **Tests.** The first two of `clients/hive/test_ports.py`.
+
+**A mistake in the fix.** At first a message kept its room until it was answered. An independent tester (a model) filled the room with waiting statements. A reader that waited for room then missed
+its socket's closing, and that client's statement committed. A message now gives its room back as its call begins. A team's own stalled frames can still delay the reader.

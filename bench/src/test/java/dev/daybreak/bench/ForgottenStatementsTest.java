@@ -129,6 +129,9 @@ class ForgottenStatementsTest {
             "DECLARE m INT; SET VAR m = '09'" + insert)) {
       assertThat(new Submitted(sql).pins.byName()).as(sql).containsOnlyKeys("TABLE s.t9");
     }
+    assertThat(new Submitted("DECLARE m = month(now()); SET VAR m = '09'" + insert).pins.byName())
+        .isEmpty();
+    assertThat(new Submitted("DECLARE m DECIMAL = '09'" + insert).pins.byName()).isEmpty();
     assertThat(new Submitted("DECLARE m = '09'" + insert).pins.byName())
         .containsOnlyKeys("TABLE s.t09");
   }

@@ -126,7 +126,10 @@ final class BinaryPort implements Closeable {
         }
         Runnable call =
             () -> {
-              try (room) {
+              // A statement may wait for hours, and its session counts it. A reader that waited as
+              // long for this room would not see its socket close.
+              room.close();
+              try {
                 if (!socket.isClosed()) {
                   answer(socket, out, service, message);
                 }

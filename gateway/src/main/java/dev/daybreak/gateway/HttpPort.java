@@ -76,9 +76,11 @@ final class HttpPort implements Closeable {
       refuse(exchange, 401, "Give a token as the password.");
       return;
     }
+    byte[] message;
     try (var _ = limits.message(login, lengthOf(exchange))) {
-      answer(exchange, login);
+      message = exchange.getRequestBody().readNBytes(HiveService.MAX_MESSAGE_BYTES + 1);
     }
+    answer(exchange, login, message);
   }
 
   /** The most that will be read of the body. */
@@ -92,8 +94,8 @@ final class HttpPort implements Closeable {
     return Math.clamp(length, 0, HiveService.MAX_MESSAGE_BYTES + 1);
   }
 
-  private void answer(HttpExchange exchange, Login login) throws IOException, TException {
-    byte[] message = exchange.getRequestBody().readNBytes(HiveService.MAX_MESSAGE_BYTES + 1);
+  private void answer(HttpExchange exchange, Login login, byte[] message)
+      throws IOException, TException {
     if (message.length > HiveService.MAX_MESSAGE_BYTES) {
       refuse(
           exchange, 413, "A message can have %d bytes.".formatted(HiveService.MAX_MESSAGE_BYTES));

@@ -3,7 +3,10 @@ package dev.daybreak.gateway;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 
-/** What a team's clients hold outside their sessions: sockets, and messages that are unanswered. */
+/**
+ * What a team's clients hold outside their sessions: sockets, and messages whose calls have not
+ * begun.
+ */
 final class PortLimits {
   /** More than sessions, so that a client beyond those is told so when it opens one. */
   static final int MAX_SOCKETS = 2 * Connections.MAX_OF_ALL;

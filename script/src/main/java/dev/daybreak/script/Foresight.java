@@ -26,6 +26,9 @@ final class Foresight {
   /** Stands for a variable's value that only running can tell. It can be part of a name. */
   static final String UNKNOWN = "daybreak_unknown_value";
 
+  /** Stands for a type that only running can tell: it counts as neither text nor an integer. */
+  private static final Type UNKNOWN_TYPE = Type.DOUBLE;
+
   private static final int MAX_NAME_CHARS = 4096;
 
   private Foresight() {}
@@ -53,7 +56,13 @@ final class Foresight {
   /** Its text, with the type that later values are cast to. */
   private static Literal valueOf(
       Statement.Variable variable, SessionState session, Environment environment) {
-    Type type = variable.value() instanceof Expression.Numeral ? Type.BIGINT : Type.VARCHAR;
+    Type type =
+        switch (variable.value()) {
+          case Expression.Numeral number when number.isInteger() -> Type.BIGINT;
+          case Expression.Text _ -> Type.VARCHAR;
+          case Invocation call when joins(call) -> Type.VARCHAR;
+          default -> UNKNOWN_TYPE;
+        };
     if (variable.type() instanceof TypeName declared) {
       type =
           (environment.language() == Language.SPARK
@@ -66,7 +75,15 @@ final class Foresight {
       type = old.type();
     }
     String text = textOf(variable.value(), session);
-    return type.integral() ? new Literal.Text(type, asInteger(text)) : Literal.of(text);
+    boolean isCast = variable.type() != null || !variable.declares();
+    if (isCast && !type.string() && !asInteger(text).equals(text)) {
+      text = type.integral() ? asInteger(text) : UNKNOWN;
+    }
+    return new Literal.Text(type, text);
+  }
+
+  private static boolean joins(Invocation call) {
+    return call.name().equals("||") || call.name().equals("concat");
   }
 
   private static String asInteger(String text) {
@@ -79,8 +96,7 @@ final class Foresight {
           case Expression.Text written -> written.value();
           case Expression.Numeral number when number.isInteger() -> asInteger(number.written());
           case Name name -> Variables.textOf(session, Names.fold(name.toString())).orElse(UNKNOWN);
-          case Invocation call when call.name().equals("||") || call.name().equals("concat") ->
-              joined(call.args(), session);
+          case Invocation call when joins(call) -> joined(call.args(), session);
           default -> UNKNOWN;
         };
     return text.length() > MAX_NAME_CHARS ? UNKNOWN : text;

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * state store, where each new leader reads them all.
  *
  * <p>A new leader begins all unfinished work again, so the same neighbours would be there at every
- * crash. Work that has been at one therefore takes turns, and is blamed only if it had the turn.
+ * crash. Work that has been at two therefore takes turns, and is blamed only if it had the turn.
  */
 public final class Crashes implements CrashGuard {
   private static final Logger LOG = LoggerFactory.getLogger(Crashes.class);
@@ -112,7 +112,7 @@ public final class Crashes implements CrashGuard {
   @Override
   public <T> T run(String subject, Supplier<T> work, Supplier<T> ifBlamed) {
     String mark = Stored.digest(subject);
-    if (countOf(mark) == 0) {
+    if (countOf(mark) < MAX_CRASHES - 1) {
       return marks.during(mark, work);
     }
     if (isBlamed(mark)) {

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class CrashesTest {
@@ -46,6 +47,16 @@ class CrashesTest {
     Crashes leader = lead("a");
     assertThat(run(leader, "fatal", () -> "ran")).isEqualTo("given up");
     assertThat(run(leader, "neighbour", () -> "ran")).isEqualTo("ran");
+  }
+
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void afterOneCrashNoWorkWaitsForOther() {
+    Crashes first = lead("a");
+    run(first, "slow", () -> run(first, "quick", () -> crash("a")));
+
+    Crashes next = lead("a");
+    assertThat(run(next, "slow", () -> run(next, "quick", () -> "ran"))).isEqualTo("ran");
   }
 
   @Test

@@ -1,0 +1,34 @@
+"""A script that a restore has forgotten is sent again under its key. Its rows should stay, whether it fails or not."""
+
+import shutil
+import sys
+
+from trial import need, trial
+
+SHOWS = "has 0 rows"
+
+with trial(300) as pool:
+
+    def run(*args: object) -> str:
+        need((done := pool.cli(*args)).returncode == 0, done.stderr)
+        return done.stdout
+
+    up = [*pool.up_args(1), "--warehouse", "s3://lake/warehouse"]
+    load = "CREATE OR REPLACE TABLE t (n INT); INSERT INTO t VALUES (1)"
+    run(*up)
+    pool.down()
+    backup = shutil.copytree(pool.dir, pool.home / "backup")
+    run(*up)
+
+    def send() -> dict:
+        return pool.wait(pool.call("POST", "/v1/jobs", {"sql": load, "key": "monday"})[1], 60)
+
+    need(send()["state"] == "succeeded", "the script did not succeed")
+    pool.down()
+    shutil.rmtree(pool.dir)
+    shutil.copytree(backup, pool.dir)
+    run(*up)
+    send()
+    rows = int(run("sql", "SELECT count(*) AS n FROM t").split()[1])
+print(f"the table has {rows} rows")
+sys.exit(rows != 1)
