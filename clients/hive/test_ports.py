@@ -6,6 +6,7 @@ import socket
 import struct
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
+from functools import cache
 
 import pytest
 from conftest import Cluster, until
@@ -17,6 +18,7 @@ from daybreak import State
 # ruff: noqa: F811
 
 LOGGED_IN = 5
+a_follower = cache(follower)
 
 
 @pytest.fixture
@@ -32,7 +34,7 @@ def token_of(pool: Cluster, team):
 
 
 def log_in(pool, token, sockets):
-    server, login = follower(pool), f"\0token\0{token}".encode()
+    server, login = a_follower(pool), f"\0token\0{token}".encode()
     raw = sockets.enter_context(socket.create_connection((server["host"], server["port"]), timeout=60))
     raw.sendall(b"\1\0\0\0\5PLAIN\2" + struct.pack(">i", len(login)) + login)
     return raw, raw.recv(100)[0]

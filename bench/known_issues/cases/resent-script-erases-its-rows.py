@@ -13,7 +13,7 @@ with trial(300) as pool:
         need((done := pool.cli(*args)).returncode == 0, done.stderr)
         return done.stdout
 
-    up = [*pool.up_args(1), "--warehouse", "s3://lake/warehouse"]
+    up = ["up", "--dir", pool.dir, "--workers", 1, "--memory", "512m", "--warehouse", "s3://lake/warehouse"]
     load = "CREATE OR REPLACE TABLE t (n INT); INSERT INTO t VALUES (1)"
     run(*up)
     pool.down()
