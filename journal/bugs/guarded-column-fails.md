@@ -17,3 +17,4 @@ A shared query computed each column for the rows of all uses. Projections were n
 
 Each use of a shared query computes the last columns that may fail, which costs that work once for each use. `LateValues` merges such a column into
 the outer projection, and puts a join that only filters below it. An ordinary join still guards no column of its inputs, as in Spark.
+A tester (a model) showed that the first version merged a column into an outer `try`, which hid its failure, and stopped at a view's new names.

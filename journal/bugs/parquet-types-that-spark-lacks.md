@@ -16,3 +16,4 @@ Both dialects took a file's types from DuckDB's reading of it.
 
 A job in Spark's dialect infers Spark's types, at any depth. The binder, which was tried first, cannot: it does not know how a column is stored. An
 instant is not moved to the zone that Hive names.
+The first file decides, as in Spark: a tester (a model) showed that a later INT96 file shifted the times of all others.

@@ -18,3 +18,4 @@ DuckDB then changes its answer in silence.
 
 Casts and comparisons follow DuckDB, whose `TIMESTAMP_NS` alone moves by an offset. That removes the special cases of a date beside text. Text that is
 given to a function still counts in full, since no cast was asked for. The tests that asserted the old values now compare with DuckDB.
+A tester (a model) showed that the first version also changed Spark's `timestamp()`, and a `BETWEEN` whose other end is a timestamp. Both are as before.

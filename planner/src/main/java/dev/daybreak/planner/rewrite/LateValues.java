@@ -4,6 +4,7 @@ import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Failures;
+import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
@@ -75,6 +76,9 @@ public final class LateValues {
   private static void count(Expr value, Map<Symbol, Integer> uses) {
     if (value instanceof Symbol column) {
       uses.merge(column, 1, Integer::sum);
+    } else if (value instanceof Call call && call.function() == Function.TRY) {
+      // These stay where they are, since TRY would hide their own failures.
+      Exprs.symbols(call).forEach(column -> uses.merge(column, 2, Integer::sum));
     } else if (value instanceof Call call) {
       call.args().forEach(arg -> count(arg, uses));
     }
@@ -86,17 +90,24 @@ public final class LateValues {
       return join;
     }
     List<Symbol> below = step.input().outputs();
-    if (!Nodes.concat(below, join.right().outputs())
-            .containsAll(Exprs.symbols(Joins.conditions(join)))
+    List<Expr> tests = Joins.conditions(join);
+    if (step instanceof Node.Project view) {
+      // A view gives new names to the columns that it passes on.
+      List<Expr> sources =
+          IntStream.range(0, view.exprs().size())
+              .<Expr>mapToObj(
+                  i ->
+                      view.exprs().get(i) instanceof Symbol source ? source : view.outputs().get(i))
+              .toList();
+      tests = Exprs.substitute(tests, view.outputs(), sources);
+    }
+    if (!Nodes.concat(below, join.right().outputs()).containsAll(Exprs.symbols(tests))
         // The step may guard the test in turn.
-        || (!(step instanceof Node.Project)
-            && join.residual().stream().anyMatch(Failures::mayReject))) {
+        || (!(step instanceof Node.Project) && tests.stream().anyMatch(Failures::mayReject))) {
       return join;
     }
     Node kept =
-        lowered(
-            new Node.Join(
-                join.kind(), step.input(), join.right(), join.keys(), join.residual(), below));
+        lowered(new Node.Join(join.kind(), step.input(), join.right(), List.of(), tests, below));
     return Nodes.select(Nodes.withInput(step, kept), join.outputs());
   }
 }

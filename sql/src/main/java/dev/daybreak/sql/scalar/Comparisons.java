@@ -186,6 +186,17 @@ public final class Comparisons {
     Expr high = ends.getLast();
     boolean floating = Stream.of(value, low, high).anyMatch(arg -> arg.type().floating());
     List<Expr> args = List.of(value, low, high);
+    if (args.stream().anyMatch(arg -> arg.type().equals(Type.DATE))
+        && args.stream().anyMatch(arg -> arg.type().kind() == Type.Kind.TIMESTAMP)) {
+      // Beside the DATE alone, text would lose its time.
+      Expr others = new Literal.Null(Coercion.common(args, false));
+      args =
+          args.stream()
+              .map(
+                  arg ->
+                      arg instanceof Literal.Text ? typedAs(others, arg, Function.LESS_EQUAL) : arg)
+              .toList();
+    }
     if (floating) {
       List<Expr> cast = Coercion.toCommon(args);
       args =

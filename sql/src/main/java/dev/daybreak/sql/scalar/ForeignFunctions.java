@@ -65,7 +65,18 @@ final class ForeignFunctions {
 
     functions.define("decode", 3, Functions.MANY, ForeignFunctions::decode);
     functions.overload("if", 2, args -> call("if", args.get(0), args.get(1), Literals.NULL));
-    for (String type : List.of("boolean", "double", "float", "timestamp")) {
+    // This cast is Spark's, so an offset counts.
+    functions.define(
+        "timestamp",
+        1,
+        1,
+        args ->
+            Coercion.explicit(
+                args.get(0).type().string()
+                    ? Coercion.explicit(args.get(0), Type.TIMESTAMPTZ)
+                    : args.get(0),
+                Type.TIMESTAMP));
+    for (String type : List.of("boolean", "double", "float")) {
       functions.define(type, 1, 1, args -> Coercion.explicit(args.get(0), Coercion.named(type)));
     }
   }

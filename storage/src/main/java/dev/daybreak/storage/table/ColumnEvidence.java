@@ -40,6 +40,9 @@ final class ColumnEvidence {
 
   private final boolean spark;
 
+  /** Whether the first file with values has another type in Spark, which goes by that file. */
+  private boolean inSparksType;
+
   ColumnEvidence(String name, boolean spark) {
     this.name = name;
     this.spark = spark;
@@ -73,9 +76,7 @@ final class ColumnEvidence {
           "Column \"%s\" of %s is or holds a type that cannot be read, such as an interval of months. Leave it out of the query, or write it as another type."
               .formatted(name, url));
     } else if (column.storage() != Storage.NULL && column.storage() != Storage.UNREADABLE) {
-      (values.isEmpty() ? typesOfNulls : types)
-          .putIfAbsent(
-              footer.evidentType(position, spark ? FileColumn::sparksType : FileColumn::type), url);
+      (values.isEmpty() ? typesOfNulls : types).putIfAbsent(typeIn(footer, position), url);
       if (column.type().nested()) {
         typesOfNulls.putIfAbsent(column.type(), url);
       }
@@ -98,6 +99,13 @@ final class ColumnEvidence {
               .map(value -> "%s in %s".formatted(value.toPlainString(), url))
               .orElse(null);
     }
+  }
+
+  private Type typeIn(Footer footer, int position) {
+    Type own = footer.evidentType(position, FileColumn::type);
+    Type sparks = spark ? footer.evidentType(position, FileColumn::sparksType) : own;
+    inSparksType = types.isEmpty() ? !sparks.equals(own) : inSparksType;
+    return inSparksType ? sparks : own;
   }
 
   /** Takes note of a file that has the column as pandas' index. */

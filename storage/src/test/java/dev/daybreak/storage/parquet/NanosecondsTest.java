@@ -95,6 +95,16 @@ class NanosecondsTest {
   }
 
   @Test
+  void toSparkALaterInt96MakesNoInstantsOfTheFirstFilesTimes() throws IOException {
+    Files.move(
+        write("optional int96 v", Map.of(), 1, new NanoTime(JULIAN_DAY_OF_EPOCH, 0)),
+        folder.resolve("b.parquet"));
+    var _ = write("optional int64 v (TIMESTAMP(MICROS,false))", Map.of(), 1, 0L);
+    assertThat(Reading.of(folder, TextOptions.NONE.forSpark()).column("v").type().zoned())
+        .isFalse();
+  }
+
+  @Test
   void toSparkAnyInt96IsAnInstant() throws IOException {
     var onePm = new NanoTime(JULIAN_DAY_OF_EPOCH, 13 * 3_600_000_000_000L);
     Path file = write("optional int96 v", Map.of("writer.time.zone", "America/New_York"), 1, onePm);
