@@ -35,6 +35,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Two columns got one field id, and the table was unreadable](dotless-columns.md)
 - [The command took `LINK/../NAME` for another file](dots-after-link.md)
 - [A late version hid a table that had been made anew](dropped-during-commit.md)
+- [In DuckDB's dialect, an overwrite emptied a table that was declared dynamic](duckdb-ignores-declared-dynamic.md)
 - [An input with no rows gave an invented row, which replaced a partition](empty-input-replaces-partition.md)
 - [A container's empty volume passed for a disk that is mounted further up](empty-volume-replaces-disk-further-up.md)
 - [A disk that was empty at the start stayed noted as empty](filled-disk-stays-noted-as-empty.md)
@@ -117,6 +118,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`max` of a column of parameters took 9 over 10](column-of-parameters-is-text.md)
 - [Tables before a comma took part in a later join](comma-before-a-lateral.md)
 - [After a pool's whole folder was put back, an append could be committed twice](copied-folder-appends-twice.md)
+- [`CREATE TABLE AS` loses the length of a `VARCHAR(n)`](copy-loses-varchar-length.md) (open)
 - [Two uses of a correlated WITH kept different rows](correlated-with.md)
 - [A disk that a later mount hid was not missed](covered-mount-drops-rows.md)
 - [A file that Databricks replaced is read if it is named alone](databricks-file-named-alone.md)
@@ -543,6 +545,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A summary that fitted no message was asked for again for ever](unsendable-summary-loops.md)
 - [Tasks in a full queue, and those that ran alone, were never tried elsewhere](unstarted-and-lone-tasks-never-late.md)
 - [A job that waited during the upgrade failed on a row that its join drops](upgrade-fails-guarded-cast.md) (open)
+- [A view of 0.4.0 that named only its first columns could not be read](upgrade-fails-partial-aliases.md)
 - [A store that lost every upload was uploaded to for ever](upload-always-gone.md)
 - [A spilled part was read back a whole chunk at a time](uploads-exhaust-heap.md)
 - [A job that wrote to a view's name stayed committing for ever](view-name-hang.md)

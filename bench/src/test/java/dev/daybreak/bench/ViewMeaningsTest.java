@@ -1,5 +1,6 @@
 package dev.daybreak.bench;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.script.CatalogIntent;
@@ -8,6 +9,7 @@ import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -142,5 +144,35 @@ class ViewMeaningsTest {
     """);
     KnownIssue.shows(
         "clock-stands-beside-cached-view", "true", () -> assertThat(same).containsExactly("false"));
+  }
+
+  /** With the properties that 0.4.0 gave it. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM t x(a)",
+        "SELECT * FROM (SELECT origin, dest FROM t) x(a)",
+        "WITH x(a) AS (TABLE t) TABLE x"
+      })
+  void anOldViewMayNameOnlyTheFirstColumns(String query) {
+    rig.refuses("USE lake; CREATE VIEW v AS " + query, "2 columns to name");
+    view(query, "a", "dest")
+        .withProperty("spark.query-column-names", "a,dest")
+        .withProperty("daybreak.setting.ansi", "true")
+        .withProperty("daybreak.setting.zone", "Z")
+        .withProperty(
+            "daybreak.settings-of", UUID.nameUUIDFromBytes(query.getBytes(UTF_8)).toString())
+        .create();
+    assertThat(rig.run("SELECT dest, a FROM lake.v")).containsExactly("Lima,Oslo");
+    assertThat(rig.run(ALTER + "; CREATE VIEW lake.w AS TABLE lake.v; TABLE lake.w"))
+        .containsExactly("Oslo,Lima");
+    rig.refuses("SELECT * FROM lake.v y(b)", "2 columns to name");
+  }
+
+  @Test
+  void aNewColumnShiftsNoAliasesOfAView() {
+    rig.run("CREATE VIEW lake.v AS SELECT a, b FROM lake.t x(a, b)");
+    rig.refuses(
+        "ALTER TABLE lake.t ADD COLUMN via STRING FIRST; TABLE lake.v", "3 columns to name");
   }
 }

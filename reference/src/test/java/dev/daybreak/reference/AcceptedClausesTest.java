@@ -334,4 +334,41 @@ class AcceptedClausesTest {
     """);
     KnownIssue.shows("bucket-keeps-old-rows", "false", () -> assertThat(left).contains("true"));
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          STORED AS PARQUET PARTITIONED BY (d) | SELECT 9, 'a' | 11
+          STORED AS PARQUET PARTITIONED BY (d) | PARTITION (d = 'a') SELECT 9 WHERE false | 2
+          STORED AS PARQUET | SELECT 9, 'a' | 9
+          USING parquet OPTIONS (partitionOverwriteMode 'dynamic') PARTITIONED BY (d) | SELECT 9, 'a' | 11
+          USING parquet OPTIONS (partitionOverwriteMode 'static') PARTITIONED BY (d) | PARTITION (d) SELECT 9, 'a' | 11
+          USING parquet PARTITIONED BY (d) | SELECT 9, 'a' | 9
+          """)
+  void aTableThatIsDeclaredDynamicIsSoInDuckDbsDialect(String format, String rows, int sum)
+      throws IOException {
+    run(
+        "CREATE TABLE t (id INT, d STRING) %s; INSERT INTO t VALUES (1, 'a'), (2, 'b')"
+            .formatted(format));
+    var duckDb = new Environment(Instant.EPOCH, ZoneOffset.UTC, Map.of(), Language.DUCKDB);
+    assertThat(run("INSERT OVERWRITE t %s; SELECT sum(id) AS n FROM t".formatted(rows), duckDb))
+        .isEqualTo("n\n" + sum + "\n");
+  }
+
+  /** Spark fails with EXCEED_LIMIT_LENGTH. */
+  @Test
+  void aCopyOfAColumnKeepsItsLength() throws IOException {
+    run("CREATE TABLE u (v VARCHAR(2)) USING parquet; CREATE TABLE t USING parquet AS TABLE u");
+    Throwable refusal = catchThrowable(() -> run("INSERT INTO t VALUES ('abc')"));
+    String stored = run("TABLE t");
+    KnownIssue.shows(
+        "copy-loses-varchar-length",
+        "abc",
+        () -> {
+          assertThat(stored).isEqualTo("v\n");
+          assertThat(refusal).isInstanceOf(JobException.class);
+        });
+  }
 }

@@ -230,22 +230,20 @@ record RowChanges(Binding binding) {
         .noneMatch(NameCase.sameAs(column));
   }
 
-  /** In DuckDB's dialect, which has no such setting, a partition's column with no value decides. */
+  /** DuckDB's dialect has no setting for a dynamic overwrite, but a column with no value. */
   private WriteSettings settingsFor(Change change, Target target) {
     var format = DeclaredFormat.of(target.properties);
     List<Change.PartitionValue> partition =
         change instanceof Change.Insert insert ? insert.partition() : List.of();
     long given = partition.stream().filter(each -> each.value() != null).count();
-    if (binding.environment().language() != Language.SPARK) {
-      return new WriteSettings(given < partition.size(), false, format);
-    }
-    WriteSettings session = WriteSettings.of(binding::setting);
-    boolean dynamic =
-        format.overwriteMode().isEmpty()
-            ? session.dynamic()
-            : format.overwriteMode().equals("dynamic");
     // A folder that is named in full is emptied, even if it gets no rows.
     boolean named = format.liesInFolders() && given == target.table.partition().size();
+    boolean declared = format.overwriteMode().equals("dynamic");
+    if (binding.environment().language() != Language.SPARK) {
+      return new WriteSettings(given < partition.size() || (declared && !named), false, format);
+    }
+    WriteSettings session = WriteSettings.of(binding::setting);
+    boolean dynamic = format.overwriteMode().isEmpty() ? session.dynamic() : declared;
     return new WriteSettings(dynamic && !named, session.lenient(), format);
   }
 

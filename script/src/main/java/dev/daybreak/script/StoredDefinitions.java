@@ -49,6 +49,9 @@ final class StoredDefinitions {
   private static final String ZONE = "zone";
   private static final String SOURCE = "source.";
 
+  /** Its lists of aliases name every column. 0.4.0 did not require that, and wrote no such key. */
+  private static final String FULL_ALIASES = "full-aliases";
+
   /**
    * The names in it that were those of tables outside the catalog, which its user must have too.
    */
@@ -178,6 +181,7 @@ final class StoredDefinitions {
     if (binding.origin().spark() instanceof SparkSettings spark) {
       settings.put(ANSI, String.valueOf(spark.ansi()));
       settings.put(ZONE, spark.zone().getId());
+      settings.put(FULL_ALIASES, "true");
     }
     String dialect = Names.fold(binding.environment().language().name());
     return new StoredSql(
@@ -216,7 +220,8 @@ final class StoredDefinitions {
             source.placed(),
             spark,
             sql.namespace(),
-            Set.copyOf(List.of(settings.getOrDefault(TABLES, "").split(",", -1))));
+            Set.copyOf(List.of(settings.getOrDefault(TABLES, "").split(",", -1))),
+            !isForeign(sql) && !settings.containsKey(FULL_ALIASES));
     return new Script.Definition(
         origin,
         switch (source.parse(language, Map.of())) {

@@ -63,7 +63,10 @@ final class FromBinder {
           columnNames.get(visible.size()),
           "There are only %d columns to name.".formatted(visible.size()));
     }
-    if (context.spark && !columnNames.isEmpty() && columnNames.size() < visible.size()) {
+    if (context.spark
+        && !context.origin.partialAliases()
+        && !columnNames.isEmpty()
+        && columnNames.size() < visible.size()) {
       throw context.text.error(
           ErrorCode.SYNTAX_ERROR,
           columnNames.getLast(),
