@@ -61,6 +61,5 @@ def test_the_reply_says_whether_it_was_too_late(cancelled: Cancelled) -> None:
     assert cancelled.reply.state is State.CANCELLED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue: spared-statement-called-cancelled")
 def test_the_reason_and_the_statements_agree(cancelled: Cancelled) -> None:
     assert ("2 of 2 was cancelled" in str(cancelled.end.reason)) == (cancelled.second.state is State.CANCELLED)

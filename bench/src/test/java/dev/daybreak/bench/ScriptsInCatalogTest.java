@@ -161,7 +161,7 @@ class ScriptsInCatalogTest {
     go.set(true);
     assertThat(Waiting.forEnd(cluster.client(), job).state()).isEqualTo(JobState.CANCELLED);
     KnownIssue.shows(
-        "cancel-reply-says-running",
+        "slow-cancel-called-too-late",
         "(?i)but was: running",
         () -> assertThat(said).isEqualTo(JobState.CANCELLED));
   }

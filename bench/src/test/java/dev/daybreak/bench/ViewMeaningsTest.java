@@ -134,6 +134,20 @@ class ViewMeaningsTest {
   }
 
   @Test
+  void aCachedViewSeesRowsThatItsScriptHasWrittenSince() {
+    String script =
+        """
+        CREATE OR REPLACE TABLE lake.ev AS SELECT 1 AS id, now() AS ts;
+        CACHE TABLE due AS SELECT * FROM lake.ev WHERE ts <= now();
+        CREATE OR REPLACE TABLE lake.early AS SELECT * FROM due; INSERT INTO lake.ev SELECT 2, now();
+        """;
+    assertThat(rig.run(script + "CLEAR CACHE; SELECT count(*) FROM due")).containsExactly("2");
+    var cached = rig.run(script + "SELECT count(*) FROM due");
+    KnownIssue.shows(
+        "cached-clock-hides-rows", "\"1\"", () -> assertThat(cached).containsExactly("2"));
+  }
+
+  @Test
   void aViewKeepsItsOwnClockBesideACachedViewOfIt() {
     var same =
         rig.run(

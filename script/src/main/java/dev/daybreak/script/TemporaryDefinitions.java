@@ -3,6 +3,7 @@ package dev.daybreak.script;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.plan.Field;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Select;
 import dev.daybreak.plan.Type;
 import dev.daybreak.script.SessionState.Kind;
@@ -46,11 +47,15 @@ final class TemporaryDefinitions {
 
   static SessionState after(Statement.Tuning tuning, Binding binding) {
     SessionState session = binding.session();
-    return session
-        .find(Kind.VIEW, tuning.table())
-        .filter(view -> tuning.caches() == (view.clock() == null))
-        .map(view -> session.with(view.at(tuning.caches() ? binding.environment().now() : null)))
-        .orElse(session);
+    for (SessionState.Definition view : session.definitions()) {
+      if (view.kind() == Kind.VIEW
+          && (tuning.table().equals(Statement.Tuning.EVERY_TABLE)
+              || NameCase.same(view.name(), tuning.table()))
+          && tuning.caches() == (view.clock() == null)) {
+        session = session.with(view.at(tuning.caches() ? binding.environment().now() : null));
+      }
+    }
+    return session;
   }
 
   /** The names that its query gives, before any list of the view's renames them. */

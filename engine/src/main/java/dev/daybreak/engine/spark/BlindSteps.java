@@ -57,7 +57,9 @@ final class BlindSteps {
 
   /** The same pattern, with a look at the text wherever it could go on blind. */
   static Optional<String> without(String pattern) {
-    if (FREE_SPACING.matcher(pattern).find() || pattern.contains("\\Q\\E")) {
+    if (FREE_SPACING.matcher(pattern).find()
+        || pattern.contains("\\Q\\E")
+        || pattern.contains("\\b{g}")) {
       return Optional.empty();
     }
     var steps = new BlindSteps(pattern);

@@ -49,6 +49,12 @@ class BlindStepsTest {
     assertThatThrownBy(() -> pattern.on("")).hasMessageContaining("ways to match nothing");
   }
 
+  /** Java looks for such a boundary from where its last look-ahead ended. */
+  @Test
+  void oneWithBoundariesOfGraphemesIsNotRewritten() {
+    assertThat(BlindSteps.without("(a*)?\\b{g}")).isEmpty();
+  }
+
   @Test
   void manyOptionalFieldsAreMatched() {
     assertThat(new JavaPattern("^(?:([^,]*)?(?:,|$)){30}").on("ab,".repeat(40)).find()).isTrue();

@@ -106,6 +106,8 @@ public sealed interface Statement extends Syntax
    * @param table what it caches or uncaches, or else empty
    */
   record Tuning(Position at, String table, boolean caches) implements Statement {
+    public static final String EVERY_TABLE = "*";
+
     public Tuning(Position at) {
       this(at, "", false);
     }

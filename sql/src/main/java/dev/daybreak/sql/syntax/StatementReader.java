@@ -98,7 +98,8 @@ final class StatementReader {
           new Statement.Tuning(at, queries.target(cache.target()).toString(), true);
       case UncacheContext uncache when uncache.target() != null ->
           new Statement.Tuning(at, queries.target(uncache.target()).toString(), false);
-      case UncacheContext _, RefreshContext _ -> new Statement.Tuning(at);
+      case UncacheContext _ -> new Statement.Tuning(at, Statement.Tuning.EVERY_TABLE, false);
+      case RefreshContext _ -> new Statement.Tuning(at);
       case DropContext drop
           when drop.VIEW() != null && drop.target().getStart().equals(drop.target().getStop()) ->
           new Statement.DropView(at, name(drop.target()), drop.EXISTS() != null);
