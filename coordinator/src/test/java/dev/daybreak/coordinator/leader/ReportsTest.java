@@ -258,9 +258,10 @@ class ReportsTest {
         new ScriptReports.Snapshot(
             JobState.CANCELLED, List.of(Turn.last(1, Instant.EPOCH)), Map.of(), Set.of());
     var text = new StatementText("SELECT 1", 1, 1);
-    assertThat(script.describe(List.of(text, text)))
-        .last()
-        .extracting(StatementStatus::state, StatementStatus::startedAt)
-        .containsExactly(JobState.CANCELLED, null);
+    List<StatementStatus> statements = script.describe(List.of(text, text));
+    assertThat(statements)
+        .extracting(StatementStatus::state)
+        .containsExactly(JobState.SUCCEEDED, JobState.CANCELLED);
+    assertThat(statements.getLast().startedAt()).isNull();
   }
 }
