@@ -270,6 +270,31 @@ class AcceptedClausesTest {
   }
 
   @Test
+  void aParameterMayLookUpAValueForAStatementsText() throws IOException {
+    run("CREATE TABLE t AS SELECT 1 AS id, 'New York' AS city");
+    String script =
+        """
+        DECLARE n STRING; SET VAR n = (SELECT string(max(id)) FROM t WHERE city = '${p}');
+        EXECUTE IMMEDIATE 'DELETE FROM t WHERE id = ' || n""";
+    KnownIssue.shows(
+        "looked-up-variable-refused",
+        "would change the statement",
+        () -> run(script, given("New York")));
+  }
+
+  @Test
+  void aViewRoundsNoValueOfAWidenedColumn() throws IOException {
+    run(
+        """
+        CREATE TABLE t (f FLOAT); CREATE VIEW v AS SELECT f FROM t; ALTER TABLE t ALTER COLUMN f TYPE DOUBLE;
+        INSERT INTO t VALUES (1234567.89D), (1234567.91D)""");
+    KnownIssue.shows(
+        "view-rounds-widened-float",
+        "expected.*2.*but was.*1",
+        () -> assertThat(run("SELECT count(DISTINCT f) AS n FROM v")).isEqualTo("n\n2\n"));
+  }
+
+  @Test
   void eachStatementHasTheClockOfItsTurn() throws IOException {
     assertThat(
             run(
