@@ -84,6 +84,11 @@ def start(connection, sql):
     return cursor
 
 
+def through_jdbc(pool, program, url, sql):
+    java = [Path(os.environ["JAVA_HOME"], "bin/java"), "-cp", os.environ["HIVE_JDBC"], Path(__file__).parent / program]
+    return subprocess.check_output([*java, url, pool.description["token"], sql], text=True)
+
+
 def end_of(cursor, pause_s=1.5):
     while (state := cursor.poll().operationState) == TOperationState.RUNNING_STATE:
         time.sleep(pause_s)
@@ -190,15 +195,7 @@ def test_hives_jdbc_driver_lists_reads_and_cancels(pool, transport):
     url = re.findall("`(jdbc:hive2:[^`]+)`", MANUAL)[transport == "http"]
     for name, value in ("HOST", "host"), ("HTTP_PORT", "http_port"), ("PORT", "port"):
         url = url.replace(name, str(server[value]))
-    java = [
-        Path(os.environ["JAVA_HOME"], "bin/java"),
-        "-cp",
-        os.environ["HIVE_JDBC"],
-        Path(__file__).parent / "JdbcCheck.java",
-    ]
-    seen = subprocess.check_output(
-        [*java, url.replace("SCHEMA", "jdbc"), pool.description["token"], EVERY_TYPE], text=True
-    )
+    seen = through_jdbc(pool, "JdbcCheck.java", url.replace("SCHEMA", "jdbc"), EVERY_TYPE)
     assert seen.splitlines() == [
         *(
             "Daybreak",
@@ -476,6 +473,60 @@ def test_two_equal_hooks_both_run_over_http(pool):
     for _ in range(2):
         end_of(start(connection, f"{FROM_DBT}insert into twice select 1"), 0)
     assert run(connection, "SELECT count(*) FROM twice") == [(2,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue: conf-overlay-ignored")
+def test_a_statements_own_settings_apply_or_are_refused(pool):
+    with connect(pool) as connection:
+        sql, zone = "SELECT hour(timestamp_seconds(0))", {"spark.sql.session.timeZone": "Asia/Tokyo"}
+        reply = connection.client.ExecuteStatement(TExecuteStatementReq(connection.sessionHandle, sql, zone))
+        if reply.status.statusCode != TStatusCode.ERROR_STATUS:
+            page = connection.client.FetchResults(TFetchResultsReq(reply.operationHandle, maxRows=1))
+            assert page.results.columns[0].i32Val.values == [9]
+
+
+@pytest.mark.parametrize(
+    "day",
+    [
+        "0044-03-15",
+        pytest.param(
+            "-0044-03-15",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue: jdbc-cannot-read-bc-date"),
+        ),
+    ],
+)
+def test_hives_jdbc_driver_reads_an_ancient_date(pool, day):
+    url = "jdbc:hive2://{host}:{port}/".format(**follower(pool))
+    assert "unreadable" not in through_jdbc(pool, "JdbcValue.java", url, f"SELECT DATE '{day}'")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue: full-session-blames-next")
+def test_the_statement_that_overfills_a_session_is_blamed(pool):
+    noise = "SELECT array_join(collect_list(sha2(string(id), 256)), '') FROM range(9000)"
+    with connect(pool) as connection, pytest.raises(hive.OperationalError) as failure:
+        run(connection, f"DECLARE v STRING; SET VAR v = ({noise}); SELECT 1")
+    failure.match("Statement 2 of 3 failed.*when compressed")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue: moved-pool-stalls-query")
+def test_a_waiting_query_follows_its_pools_folder(tmp_path):
+    pool = Cluster(tmp_path)
+    pool.command("up", "--dir", pool.file.parent, "--coordinators", 1, "--workers", 1, "--memory", "512m")
+    try:
+        pool.signal("worker", signal.SIGKILL)
+        job = pool.client.submit("SELECT sum(amount) FROM sales", tables={"sales": pool.sales}, output="rows:")
+        pool.command("down", "--dir", pool.file.parent)
+        pool.file = pool.file.parent.rename(tmp_path / "moved") / pool.file.name
+        pool.command("up", "--dir", pool.file.parent)
+
+        def end_or_stall():
+            status = pool.client.status(job.id)
+            return status if status.state.ended or "has no folder" in (status.reason or "") else None
+
+        status = until(end_or_stall)
+        assert status.state == State.SUCCEEDED, status.reason
+    finally:
+        pool.command("down", "--dir", pool.file.parent)
 
 
 def test_dbts_comment_in_a_string_marks_no_retry(pool):
