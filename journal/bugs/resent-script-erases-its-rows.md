@@ -6,4 +6,4 @@
 - **Open:** no fix has been tried yet
 
 A key is recorded only by statements that write rows, and each asks only for its own. So `CREATE OR REPLACE TABLE t (…)` runs again, and the `INSERT` after it is refused.
-The lead is to ask all of a script's tables for any of its keys, before its first statement.
+The next thing to try is to ask all of a script's tables for any of its keys, before its first statement.
