@@ -40,10 +40,17 @@ public final class WorkMarks {
     } catch (IOException _) {
       // A full disk must not stop the work. A crash then counts against nothing.
     }
+    boolean dying = false;
     try {
       return work.get();
+    } catch (OutOfMemoryError e) {
+      // Only the first thread to lack heap runs the JVM's hook. Others get here before it has.
+      dying = true;
+      throw e;
     } finally {
-      var _ = file.toFile().delete();
+      if (!dying) {
+        var _ = file.toFile().delete();
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.daybreak.coordinator.crashes;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.coordinator.disks.StateFolder;
 import dev.daybreak.storage.store.ObjectStore;
@@ -57,6 +58,18 @@ class CrashesTest {
 
     Crashes next = lead("a");
     assertThat(run(next, "slow", () -> run(next, "quick", () -> "ran"))).isEqualTo("ran");
+  }
+
+  @Test
+  void workThatLacksHeapKeepsItsMarkForTheHook() throws IOException {
+    var marks = new WorkMarks(root.resolve("a"));
+    Supplier<String> greedy =
+        () -> {
+          throw new OutOfMemoryError();
+        };
+    assertThatThrownBy(() -> marks.during("fatal", greedy)).isInstanceOf(OutOfMemoryError.class);
+    crash("a");
+    assertThat(marks.ofCrash()).containsExactly("fatal");
   }
 
   @Test
