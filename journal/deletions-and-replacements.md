@@ -14,7 +14,7 @@ The answers come from reading. "Mended" has a test and a file in `bugs`. A store
 | `TableSweep.discard`, a failed job's files | The job ended with a proof from the table of its UUID, and the table is asked again. With no proof, a `keep` file or `OUTCOME_UNKNOWN` spares them | Mended: a table that a rename hid from the search |
 | `TableSweep.tidy`, manifests of lost tries | The job's own snapshot is present, and does not name them. An old reply lacks it, so nothing goes | |
 | `TableSweep.dropTemporaryNames` | No manifest has a name that does not end in `.parquet` | |
-| `Expiry` and `DeadFiles` | A look that has the job's receipt. Every snapshot that stays is read, and any failure of that stops it | Mended: an old reply. **Left:** in a REST catalog, another engine's tag that is made between the look and the commit goes with its snapshot. No requirement can say "no new tag": `expiry-takes-racing-tag` |
+| `Expiry` and `DeadFiles` | A look that has the job's receipt. Every snapshot that stays is read, and any failure of that stops it | Mended: an old reply, and a tag that is made between the look and the commit |
 | `FolderDrop`, files and versions | A tombstone of that UUID is present. Numbers are never used again, and versions go on `If-Match` | Mended: a second copy's refusal, and a late tombstone. **Left:** Spark restarts at version 1, in a store that ignores `If-Match`; `drop-fails-reader` |
 | `TableFolder.deleteStraysOf` | Two equal looks, the job's own id, and a number that a drop has used up, or a store that was just seen to heed `If-Match` | **Left:** `failed-jobs-version-stays` |
 | `TableFolder.settled`, Hadoop's temporary file | Its writer then commits again, and a further version hides a slow copy | Mended: a wait stood for a fence |
@@ -34,7 +34,7 @@ The answers come from reading. "Mended" has a test and a file in `bugs`. A store
 | The drop of a transit | The catalog refuses one that is not empty | Mended: a refusal never ended |
 | `NewEntry`, unpublished tables | The name is the job's own. A noted one is first renamed aside, which a late publication cannot pass. No file is purged | **Left:** `late-note-is-unknown` |
 | `RestSchema`, a drop or a change | It is sent at most once, after a note. The catalog refuses to drop one that is not empty | **Left:** a proxy's late copy can drop an empty successor, or set a property again, as the protocol has no condition. `lost-schema-request-is-unknown` |
-| `RestView.replace` | The UUID, and the version that was seen if the view keeps only one | **Left:** a view that keeps its history has no such fence. A late copy adds a version, and loses none |
+| `RestView.replace` | The UUID, the version that was seen, and in a history the refusal to add a version twice | Mended: a replacement cut the history. **Left:** in a view that keeps one, a late copy of an `ALTER` sets its properties again |
 
 ## Outputs and the pool's own state
 

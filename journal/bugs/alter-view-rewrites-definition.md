@@ -12,4 +12,4 @@ It was logged as a replacement by the text that it had seen.
 
 ## Fix
 It logs its edits, and applies them to the view as it is then.
-A replacement by Daybreak still leaves one version. A REST catalog can require only a view's UUID, so a version that has gone is the only fence against a late copy of the request. Keeping the history there was tried, and taken out for that reason.
+For replacements, see `replaced-view-loses-history.md`.

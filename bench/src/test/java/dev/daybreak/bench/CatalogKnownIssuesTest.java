@@ -16,10 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
-import org.apache.iceberg.Table;
-import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,33 +43,6 @@ class CatalogKnownIssuesTest {
       rig.proxy.heal();
       KnownIssue.shows(
           "lost-schema-request-is-unknown", "got no reply", () -> rig.apply(change, "job", true));
-    }
-  }
-
-  @Test
-  void anExpiryKeepsATagThatIsMadeJustBeforeItsCommit() throws Exception {
-    try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
-      rig.run("CREATE TABLE lake.t AS SELECT 1 AS n; INSERT OVERWRITE lake.t VALUES (2)");
-      Table table = rig.server.tables().loadTable(TableIdentifier.of("lake", "t"));
-      var tagged = new AtomicBoolean();
-      rig.proxy.follow(
-          request -> {
-            if (request.method().equals("POST") && !tagged.get()) {
-              table
-                  .manageSnapshots()
-                  .createTag("first", table.currentSnapshot().parentId())
-                  .commit();
-              tagged.set(table.refs().containsKey("first"));
-            }
-            return request.pass();
-          });
-      rig.run("CALL system.expire_snapshots('lake.t', TIMESTAMP '2100-01-01 00:00:00')");
-      assertThat(tagged).isTrue();
-      table.refresh();
-      KnownIssue.shows(
-          "expiry-takes-racing-tag",
-          "to contain key",
-          () -> assertThat(table.refs()).containsKey("first"));
     }
   }
 

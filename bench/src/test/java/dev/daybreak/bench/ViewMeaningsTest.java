@@ -3,13 +3,17 @@ package dev.daybreak.bench;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.daybreak.bench.faults.StoreRequest;
 import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -23,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A view means what it did, also in DuckDB's dialect, and beside another engine. */
@@ -125,12 +130,53 @@ class ViewMeaningsTest {
 
   @Test
   void aReplacementKeepsAnotherEnginesHistory() {
-    view("SELECT 'old' AS x", "x").create();
+    var first = view("SELECT 'old' AS x", "x").create().currentVersion();
     rig.run("CREATE OR REPLACE VIEW lake.v AS SELECT 'new' AS x");
-    KnownIssue.shows(
-        "replaced-view-loses-history",
-        "size: 2 but was: 1",
-        () -> assertThat(other.loadView(NAME).versions()).hasSize(2));
+    assertThat(view("SELECT 'newer' AS x", "x").replace().versions()).hasSize(3).contains(first);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"x,1", "y,1", "x,12", "y,12"})
+  void aLateCopyOfAReplacementUndoesNoLaterOneInAHistory(String column, int later)
+      throws Exception {
+    view("SELECT 'old' AS x", "x").create();
+    List<StoreRequest> sent = new CopyOnWriteArrayList<>();
+    rig.proxy.follow(
+        request -> {
+          if (request.method().equals("POST") && request.target().endsWith("/v")) {
+            sent.add(request);
+          }
+          return request.pass();
+        });
+    rig.run("CREATE OR REPLACE VIEW lake.v AS SELECT 'late' AS " + column);
+    for (int n = 1; n <= later; n++) {
+      view("SELECT '%d' AS x".formatted(n), "x")
+          .withProperty("spark.query-column-names", "x")
+          .replace();
+    }
+    var _ = sent.getFirst().pass();
+    assertThat(rig.run("SELECT * FROM lake.v")).containsExactly(String.valueOf(later));
+  }
+
+  @Test
+  void twoReplacementsThatRaceInAHistoryEachActOnce() {
+    view("SELECT 'old' AS x", "x").create();
+    CatalogIntent rival =
+        rig.intent("CREATE OR REPLACE VIEW lake.v (x) AS SELECT concat('a', 'b')");
+    var due = new AtomicBoolean(true);
+    rig.proxy.follow(
+        request -> {
+          if (request.method().equals("POST")
+              && request.target().endsWith("/v")
+              && due.getAndSet(false)) {
+            rig.apply(rival, "rival", false);
+          }
+          return request.pass();
+        });
+    rig.run("CREATE OR REPLACE VIEW lake.v AS SELECT 'last' AS x");
+    rig.apply(rival, "rival", true);
+    assertThat(rig.run("SELECT * FROM lake.v")).containsExactly("last");
+    assertThat(other.loadView(NAME).versions()).hasSize(3);
   }
 
   @Test

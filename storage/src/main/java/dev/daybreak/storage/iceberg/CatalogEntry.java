@@ -117,16 +117,22 @@ final class CatalogEntry implements TableHome {
       NewEntry table = newEntry(job);
       preparedUuid = table.create(ownName -> create(ownName, next), key, attempt).orElse(null);
       created = preparedUuid == null ? null : table;
-    } else if (base.metadata().formatVersion() == 1 && attempt.mayHaveActed() && !fenced) {
-      fence(base.metadata());
+    } else if (base.metadata().formatVersion() == 1 && attempt.mayHaveActed()) {
+      stopEarlierTries(base);
     }
   }
 
   /**
-   * Stops the earlier tries for good. Format 1 has no sequence numbers, so after a rollback and an
-   * expiry they could land again. They also require the last column's id, which never goes back.
+   * An expiry moves no branch. And format 1 has no sequence numbers, so after a rollback and an
+   * expiry any commit could land again. These also require the last column's id, which never goes
+   * back.
    */
-  private void fence(TableMetadata table) {
+  @Override
+  public void stopEarlierTries(Version current) {
+    if (fenced) {
+      return;
+    }
+    TableMetadata table = current.metadata();
     var unused =
         Types.NestedField.optional(
             table.lastColumnId() + 1, "daybreak_unused", Types.BooleanType.get());
@@ -227,10 +233,12 @@ final class CatalogEntry implements TableHome {
         new ArrayList<>(UpdateRequirements.forUpdateTable(base, next.changes()));
     requirements.add(new UpdateRequirement.AssertCurrentSchemaID(base.currentSchemaId()));
     requirements.add(new UpdateRequirement.AssertDefaultSpecID(base.defaultSpecId()));
-    if (base.formatVersion() == 1) {
+    boolean expires =
+        next.changes().stream().anyMatch(MetadataUpdate.RemoveSnapshots.class::isInstance);
+    if (base.formatVersion() == 1 || expires) {
       requirements.add(new UpdateRequirement.AssertLastAssignedFieldId(base.lastColumnId()));
     }
-    if (next.changes().stream().anyMatch(MetadataUpdate.RemoveSnapshots.class::isInstance)) {
+    if (expires) {
       // A rollback may have made one of them current.
       base.refs()
           .forEach(

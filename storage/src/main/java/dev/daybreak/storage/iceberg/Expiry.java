@@ -7,6 +7,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TargetTable;
+import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -16,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -96,10 +98,12 @@ public final class Expiry {
    * @param use asked before the commit, and again before any file is deleted
    */
   public void run(List<Expired> chosen, Supplier<TableNeeds> use, Attempt attempt) {
-    Races.until(root, () -> io.briefly(root, () -> isDone(chosen, use, attempt)));
+    boolean again = attempt.mayHaveActed();
+    Races.until(root, () -> io.briefly(root, () -> isDone(chosen, use, attempt, again)));
   }
 
-  private boolean isDone(List<Expired> chosen, Supplier<TableNeeds> use, Attempt attempt) {
+  private boolean isDone(
+      List<Expired> chosen, Supplier<TableNeeds> use, Attempt attempt, boolean again) {
     TableHome.Version current = own(home.settled()).orElse(null);
     if (current == null) {
       // Its snapshots have gone with it.
@@ -112,6 +116,12 @@ public final class Expiry {
     var files = new DeadFiles(io, root, table);
     TableNeeds needed = use.get();
     List<Snapshot> removable = removable(chosen, table, needed, files);
+    if (again
+        && chosen.stream().filter(each -> table.snapshot(each.id) != null).count()
+            > removable.size()) {
+      // An earlier try's request would still remove what has been tagged or pinned since.
+      home.stopEarlierTries(current);
+    }
     if (!removable.isEmpty()) {
       TableMetadata next =
           TableMetadata.buildFrom(table)
@@ -132,15 +142,28 @@ public final class Expiry {
       return false;
     }
     home.announce(current);
-    if (!Receipts.of(table).has(attempt.job())) {
-      // A replica's look may lack a chosen snapshot only because it is older than that.
-      return true;
-    }
+
     List<Snapshot> gone =
         chosen.stream()
             .filter(each -> table.snapshot(each.id) == null && each.manifestList != null)
             .map(Expiry::snapshotOf)
             .toList();
+    if (home instanceof CatalogEntry) {
+      var tags = new RacingTags(io, table);
+      boolean allFound = tags.search(withFiles(gone), before == null ? null : before.table());
+      if (tags.restored(home.nowMillis()) instanceof TableHome.Next restored) {
+        attempt.confirm();
+        var _ = home.commit(current, restored);
+        return false;
+      }
+      if (!allFound) {
+        return true;
+      }
+    }
+    if (!Receipts.of(table).has(attempt.job())) {
+      // A replica's look may lack a chosen snapshot only because it is older than that.
+      return true;
+    }
     // A job that was being planned during the commit has since pinned its files.
     List<Snapshot> pinned = files.holding(needed.files(), gone, table.snapshots());
     files.delete(gone, Nodes.concat(table.snapshots(), pinned));
@@ -148,6 +171,16 @@ public final class Expiry {
       before.deleteStatistics(table);
     }
     return true;
+  }
+
+  /** A snapshot's list of manifests is the last of its files to be deleted. */
+  private List<Snapshot> withFiles(List<Snapshot> snapshots) {
+    Set<String> urls =
+        io.metadataFiles(root).stream().map(ObjectInfo::url).collect(Collectors.toSet());
+    Predicate<String> stays = list -> urls.contains(list) || !list.startsWith(root + "/metadata/");
+    return snapshots.stream()
+        .filter(each -> stays.test(StoreIo.plain(each.manifestListLocation())))
+        .toList();
   }
 
   private List<Snapshot> removable(

@@ -23,7 +23,9 @@ import org.apache.iceberg.view.ViewMetadata;
  *
  * <p>A change can require only the view's UUID. So Daybreak's views keep a single version, and each
  * change first makes current the one that it saw: once that has been replaced, the catalog refuses.
- * A view that keeps its history has no such fence.
+ * In a view that keeps its history, a replacement sets all that it needs whatever came between, and
+ * its version is a receipt too. The catalog refuses to add a version that it has, and the one that
+ * was seen leaves the history first.
  */
 final class RestView implements Slot<ViewMetadata> {
   private final CatalogClient client;
@@ -41,7 +43,7 @@ final class RestView implements Slot<ViewMetadata> {
   public Content<ViewMetadata> look() {
     seen = client.loadView(name);
     return new Content<>(
-        seen, Receipts.parse(seen.map(view -> view.properties().get(Receipts.KEY)).orElse(null)));
+        seen, seen.map(view -> RestNames.Entry.of(view).receipts()).orElse(Receipts.parse(null)));
   }
 
   @Override
@@ -103,7 +105,7 @@ final class RestView implements Slot<ViewMetadata> {
 
   private void replace(ViewMetadata base, ViewMetadata view, MetadataUpdate receipts) {
     List<MetadataUpdate> changes = new ArrayList<>();
-    if (StoredSql.keepsOneVersion(base)) {
+    if (view.currentVersionId() != base.currentVersionId()) {
       changes.add(new MetadataUpdate.SetCurrentViewVersion(base.currentVersionId()));
     }
     changes.addAll(view.changes());

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
@@ -53,6 +54,9 @@ public record StoredSql(
   /** The text that they belong to. Another engine may replace that, and keep the properties. */
   private static final String SETTINGS_OF = "daybreak.settings-of";
 
+  /** Which they are. A replacement does not remove those of one that it did not see. */
+  private static final String SETTING_NAMES = "daybreak.setting-names";
+
   /** Functions have names of their own, beside those of tables and views. */
   public enum Kind {
     VIEW,
@@ -92,9 +96,14 @@ public record StoredSql(
     if (view.currentVersion().defaultCatalog() instanceof String catalog) {
       return Map.of(CATALOG, catalog);
     }
-    return digestOf(sql).equals(view.properties().get(SETTINGS_OF))
-        ? PropertyUtil.propertiesWithPrefix(view.properties(), SETTING)
-        : Map.of();
+    if (!digestOf(sql).equals(view.properties().get(SETTINGS_OF))) {
+      return Map.of();
+    }
+    var settings = new TreeMap<>(PropertyUtil.propertiesWithPrefix(view.properties(), SETTING));
+    if (view.properties().get(SETTING_NAMES) instanceof String names) {
+      settings.keySet().retainAll(List.of(names.split(",", -1)));
+    }
+    return settings;
   }
 
   private static String digestOf(String sql) {
@@ -115,7 +124,11 @@ public record StoredSql(
     Map<String, String> all = new TreeMap<>(properties);
     settings.forEach((key, value) -> all.put(SETTING + key, value));
     all.put(SETTINGS_OF, digestOf(sql));
-    all.put(ViewProperties.VERSION_HISTORY_SIZE, ONE_VERSION);
+    all.put(SETTING_NAMES, String.join(",", new TreeSet<>(settings.keySet())));
+    if ((base == null ? ONE_VERSION : base.properties().get(ViewProperties.VERSION_HISTORY_SIZE))
+        instanceof String kept) {
+      all.putIfAbsent(ViewProperties.VERSION_HISTORY_SIZE, kept);
+    }
     all.put(SOURCES_KEY, String.join(",", sources));
     ViewMetadata.Builder next =
         base == null
@@ -136,7 +149,7 @@ public record StoredSql(
     return next.setProperties(all).setCurrentVersion(version.build(), schema()).build();
   }
 
-  /** Those that Daybreak has defined do. See {@link RestView}. */
+  /** Those that Daybreak has created do, unless they ask for more. See {@link RestView}. */
   static boolean keepsOneVersion(ViewMetadata view) {
     return ONE_VERSION.equals(view.properties().get(ViewProperties.VERSION_HISTORY_SIZE));
   }

@@ -67,6 +67,12 @@ sealed interface TableHome permits TableFolder, CatalogEntry {
   void prepare(@Nullable Version base, Next next, JobTrace job, UUID key, Attempt attempt);
 
   /**
+   * Stops for good the commits that are under way, and that could land on a later version than
+   * their base. It fails with {@code CONDITION_FAILED} if the table must be looked at again.
+   */
+  default void stopEarlierTries(Version current) {}
+
+  /**
    * Sends the next version, once. That fails with {@code CONDITION_FAILED} if the table's rows,
    * columns or partitioning are no longer those of the base. Only {@code DOUBTFUL} and {@code
    * GIVEN_UP} may have had an effect.

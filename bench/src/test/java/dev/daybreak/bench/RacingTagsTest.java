@@ -1,0 +1,160 @@
+package dev.daybreak.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.bench.faults.StoreProxy;
+import dev.daybreak.bench.faults.StoreRequest;
+import dev.daybreak.script.CatalogIntent;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Another engine names a snapshot of a REST catalog's table while an expiry removes it. */
+class RacingTagsTest {
+  private static final String EXPIRE =
+      "CALL system.expire_snapshots('lake.t', TIMESTAMP '2100-01-01 00:00:00')";
+
+  @TempDir Path scratch;
+  private ScriptRig rig;
+  private BaseTable table;
+  private CatalogIntent expiry;
+
+  private void start(int format) throws Exception {
+    rig = new ScriptRig(ScriptRig.Kind.REST, scratch);
+    rig.run(
+        "CREATE TABLE lake.t TBLPROPERTIES ('format-version' = '%d') AS SELECT 1 AS n"
+            .formatted(format));
+    for (int n = 2; n <= 4; n++) {
+      rig.run("INSERT OVERWRITE lake.t VALUES (%d)".formatted(n));
+    }
+    table = (BaseTable) rig.server.tables().loadTable(TableIdentifier.of("lake", "t"));
+    expiry = rig.intent(EXPIRE);
+  }
+
+  @AfterEach
+  void stop() {
+    rig.close();
+  }
+
+  /** The test server has its metadata files only in memory. Here they reach the table's folder. */
+  private void follow(StoreProxy.Rule rule) {
+    rig.proxy.follow(
+        request -> {
+          byte[] reply = rule.answer(request);
+          for (var earlier : table.operations().refresh().previousFiles()) {
+            try (var in = table.io().newInputFile(earlier.file()).newStream()) {
+              Files.write(Path.of(earlier.file()), in.readAllBytes());
+            }
+          }
+          return reply;
+        });
+  }
+
+  private void tag() {
+    var all = table.operations().current().snapshots();
+    table
+        .manageSnapshots()
+        .createTag("first", all.get(0).snapshotId())
+        .createTag("same", all.get(0).snapshotId())
+        .createBranch("second", all.get(1).snapshotId())
+        .commit();
+  }
+
+  private void requireTags() {
+    assertThat(rig.run("SELECT * FROM lake.t VERSION AS OF 'first'")).containsExactly("1");
+    assertThat(rig.run("SELECT * FROM lake.t VERSION AS OF 'same'")).containsExactly("1");
+    assertThat(rig.run("SELECT * FROM lake.t VERSION AS OF 'second'")).containsExactly("2");
+    assertThat(rig.run("SELECT * FROM lake.t")).containsExactly("4");
+    assertThat(dataFiles()).isEqualTo(3);
+  }
+
+  private long dataFiles() {
+    return rig.files("t").stream().filter(name -> name.endsWith(".parquet")).count();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aTagThatIsMadeJustBeforeTheCommitKeepsItsRows(int format) throws Exception {
+    start(format);
+    var posts = new AtomicInteger();
+    follow(
+        request -> {
+          if (request.method().equals("POST") && posts.incrementAndGet() == 1) {
+            tag();
+          }
+          return request.pass();
+        });
+    rig.apply(expiry, "job", false);
+    requireTags();
+    rig.run("INSERT OVERWRITE lake.t VALUES (4);" + EXPIRE);
+    requireTags();
+
+    table.refresh();
+    table.manageSnapshots().removeTag("first").removeTag("same").removeBranch("second").commit();
+    rig.apply(expiry, "job", true);
+    rig.run(EXPIRE);
+    assertThat(dataFiles()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,true", "2,false", "2,true"})
+  void theNextLeaderPutsItBack(int unanswered, boolean lands) throws Exception {
+    start(2);
+    var posts = new AtomicInteger();
+    follow(
+        request -> {
+          int n = request.method().equals("POST") ? posts.incrementAndGet() : 0;
+          if (n == 1) {
+            tag();
+          }
+          byte[] reply = n != unanswered || lands ? request.pass() : null;
+          return n == unanswered ? request.reply(504, "No reply") : reply;
+        });
+    assertThatThrownBy(() -> rig.apply(expiry, "job", false)).hasMessageContaining("504");
+    table.updateProperties().set("team", "pricing").commit();
+    rig.apply(expiry, "job", true);
+    requireTags();
+  }
+
+  @Test
+  void aRequestThatComesAfterTheStatementsEndTakesNoTag() throws Exception {
+    start(2);
+    List<StoreRequest> held = new CopyOnWriteArrayList<>();
+    follow(
+        request ->
+            request.method().equals("POST") && held.add(request)
+                ? request.reply(504, "Late")
+                : request.pass());
+    assertThatThrownBy(() -> rig.apply(expiry, "job", false)).hasMessageContaining("504");
+    follow(StoreRequest::pass);
+    tag();
+    rig.apply(expiry, "job", true);
+    var _ = held.getFirst().pass();
+    requireTags();
+  }
+
+  @Test
+  void noFileIsDeletedIfTheVersionBeforeTheCommitCannotBeRead() throws Exception {
+    start(2);
+    rig.proxy.follow(
+        request -> {
+          if (request.method().equals("POST")) {
+            tag();
+          }
+          return request.pass();
+        });
+    rig.apply(expiry, "job", false);
+    assertThat(dataFiles()).isEqualTo(4);
+  }
+}
