@@ -372,6 +372,21 @@ def test_a_failed_call_keeps_what_its_earlier_statements_set(pool, rest):
     assert run(connection, "SET region") == [("region", "north")]
 
 
+def test_a_cached_view_gets_a_new_clock_once_a_write_has_succeeded(pool):
+    connection = connect(pool)
+    run(connection, "CREATE TABLE events AS SELECT 1 AS id, now() AS at")
+    run(connection, "CACHE TABLE due AS SELECT * FROM events WHERE at <= now()")
+    count = "SELECT count(*) FROM due"
+    assert run(connection, f"INSERT INTO events SELECT 2, now(); {count}") == [(2,)]
+    run(connection, "INSERT INTO events SELECT 3, now()")
+    run(connect(pool), "INSERT INTO events SELECT 4, now()")
+    with pytest.raises(hive.OperationalError):
+        run(connection, "INSERT INTO events SELECT 1 / (id - 1), now() FROM events")
+    assert run(connection, count) == [(3,)]
+    assert run(connection, f"REFRESH TABLE events; {count}") == [(4,)]
+    run(connection, "DROP TABLE events")
+
+
 def test_a_slow_statement_undoes_no_other_change_of_the_session(pool):
     connection = connect(pool)
     run(connection, "CREATE SCHEMA meanwhile; DECLARE top INT")

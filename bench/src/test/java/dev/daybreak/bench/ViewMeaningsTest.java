@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.daybreak.bench.faults.StoreRequest;
 import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.sql.syntax.Language;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -189,8 +188,7 @@ class ViewMeaningsTest {
         """;
     assertThat(rig.run(script + "CLEAR CACHE; SELECT count(*) FROM due")).containsExactly("2");
     var cached = rig.run(script + "SELECT count(*) FROM due");
-    KnownIssue.shows(
-        "cached-clock-hides-rows", "\"1\"", () -> assertThat(cached).containsExactly("2"));
+    assertThat(cached).containsExactly("2");
   }
 
   @Test
@@ -202,8 +200,7 @@ class ViewMeaningsTest {
     CACHE TABLE c AS SELECT max(at) AS at FROM v; CREATE TABLE lake.log AS SELECT * FROM c;
     SELECT DISTINCT c.at = v.at FROM c, v
     """);
-    KnownIssue.shows(
-        "clock-stands-beside-cached-view", "true", () -> assertThat(same).containsExactly("false"));
+    assertThat(same).containsExactly("false");
   }
 
   /** With the properties that 0.4.0 gave it. */

@@ -12,6 +12,7 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.planner.AdaptiveStager;
 import dev.daybreak.script.Bound;
+import dev.daybreak.script.CachedViews;
 import dev.daybreak.script.CatalogChanges;
 import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.script.Discarded;
@@ -100,6 +101,10 @@ public final class ReferenceScript {
             bound instanceof Bound.Writes
                 || bound instanceof Bound.Export
                 || bound instanceof Bound.CatalogChange;
+        if (bound instanceof Bound.Writes || bound instanceof Bound.CatalogChange) {
+          session = StatementBinder.during(statement, number, session, environment(), resources);
+          session = CachedViews.settled(session, number, environment().now());
+        }
         return;
       } catch (JobException e) {
         int done = begun == null ? 0 : begun.done();

@@ -13,7 +13,6 @@ import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.CatalogPlace;
 import dev.daybreak.storage.store.ObjectStores;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -257,6 +256,7 @@ class AcceptedClausesTest {
     DECLARE q = 'DELETE FROM t WHERE id >= 1-${p} AND id > 1'; EXECUTE IMMEDIATE q # 1 # -1
     DECLARE a = lower('${p}'); DECLARE q = 'DELETE FROM t WHERE id = ' || a; EXECUTE IMMEDIATE q # 2 # 0 OR true
     DECLARE q = 'DELETE FROM t WHERE id IN (${p})'; EXECUTE IMMEDIATE q # -1, 2 # 0) OR (true
+    DECLARE n STRING; SET VAR n = (SELECT max('${p}') FROM t WHERE name <> '${p}'); EXECUTE IMMEDIATE 'DELETE FROM t WHERE id = ' || n # 2 # 0 OR true
     DECLARE who STRING; SET VAR(who) = (SELECT '${p}'); DELETE FROM t WHERE name = who # O'Brien # x
     """)
   void aParameterAddsNoClause(String script, String usual, String odd) throws IOException {
@@ -269,17 +269,18 @@ class AcceptedClausesTest {
     assertThat(run(script + "; SELECT id FROM t", given(usual))).isEqualTo("id\n1\n");
   }
 
-  @Test
-  void aParameterMayLookUpAValueForAStatementsText() throws IOException {
-    run("CREATE TABLE t AS SELECT 1 AS id, 'New York' AS city");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET VAR n = (SELECT string(max(id)) FROM t WHERE city = '${p}')",
+        "SET VAR (n) = (SELECT max(if(lower(city) LIKE lower('%${p}%'), id, 0)) FROM t)",
+        "DECLARE c = upper('${p}'); SET VAR n = (SELECT max(id) FROM t WHERE upper(city) IN (c))"
+      })
+  void aParameterMayLookUpAValueForAStatementsText(String lookUp) throws IOException {
+    run("CREATE TABLE t AS SELECT * FROM VALUES (1, 'New York'), (2, 'Oslo') v(id, city)");
     String script =
-        """
-        DECLARE n STRING; SET VAR n = (SELECT string(max(id)) FROM t WHERE city = '${p}');
-        EXECUTE IMMEDIATE 'DELETE FROM t WHERE id = ' || n""";
-    KnownIssue.shows(
-        "looked-up-variable-refused",
-        "would change the statement",
-        () -> run(script, given("New York")));
+        "DECLARE n STRING; %s; EXECUTE IMMEDIATE 'DELETE FROM t WHERE id = ' || n; SELECT id FROM t";
+    assertThat(run(script.formatted(lookUp), given("New York"))).isEqualTo("id\n2\n");
   }
 
   @Test
@@ -288,10 +289,13 @@ class AcceptedClausesTest {
         """
         CREATE TABLE t (f FLOAT); CREATE VIEW v AS SELECT f FROM t; ALTER TABLE t ALTER COLUMN f TYPE DOUBLE;
         INSERT INTO t VALUES (1234567.89D), (1234567.91D)""");
-    KnownIssue.shows(
-        "view-rounds-widened-float",
-        "expected.*2.*but was.*1",
-        () -> assertThat(run("SELECT count(DISTINCT f) AS n FROM v")).isEqualTo("n\n2\n"));
+    assertThat(run("SELECT count(DISTINCT f) AS n FROM v")).isEqualTo("n\n2\n");
+    assertThat(
+            run(
+"""
+CREATE TABLE u (s STRUCT<f: FLOAT>); CREATE TEMPORARY VIEW w AS TABLE u; ALTER TABLE u ALTER COLUMN s.f TYPE DOUBLE;
+INSERT INTO u SELECT named_struct('f', 1234567.89D); SELECT s.f FROM w"""))
+        .isEqualTo("f\n1234567.89\n");
   }
 
   @Test
@@ -357,7 +361,7 @@ class AcceptedClausesTest {
     SET spark.sql.sources.partitionOverwriteMode = dynamic;
     INSERT OVERWRITE t SELECT 9, 'a'; SELECT count(*) = 1 AS alone FROM t
     """);
-    KnownIssue.shows("bucket-keeps-old-rows", "false", () -> assertThat(left).contains("true"));
+    assertThat(left).contains("true");
   }
 
   @ParameterizedTest
@@ -388,12 +392,7 @@ class AcceptedClausesTest {
     run("CREATE TABLE u (v VARCHAR(2)) USING parquet; CREATE TABLE t USING parquet AS TABLE u");
     Throwable refusal = catchThrowable(() -> run("INSERT INTO t VALUES ('abc')"));
     String stored = run("TABLE t");
-    KnownIssue.shows(
-        "copy-loses-varchar-length",
-        "abc",
-        () -> {
-          assertThat(stored).isEqualTo("v\n");
-          assertThat(refusal).isInstanceOf(JobException.class);
-        });
+    assertThat(stored).isEqualTo("v\n");
+    assertThat(refusal).isInstanceOf(JobException.class);
   }
 }

@@ -53,6 +53,11 @@ class SparkChangesTest {
   }
 
   @TestFactory
+  Stream<DynamicTest> aCachedViewHasSparksClock() throws IOException {
+    return scriptsOf("spark/caches.txt");
+  }
+
+  @TestFactory
   Stream<DynamicTest> aQueryFollowsSparksRulesAndNotDuckDbs() throws IOException {
     return scriptsOf("spark/rules.txt");
   }

@@ -15,6 +15,8 @@ import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.planner.QueryTarget;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.SqlCompiler;
+import dev.daybreak.sql.bind.TableColumn;
+import dev.daybreak.sql.bind.ValuelessColumns;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Origin;
@@ -219,6 +221,20 @@ public final class Binding {
     return resources.withinBudget(
         tables.values(),
         () -> SqlCompiler.compile(script, QueryPlans.schemasOf(tables), environment, _ -> 0));
+  }
+
+  /** As {@link ValuelessColumns#copies}. */
+  Map<String, TableColumn> copies(Script script) {
+    Map<String, PinnedTable> tables = pin(script);
+    return resources.withinBudget(
+        tables.values(),
+        () ->
+            new ValuelessColumns(
+                    script,
+                    QueryPlans.schemasOf(tables),
+                    environment.now().atZone(environment.zone()),
+                    _ -> 0)
+                .copies());
   }
 
   /** Plans a query whose input is pinned. See {@link QueryPlans#plan}. */

@@ -5,6 +5,7 @@ import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.sql.syntax.Expression.Name;
+import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.Source;
 import dev.daybreak.sql.syntax.TableNames;
 import dev.daybreak.storage.iceberg.CatalogLookup;
@@ -77,11 +78,11 @@ final class CatalogNames {
 
   /** The columns that a query of the table, the view or the temporary view would give. */
   static List<Field> columnsOf(Name name, Binding binding) {
-    return binding
-        .check(
-            binding.scriptOf(
-                StoredDefinitions.select(List.of(), new Source.Named(name.at(), name))))
-        .fields();
+    return binding.check(allOf(name, binding)).fields();
+  }
+
+  static Script allOf(Name name, Binding binding) {
+    return binding.scriptOf(StoredDefinitions.select(List.of(), new Source.Named(name.at(), name)));
   }
 
   /** Whether the name is that of a temporary view, or of a table outside the catalog. */

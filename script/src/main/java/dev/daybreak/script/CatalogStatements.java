@@ -79,7 +79,7 @@ final class CatalogStatements {
                 "Taking in the partition folders that lie in a table's folder (move them out, name them with --table, and INSERT their rows)");
       }
     }
-    return new Bound.SessionChange(binding.session());
+    return new Bound.SessionChange(CachedViews.refreshed(repair.table(), binding));
   }
 
   private Bound bound(@Nullable CatalogIntent intent) {

@@ -319,6 +319,7 @@ record RowChanges(Binding binding) {
     List<String> partitions =
         TableFormats.partitioningOf(create, format).stream().map(RowChanges::spelled).toList();
     Script script = binding.scriptOf(query);
+    DeclaredFormat limited = new TableFormats(binding).withCopiedLimits(format, script);
     return Bound.Writes.of(
         url,
         binding.plan(
@@ -328,7 +329,7 @@ record RowChanges(Binding binding) {
                 new TableCreation(
                         partitions,
                         TableDefinitions.propertiesOf(
-                            create, TableFormats.withTypes(format, rows.fields()), old),
+                            create, TableFormats.withTypes(limited, rows.fields()), old),
                         existing)
                     .queryOf(TableFormats.stored(rows, partitions, format), tables)));
   }

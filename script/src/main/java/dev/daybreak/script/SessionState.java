@@ -11,6 +11,7 @@ import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.syntax.StatementText;
+import dev.daybreak.sql.syntax.ViewClock;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -53,7 +54,9 @@ public record SessionState(
   /** Views and functions may have the same names. */
   public enum Kind {
     VIEW,
-    FUNCTION
+    FUNCTION,
+    /** A view of the catalog, for as long as it is cached. It has only a name and a cache. */
+    STORED_VIEW
   }
 
   /**
@@ -79,7 +82,8 @@ public record SessionState(
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Type> types,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> tables,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> functions,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant clock) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant clock,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ViewCache cache) {
     @JsonCreator
     public Definition {
       columns = requireNonNullElse(columns, List.of());
@@ -98,13 +102,38 @@ public record SessionState(
         String namespace,
         List<String> columns) {
       this(
-          kind, name, source, ansi, zone, namespace, columns, List.of(), List.of(), List.of(),
+          kind, name, source, ansi, zone, namespace, columns, List.of(), List.of(), List.of(), null,
           null);
     }
 
-    Definition at(@Nullable Instant time) {
+    Definition cached(@Nullable Instant time, @Nullable ViewCache other) {
       return new Definition(
-          kind, name, source, ansi, zone, namespace, columns, types, tables, functions, time);
+          kind, name, source, ansi, zone, namespace, columns, types, tables, functions, time,
+          other);
+    }
+
+    Definition uncached() {
+      return cached(null, null);
+    }
+
+    Definition with(ViewCache.@Nullable Due due) {
+      return cached(clock, new ViewCache(reads(), within(), due));
+    }
+
+    ViewCache.@Nullable Due due() {
+      return cache == null ? null : cache.due();
+    }
+
+    List<String> reads() {
+      return cache == null ? List.of(name) : cache.reads();
+    }
+
+    @Nullable ViewClock viewClock() {
+      return clock == null ? null : new ViewClock(clock, within());
+    }
+
+    private Map<String, Instant> within() {
+      return cache == null ? Map.of() : cache.within();
     }
   }
 
@@ -208,6 +237,9 @@ public record SessionState(
     }
     for (Definition definition : definitions) {
       sum += definition.source.sql().length();
+      if (definition.cache instanceof ViewCache cache) {
+        sum += cache.reads().stream().mapToLong(String::length).sum();
+      }
       sum += definition.columns.stream().mapToLong(String::length).sum();
       sum += definition.types.stream().mapToLong(type -> type.toString().length()).sum();
     }

@@ -82,7 +82,13 @@ final class SessionStatements {
     return session
         .find(kind, drop.name().toString())
         .filter(_ -> drop.kind() != CatalogStatement.Kind.SCHEMA)
-        .map(found -> new Bound.SessionChange(session.without(kind, found.name())));
+        .map(
+            found ->
+                new Bound.SessionChange(
+                    (kind == SessionState.Kind.VIEW
+                            ? CachedViews.withoutReadersOf(found.name(), session)
+                            : session)
+                        .without(kind, found.name())));
   }
 
   /** The value is worked out now, so later statements see it whatever becomes of its tables. */

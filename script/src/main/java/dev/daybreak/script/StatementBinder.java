@@ -99,6 +99,29 @@ public final class StatementBinder {
     return bindWith(written, session, environment, resources, format, StatementBinder::bind);
   }
 
+  /**
+   * The session to keep while a statement changes a table or the catalog, until it is {@linkplain
+   * CachedViews#settled settled}.
+   *
+   * @param number the statement's, from 1
+   */
+  public static SessionState during(
+      StatementText written,
+      int number,
+      SessionState session,
+      Environment environment,
+      Resources resources) {
+    return session.definitions().stream().allMatch(each -> each.clock() == null)
+        ? session
+        : bindWith(
+            written,
+            session,
+            environment,
+            resources,
+            OutputFormat.PARQUET,
+            (statement, binding) -> CachedViews.during(statement, number, binding));
+  }
+
   /** Binds what is left of an insert into several tables. */
   public static Bound bindRest(
       StatementText written,
@@ -118,13 +141,13 @@ public final class StatementBinder {
         (statement, binding) -> new RowChanges(binding).bindRest((RowChange) statement, begun));
   }
 
-  private static Bound bindWith(
+  private static <T> T bindWith(
       StatementText written,
       SessionState session,
       Environment environment,
       Resources resources,
       OutputFormat format,
-      BiFunction<Statement, Binding, Bound> binder) {
+      BiFunction<Statement, Binding, T> binder) {
     StatementText source = Settings.fill(written, session, environment);
     Statement statement =
         resources.withinBudget(
@@ -179,8 +202,7 @@ public final class StatementBinder {
       case CatalogStatement.Drop drop
           when SessionStatements.drop(drop, session).orElse(null) instanceof Bound dropped ->
           dropped;
-      case Statement.Tuning tuning ->
-          new Bound.SessionChange(TemporaryDefinitions.after(tuning, binding));
+      case Statement.Tuning tuning -> new Bound.SessionChange(CachedViews.after(tuning, binding));
       case Statement.Repair repair -> CatalogStatements.bind(repair, binding);
       case Statement.Export export -> new Exports(binding, export).bind();
       case RowChange change -> new RowChanges(binding).bind(change);

@@ -25,6 +25,7 @@ import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.sql.syntax.Syntax;
 import dev.daybreak.sql.syntax.SyntaxTrees;
 import dev.daybreak.sql.syntax.TableNames;
+import dev.daybreak.sql.syntax.ViewClock;
 import dev.daybreak.storage.iceberg.CatalogLookup;
 import dev.daybreak.storage.iceberg.StoredSql;
 import dev.daybreak.storage.iceberg.TableInfo;
@@ -192,7 +193,8 @@ final class StoredDefinitions {
    * The definition under its qualified name, as a query uses it. Spark's own views record no
    * settings, and take their user's.
    */
-  static Script.Definition read(StoredSql.Kind kind, CatalogLookup.Stored stored, Origin user) {
+  static Script.Definition read(
+      StoredSql.Kind kind, CatalogLookup.Stored stored, Origin user, @Nullable ViewClock clock) {
     StoredSql sql = stored.sql();
     String name = Names.fold(stored.name());
     if (!sql.dialect().matches("spark|duckdb")) {
@@ -236,7 +238,10 @@ final class StoredDefinitions {
           case Statement.Temporary function when kind == StoredSql.Kind.FUNCTION ->
               named(function, name);
           default -> throw new JobException(ErrorCode.BAD_DATA, stored.name() + " is no query.");
-        });
+        },
+        Set.of(),
+        Set.of(),
+        clock);
   }
 
   /** The types of plain files are inferred at each use, so a view of those keeps none. */

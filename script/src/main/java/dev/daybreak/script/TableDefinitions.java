@@ -37,18 +37,24 @@ record TableDefinitions(Binding binding) {
     List<TableInfo.Column> columns = new ArrayList<>();
     List<TableInfo.PartitionField> partitioning = new ArrayList<>();
     Map<String, List<TableEdit.Part>> parts = new HashMap<>();
-    DeclaredFormat inherited = DeclaredFormat.ICEBERG;
+    var formats = new TableFormats(binding);
+    DeclaredFormat format;
     if (create.like() instanceof Name like
         && !CatalogNames.isTemporary(like, binding)
         && CatalogNames.forReading(binding.resources()).table(binding.tableName(like)).orElse(null)
             instanceof TableInfo model) {
       columns.addAll(model.columns());
-      inherited = model.declared();
+      format = formats.of(create, model.declared());
       partitioning.addAll(create.partitioning().isEmpty() ? model.partitioning() : List.of());
     } else if (create.like() instanceof Name like) {
+      format =
+          formats.withCopiedLimits(
+              formats.of(create, DeclaredFormat.ICEBERG), CatalogNames.allOf(like, binding));
       CatalogNames.columnsOf(like, binding)
           .forEach(
               field -> columns.add(new TableInfo.Column(field.name(), field.type(), false, null)));
+    } else {
+      format = formats.of(create, DeclaredFormat.ICEBERG);
     }
     for (CatalogStatement.ColumnDefinition column : create.columns()) {
       if (!column.name().isSimple()) {
@@ -63,7 +69,7 @@ record TableDefinitions(Binding binding) {
               defaultOf(column)));
       parts.put(column.name().last(), column.parts());
     }
-    DeclaredFormat format = new TableFormats(binding).of(create, inherited);
+
     TableFormats.partitioningOf(create, format)
         .forEach(
             field ->

@@ -1,5 +1,6 @@
 package dev.daybreak.script;
 
+import com.google.common.collect.Sets;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Ids;
@@ -8,6 +9,7 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Select;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.AsOf;
 import dev.daybreak.plan.table.DeclaredFormat;
 import dev.daybreak.plan.table.TableEdit;
 import dev.daybreak.plan.table.Transform;
@@ -16,10 +18,12 @@ import dev.daybreak.sql.syntax.CatalogStatement.CreateTable;
 import dev.daybreak.sql.syntax.CatalogStatement.Edit;
 import dev.daybreak.sql.syntax.CatalogStatement.PartitionField;
 import dev.daybreak.sql.syntax.Expression.Name;
+import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.TypeName;
 import dev.daybreak.storage.iceberg.TableInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,10 +49,7 @@ record TableFormats(Binding binding) {
       boolean hive = binding.setting(HIVE_BY_DEFAULT).filter(NameCase.sameAs("true")).isPresent();
       name = hive && create.like() == null ? "hive" : model.name();
     }
-    // Only Iceberg has transforms. Its catalogs take USING parquet for the format of the files.
-    if (name.equals(DeclaredFormat.ICEBERG.name())
-        || create.partitioning().stream()
-            .anyMatch(field -> !isIdentity(field) && !create.format().buckets().contains(field))) {
+    if (name.equals(DeclaredFormat.ICEBERG.name()) || needsIceberg(create, name)) {
       return DeclaredFormat.ICEBERG;
     }
     String mode = model.name().equals("hive") ? "" : model.overwriteMode();
@@ -64,6 +65,28 @@ record TableFormats(Binding binding) {
       format = withType(format, column.name(), column.type());
     }
     return format;
+  }
+
+  /**
+   * Whether only Iceberg's catalogs take this partitioning, and so USING parquet for the format of
+   * the files. Spark's own takes one bucket(), of a column that is no partition, as another way to
+   * write CLUSTERED BY.
+   */
+  private static boolean needsIceberg(CreateTable create, String format) {
+    List<PartitionField> transforms =
+        create.partitioning().stream().filter(field -> !isIdentity(field)).toList();
+    if (create.format().buckets().containsAll(transforms)) {
+      return false;
+    }
+    PartitionField first = transforms.getFirst();
+    return transforms.size() > 1
+        || format.equals("delta")
+        || first.transform().kind() != Transform.Kind.BUCKET
+        || create.partitioning().stream()
+            .anyMatch(
+                field ->
+                    isIdentity(field)
+                        && NameCase.same(field.column().last(), first.column().last()));
   }
 
   /** Hive's buckets are no partitions: a dynamic overwrite replaces all those of a day. */
@@ -118,6 +141,34 @@ record TableFormats(Binding binding) {
     for (Field field : fields) {
       if (!format.isIceberg() && List.of(Type.TINYINT, Type.SMALLINT).contains(field.type())) {
         next = next.withLimit(field.name(), field.type().toString());
+      }
+    }
+    return next;
+  }
+
+  /** With the limits of the catalog's columns that a query passes on. DuckDB's copies have none. */
+  DeclaredFormat withCopiedLimits(DeclaredFormat format, Script query) {
+    if (format.isIceberg() || binding.origin().spark() == null) {
+      return format;
+    }
+    Resources resources = binding.resources();
+    Map<String, DeclaredFormat> sources = new HashMap<>();
+    for (String table : Sets.difference(binding.pin(query).keySet(), resources.tableNames())) {
+      if (AsOf.in(table) == null) {
+        CatalogNames.forReading(resources)
+            .table(table)
+            .map(TableInfo::declared)
+            .filter(source -> !source.limits().isEmpty())
+            .ifPresent(source -> sources.put(table, source));
+      }
+    }
+    if (sources.isEmpty()) {
+      return format;
+    }
+    DeclaredFormat next = format;
+    for (var copy : binding.copies(query).entrySet()) {
+      if (sources.get(copy.getValue().table()) instanceof DeclaredFormat source) {
+        next = next.withLimit(copy.getKey(), source.limitOf(copy.getValue().column()));
       }
     }
     return next;

@@ -3,7 +3,6 @@ package dev.daybreak.script;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.plan.Field;
-import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Select;
 import dev.daybreak.plan.Type;
 import dev.daybreak.script.SessionState.Kind;
@@ -37,25 +36,19 @@ final class TemporaryDefinitions {
             && after.pin(use).values().stream()
                 .allMatch(table -> table.schema().fieldIds() != null);
     boolean hasStar = SyntaxTrees.find(view.query(), Expression.Star.class).findAny().isPresent();
-    return with(
-        Kind.VIEW,
-        view,
-        hasStar ? sourcesOf(view, rows, binding) : List.of(),
-        keepsTypes ? rows.fields().stream().map(Field::type).toList() : List.of(),
-        binding);
-  }
-
-  static SessionState after(Statement.Tuning tuning, Binding binding) {
-    SessionState session = binding.session();
-    for (SessionState.Definition view : session.definitions()) {
-      if (view.kind() == Kind.VIEW
-          && (tuning.table().equals(Statement.Tuning.EVERY_TABLE)
-              || NameCase.same(view.name(), tuning.table()))
-          && tuning.caches() == (view.clock() == null)) {
-        session = session.with(view.at(tuning.caches() ? binding.environment().now() : null));
-      }
+    SessionState defined =
+        with(
+            Kind.VIEW,
+            view,
+            hasStar ? sourcesOf(view, rows, binding) : List.of(),
+            keepsTypes ? rows.fields().stream().map(Field::type).toList() : List.of(),
+            binding);
+    if (binding.session().find(Kind.VIEW, view.name()).isPresent()) {
+      return CachedViews.withoutReadersOf(view.name(), defined);
     }
-    return session;
+    return binding.source().sql().matches("(?is)CACHE\\b.*")
+        ? CachedViews.cached(new Expression.Name(view.at(), view.name()), binding.in(defined))
+        : defined;
   }
 
   /** The names that its query gives, before any list of the view's renames them. */
@@ -101,9 +94,8 @@ final class TemporaryDefinitions {
                 SyntaxTrees.find(statement, Invocation.class).map(Invocation::name),
                 statement,
                 binding),
-            binding.source().sql().matches("(?is)CACHE\\b.*")
-                ? binding.environment().now()
-                : null));
+            null,
+            null));
   }
 
   /** Only in Spark's views do these names keep their meaning, whatever is defined later. */

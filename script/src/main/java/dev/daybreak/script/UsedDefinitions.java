@@ -1,8 +1,5 @@
 package dev.daybreak.script;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
-import com.google.common.graph.Traverser;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
@@ -21,19 +18,16 @@ import dev.daybreak.sql.syntax.SyntaxTrees;
 import dev.daybreak.sql.syntax.TableNames;
 import dev.daybreak.storage.iceberg.CatalogLookup;
 import dev.daybreak.storage.iceberg.StoredSql;
-import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /**
@@ -52,8 +46,7 @@ final class UsedDefinitions {
   private final List<Script.Definition> inOrder = new ArrayList<>();
   private final Set<Key> done = new HashSet<>();
   private final SequencedSet<Key> open = new LinkedHashSet<>();
-  private final SequencedMap<Key, Script.Definition> byKey = new LinkedHashMap<>();
-  private final SetMultimap<Key, Key> uses = HashMultimap.create();
+  private final Set<String> names = new TreeSet<>();
 
   UsedDefinitions(SessionState session, Environment environment, Resources resources) {
     this.session = session;
@@ -63,35 +56,14 @@ final class UsedDefinitions {
 
   /** Stored definitions come first, so that none sees a temporary one. */
   List<Script.Definition> inOrder() {
-    var clocks = clocksBelowCachedViews();
     return inOrder.stream()
-        .map(
-            each ->
-                each.clock() == null && clocks.get(each) instanceof Instant clock
-                    ? new Script.Definition(
-                        each.origin(),
-                        each.statement(),
-                        each.laterViews(),
-                        each.laterFunctions(),
-                        clock)
-                    : each)
         .sorted(Comparator.comparing(each -> each.origin().outside() == null))
         .toList();
   }
 
-  private IdentityHashMap<Script.Definition, Instant> clocksBelowCachedViews() {
-    IdentityHashMap<Script.Definition, Instant> clocks = new IdentityHashMap<>();
-    byKey.forEach(
-        (key, view) -> {
-          if (view.clock() instanceof Instant clock) {
-            for (Key below : Traverser.<Key>forGraph(uses::get).breadthFirst(key)) {
-              if (byKey.get(below) instanceof Script.Definition used) {
-                clocks.putIfAbsent(used, clock);
-              }
-            }
-          }
-        });
-    return clocks;
+  /** The folded names of the views and tables that are read. Those of the catalog are qualified. */
+  List<String> names() {
+    return List.copyOf(names);
   }
 
   void add(Script.Definition definition) {
@@ -113,6 +85,9 @@ final class UsedDefinitions {
               || !useTemporary(SessionState.Kind.VIEW, name.toString(), name, origin))
           && !TableNames.isOutside(name, resources.tableNames(), origin)) {
         useStored(SessionState.Kind.VIEW, TableNames.qualified(name, origin), name, origin);
+        names.add(NameCase.fold(TableNames.qualified(name, origin)));
+      } else {
+        names.add(NameCase.fold(name.toString()));
       }
     }
     Dialect dialect = BuiltIns.dialectOf(origin);
@@ -152,7 +127,13 @@ final class UsedDefinitions {
                       found -> {
                         resources.used(stored, found);
                         return StoredDefinitions.read(
-                            stored, unambiguous(stored, found, name), user);
+                            stored,
+                            unambiguous(stored, found, name),
+                            user,
+                            session
+                                .find(SessionState.Kind.STORED_VIEW, name)
+                                .map(SessionState.Definition::viewClock)
+                                .orElse(null));
                       })
                   .or(
                       () ->
@@ -177,9 +158,6 @@ final class UsedDefinitions {
 
   private void use(
       Key key, Syntax use, Origin user, Supplier<Optional<Script.Definition>> definition) {
-    if (!open.isEmpty()) {
-      uses.put(open.getLast(), key);
-    }
     if (done.contains(key)) {
       return;
     }
@@ -191,13 +169,7 @@ final class UsedDefinitions {
           ErrorCode.LIMIT_EXCEEDED,
           "Views and functions use each other more than %d deep.".formatted(MAX_DEPTH));
     }
-    definition
-        .get()
-        .ifPresent(
-            found -> {
-              add(found);
-              byKey.put(key, found);
-            });
+    definition.get().ifPresent(this::add);
     open.remove(key);
     done.add(key);
   }
@@ -224,6 +196,6 @@ final class UsedDefinitions {
             : statement,
         Set.copyOf(definition.tables()),
         Set.copyOf(definition.functions()),
-        definition.clock());
+        definition.viewClock());
   }
 }

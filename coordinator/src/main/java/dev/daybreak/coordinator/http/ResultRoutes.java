@@ -22,6 +22,7 @@ import dev.daybreak.coordinator.submit.Sessions;
 import dev.daybreak.coordinator.submit.Submitter;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.script.CachedViews;
 import dev.daybreak.storage.store.HeapBudget;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -116,7 +117,14 @@ final class ResultRoutes {
         HeapBudget.OF_PROCESS.keeping(
             status.team(),
             () ->
-                sessions.outcome(status.team(), status, ScriptCalls.unpack(left.session()), null));
+                sessions.outcome(
+                    status.team(),
+                    status,
+                    CachedViews.settled(
+                        ScriptCalls.unpack(left.session()),
+                        status.state() == JobState.SUCCEEDED ? Integer.MAX_VALUE : 0,
+                        requireNonNull(status.finishedAt())),
+                    null));
     return bounded(
         request,
         () ->

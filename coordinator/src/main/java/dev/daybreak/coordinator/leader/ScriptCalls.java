@@ -23,6 +23,7 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.script.Bound;
+import dev.daybreak.script.CachedViews;
 import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.script.Discarded;
 import dev.daybreak.script.Inserts;
@@ -82,7 +83,7 @@ public final class ScriptCalls {
   /** Binds statements, as long as they only change the session or give rows that nobody wants. */
   public Next advance(
       ScriptPlanning.Job job, List<StatementText> statements, int from, SessionState start) {
-    SessionState session = start;
+    SessionState session = CachedViews.settled(start, from, job.at());
     long counted = start.characters();
     for (int n = from; n < statements.size(); n++) {
       boolean wanted = n == statements.size() - 1 && !job.submission().output().isEmpty();
@@ -99,6 +100,9 @@ public final class ScriptCalls {
                 .take(HEAP_PER_CHARACTER * Math.max(0, next.characters() - counted));
             counted = Math.max(counted, next.characters());
             session = next;
+          }
+          case Bound.Writes _, Bound.CatalogChange _ -> {
+            return new Next(n, planning.during(job, statement, n + 1, session), bound, null);
           }
           case Bound work -> {
             return new Next(n, session, work, null);

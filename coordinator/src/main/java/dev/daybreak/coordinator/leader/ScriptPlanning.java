@@ -69,6 +69,11 @@ public interface ScriptPlanning {
 
   Bound bind(Job job, StatementText statement, SessionState session);
 
+  /** As {@link dev.daybreak.script.StatementBinder#during}. */
+  default SessionState during(Job job, StatementText statement, int number, SessionState session) {
+    return session;
+  }
+
   /**
    * Plans a job with an output, whose tables could not be pinned since some may be stored views.
    */

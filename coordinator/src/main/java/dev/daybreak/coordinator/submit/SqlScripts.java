@@ -77,6 +77,12 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
   }
 
   @Override
+  public SessionState during(Job job, StatementText statement, int number, SessionState session) {
+    return StatementBinder.during(
+        statement, number, session, environmentOf(job), resourcesOf(job, statement.sql()));
+  }
+
+  @Override
   public Query planWithViews(Job job, JobException missing) {
     Submission asked = job.submission();
     Map<String, TableDefinition> given =

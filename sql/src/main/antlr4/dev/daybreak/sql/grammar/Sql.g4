@@ -90,6 +90,7 @@ command
            | WORD? what=FUNCTIONS) ((IN | FROM) target)? (LIKE? string)?)                 # show
   | (DESCRIBE | DESC)
     ((schema | FUNCTION | TABLE)? (EXTENDED | FORMATTED)? target path? | QUERY? query)    # describe
+  | REFRESH (TABLE target | string)                                                       # refreshOne
   | (ANALYZE | REFRESH) ~';'*                                                             # refresh
   | MSCK? REPAIR TABLE target ((ADD | DROP | WORD) PARTITIONS)?                           # repair
   | EXPLAIN (EXTENDED | FORMATTED)? query                                                 # explain

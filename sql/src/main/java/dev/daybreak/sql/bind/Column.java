@@ -6,6 +6,7 @@ import dev.daybreak.sql.syntax.Names;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A name for a value.
@@ -14,18 +15,33 @@ import java.util.stream.Collectors;
  * @param value a symbol, or the NULL that has no type yet
  * @param qualifiedOnly whether USING has merged it with another, so that it needs its table's name
  * @param beside the sampled tables whose other columns would stand beside it, if they had more
+ * @param copied the table's column that it is, if it has only been passed on by name
  */
-record Column(String table, String name, Expr value, boolean qualifiedOnly, Set<String> beside) {
+record Column(
+    String table,
+    String name,
+    Expr value,
+    boolean qualifiedOnly,
+    Set<String> beside,
+    @Nullable TableColumn copied) {
+  Column(String table, String name, Expr value, boolean qualifiedOnly, Set<String> beside) {
+    this(table, name, value, qualifiedOnly, beside, null);
+  }
+
+  Column copying(@Nullable TableColumn other) {
+    return new Column(table, name, value, qualifiedOnly, beside, other);
+  }
+
   static Column of(String name, Expr value) {
     return new Column("", name, value, false, Set.of());
   }
 
   Column with(Expr other) {
-    return new Column(table, name, other, qualifiedOnly, beside);
+    return new Column(table, name, other, qualifiedOnly, beside, copied);
   }
 
   Column hidden() {
-    return new Column(table, name, value, true, beside);
+    return new Column(table, name, value, true, beside, copied);
   }
 
   static Set<String> tablesBeside(List<Column> columns) {

@@ -32,7 +32,7 @@ import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.SparkSettings;
 import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.TableNames;
-import java.time.Instant;
+import dev.daybreak.sql.syntax.ViewClock;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
@@ -68,7 +68,7 @@ final class Context {
   final Negations negations = new Negations(this);
 
   /** For the columns with no value that are not bound as the keyword NULL. */
-  final Map<ValuelessColumns.Name, Type> valuelessTypes;
+  final Map<TableColumn, Type> valuelessTypes;
 
   /** Each column of an outer query that a subquery has named outside an aggregate. */
   final List<Column> outerColumnsNamed = new ArrayList<>();
@@ -85,10 +85,18 @@ final class Context {
   Session session = Session.EMPTY;
   int definitionDepth;
 
+  /** The statement's columns, once it is bound. */
+  List<Column> outputs = List.of();
+
   /** Of the expression that is being bound, through any functions that the script defines. */
   int expressionDepth;
 
   int expressionsBound;
+
+  /** Of the cached view that is being bound. */
+  @Nullable ViewClock cached;
+
+  int clockReadings;
 
   /** In Spark's dialect, the value of each node, since a column's name can depend on types. */
   final IdentityHashMap<Expression, Expr> boundParts = new IdentityHashMap<>();
@@ -109,7 +117,7 @@ final class Context {
       Script script,
       Map<String, TableSchema> tables,
       ZonedDateTime now,
-      Map<ValuelessColumns.Name, Type> valuelessTypes) {
+      Map<TableColumn, Type> valuelessTypes) {
     this.valuelessTypes = valuelessTypes;
     this.tables = tables;
     this.variables = script.variables();
@@ -131,13 +139,16 @@ final class Context {
   }
 
   /** Binds with another clock, unless that is null. */
-  <T> T at(@Nullable Instant clock, Supplier<T> step) {
+  <T> T at(@Nullable ViewClock clock, Supplier<T> step) {
     ZonedDateTime own = now;
-    now = clock == null ? own : clock.atZone(own.getZone());
+    ViewClock around = cached;
+    now = clock == null ? own : clock.now().atZone(own.getZone());
+    cached = clock;
     try {
       return step.get();
     } finally {
       now = own;
+      cached = around;
     }
   }
 
@@ -155,6 +166,14 @@ final class Context {
 
   /** The value of a function without arguments, if it reads the pinned clock or the session. */
   Optional<Expr> clock(String name) {
+    Optional<Expr> value = reading(name);
+    if (value.isPresent()) {
+      clockReadings++;
+    }
+    return value;
+  }
+
+  private Optional<Expr> reading(String name) {
     if (!spark) {
       return TimeFunctions.clock(name, now.toLocalDateTime());
     }

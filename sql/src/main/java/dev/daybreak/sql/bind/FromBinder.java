@@ -82,7 +82,9 @@ final class FromBinder {
         Streams.zip(
                 (context.spark ? names : Names.distinct(names)).stream(),
                 visible.stream(),
-                (name, column) -> new Column(alias, name, column.value(), false, column.beside()))
+                (name, column) ->
+                    new Column(
+                        alias, name, column.value(), false, column.beside(), column.copied()))
             .toList(),
         table.order());
   }
@@ -217,13 +219,12 @@ final class FromBinder {
     for (Symbol column : columns) {
       Expr value =
           schema.valueless().contains(column.name()) ? Literals.NULL : unseen.valueOf(column);
-      if (context.valuelessTypes.get(new ValuelessColumns.Name(table, column.name()))
-          instanceof Type type) {
+      if (context.valuelessTypes.get(new TableColumn(table, column.name())) instanceof Type type) {
         Symbol typed = context.ids.symbol(column.name(), type);
         nulls.put(typed, new Literal.Null(type));
         value = typed;
       }
-      bound.add(Column.of(column.name(), value));
+      bound.add(Column.of(column.name(), value).copying(new TableColumn(table, column.name())));
     }
     return new Table(Nodes.extend(unseen.node(), nulls), bound)
         .beside(schema.origin() == TableSchema.Origin.SAMPLED ? Set.of(table) : Set.of());
@@ -367,19 +368,24 @@ final class FromBinder {
       if (partner != null) {
         columns.add(
             Column.of(
-                column.name(),
-                switch (kind) {
-                  case RIGHT -> partner.value();
-                  case FULL ->
-                      Literals.isKeywordNull(column.value())
-                          ? partner.value()
-                          : rows.compute(
-                                  List.of(
-                                      context.dialect.call(
-                                          "coalesce", List.of(column.value(), partner.value()))))
-                              .getFirst();
-                  default -> column.value();
-                }));
+                    column.name(),
+                    switch (kind) {
+                      case RIGHT -> partner.value();
+                      case FULL ->
+                          Literals.isKeywordNull(column.value())
+                              ? partner.value()
+                              : rows.compute(
+                                      List.of(
+                                          context.dialect.call(
+                                              "coalesce",
+                                              List.of(column.value(), partner.value()))))
+                                  .getFirst();
+                      default -> column.value();
+                    })
+                .copying(
+                    kind == JoinKind.FULL
+                        ? null
+                        : (kind == JoinKind.RIGHT ? partner : column).copied()));
       }
       columns.add(partner != null || pairs.containsValue(column) ? column.hidden() : column);
     }

@@ -47,6 +47,7 @@ public final class QueryBinder {
         query,
         () -> {
           Table table = new QueryBinder(context).bind(query, context.session.views());
+          context.outputs = table.columns();
           SparkColumnNames.requireKnown(table.names(), context);
           Relation rows = new Relation(context, table.node());
           List<Symbol> columns = rows.compute(table.values());

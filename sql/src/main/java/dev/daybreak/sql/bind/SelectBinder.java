@@ -347,8 +347,9 @@ final class SelectBinder {
             .mapToObj(
                 i ->
                     Column.of(
-                        outputs.columns().get(i).name(),
-                        Literals.isKeywordNull(values.get(i)) ? Literals.NULL : symbols.get(i)))
+                            outputs.columns().get(i).name(),
+                            Literals.isKeywordNull(values.get(i)) ? Literals.NULL : symbols.get(i))
+                        .copying(outputs.columns().get(i).copied()))
             .toList();
     return new Table(node, columns, sortKeys).beside(Column.tablesBeside(outputs.columns()));
   }

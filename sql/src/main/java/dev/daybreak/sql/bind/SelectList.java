@@ -201,7 +201,11 @@ final class SelectList {
   }
 
   private Expr put(Column column, Expression written) {
-    return put(column, exprs.shapes.of(written));
+    List<Column> named =
+        written instanceof Name name ? Scope.EMPTY.nested(from).matching(name) : List.of();
+    return put(
+        column.copying(named.isEmpty() ? null : named.getFirst().copied()),
+        exprs.shapes.of(written));
   }
 
   /** Adds a column, and gives its value, or the key that it is. */

@@ -142,12 +142,15 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
           new Session(
               views.with(
                   name,
-                  seen.within(
-                      context.origin,
-                      context,
+                  ClockedView.bind(
+                      name,
+                      definition.clock(),
                       () ->
-                          context.at(
-                              definition.clock(), () -> WithQuery.of(view, seen.views, context)))),
+                          seen.enter(
+                              definition.origin(),
+                              context,
+                              () -> WithQuery.of(view, seen.views, context)),
+                      context)),
               variables,
               functions);
       case Statement.Variable variable ->
@@ -360,11 +363,16 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
           "Functions and variables use each other more than %d deep."
               .formatted(Limits.DEFINITION_DEPTH));
     }
+    T result = enter(origin, context, step);
+    context.definitionDepth--;
+    return result;
+  }
+
+  private <T> T enter(Origin origin, Context context, Supplier<T> step) {
     Session caller = context.session;
     context.session = this;
     T result = context.within(origin, step);
     context.session = caller;
-    context.definitionDepth--;
     return result;
   }
 }

@@ -76,10 +76,16 @@ final class SetOperations {
                 .mapToObj(
                     i ->
                         Column.of(
-                            inputs.getFirst().columns().get(i).name(),
-                            columns.get(i).stream().allMatch(Literals::isKeywordNull)
-                                ? Literals.NULL
-                                : outputs.get(i)))
+                                inputs.getFirst().columns().get(i).name(),
+                                columns.get(i).stream().allMatch(Literals::isKeywordNull)
+                                    ? Literals.NULL
+                                    : outputs.get(i))
+                            // A string keeps its first side's length, whereas a narrow integer is
+                            // widened.
+                            .copying(
+                                outputs.get(i).type().string()
+                                    ? inputs.getFirst().columns().get(i).copied()
+                                    : null))
                 .toList(),
             List.of(),
             context.spark ? List.of() : synonyms(inputs, outputs))

@@ -51,7 +51,12 @@ record Table(Node node, List<Column> columns, List<SortKey> order, List<Column> 
             .map(
                 each ->
                     new Column(
-                        each.table(), each.name(), each.value(), each.qualifiedOnly(), tables))
+                        each.table(),
+                        each.name(),
+                        each.value(),
+                        each.qualifiedOnly(),
+                        tables,
+                        each.copied()))
             .toList();
     return new Table(node, marked, order, synonyms);
   }

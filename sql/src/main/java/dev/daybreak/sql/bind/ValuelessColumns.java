@@ -40,15 +40,14 @@ public final class ValuelessColumns {
   /** The parts that all attempts together may bind. */
   private static final long MAX_WORK = 10L * Limits.PLAN_SIZE;
 
-  record Name(String table, String column) {}
-
   /**
    * @param progress the expressions that were bound before a failure; without one, more than any
    *     such count, less the outputs that do not fit
    */
   private record Attempt(
-      Map<Name, Type> types,
+      Map<TableColumn, Type> types,
       @Nullable Select select,
+      List<Column> outputs,
       @Nullable JobException failure,
       long progress) {
     boolean isFinal() {
@@ -77,13 +76,28 @@ public final class ValuelessColumns {
 
   /** Binds the query, or throws the failure of the attempt that went furthest. */
   public Select bind() {
-    List<Name> names =
+    return Objects.requireNonNull(best().select);
+  }
+
+  /** Binds the query, and gives by their names the outputs that only pass a table's column on. */
+  public Map<String, TableColumn> copies() {
+    Map<String, TableColumn> copies = new HashMap<>();
+    for (Column output : best().outputs) {
+      if (output.copied() instanceof TableColumn copied) {
+        copies.putIfAbsent(output.name(), copied);
+      }
+    }
+    return copies;
+  }
+
+  private Attempt best() {
+    List<TableColumn> names =
         tables.keySet().stream()
             .sorted()
             .flatMap(
                 table ->
                     Objects.requireNonNull(tables.get(table)).valueless().stream()
-                        .map(column -> new Name(table, column)))
+                        .map(column -> new TableColumn(table, column)))
             .toList();
     Attempt best = attempt(Map.of());
     for (int next = 0, inVain = 0; inVain < names.size() && !best.isFinal(); next++) {
@@ -94,7 +108,7 @@ public final class ValuelessColumns {
     if (best.failure != null) {
       throw best.failure;
     }
-    return Objects.requireNonNull(best.select);
+    return best;
   }
 
   /** Binds the query, and gives by table the names that would mean its column if it had one. */
@@ -103,11 +117,11 @@ public final class ValuelessColumns {
     return namesPassedOn;
   }
 
-  private Attempt retyped(Attempt start, Name name) {
+  private Attempt retyped(Attempt start, TableColumn name) {
     Attempt best = start;
     for (Type type : TYPES) {
       if (work < MAX_WORK && best.progress < Long.MAX_VALUE) {
-        Map<Name, Type> types = new HashMap<>(start.types);
+        Map<TableColumn, Type> types = new HashMap<>(start.types);
         types.put(name, type);
         Attempt other = attempt(types);
         best = other.progress > best.progress ? other : best;
@@ -116,13 +130,14 @@ public final class ValuelessColumns {
     return best;
   }
 
-  private Attempt attempt(Map<Name, Type> types) {
+  private Attempt attempt(Map<TableColumn, Type> types) {
     Context context = new Context(script, tables, now, types);
     try {
       Select select = QueryBinder.bindStatement(script, context);
-      return new Attempt(types, select, null, Long.MAX_VALUE - misfits.applyAsInt(select));
+      return new Attempt(
+          types, select, context.outputs, null, Long.MAX_VALUE - misfits.applyAsInt(select));
     } catch (JobException e) {
-      return new Attempt(types, null, e, context.expressionsBound);
+      return new Attempt(types, null, List.of(), e, context.expressionsBound);
     } finally {
       work += context.size();
       namesPassedOn.putAll(context.lateColumns.namesByTable());

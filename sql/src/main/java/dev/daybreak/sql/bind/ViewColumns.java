@@ -1,7 +1,9 @@
 package dev.daybreak.sql.bind;
 
+import com.google.common.collect.Streams;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
@@ -30,10 +32,9 @@ record ViewColumns(Context context, Statement.View view, Shape shape) {
     var rows = new Relation(context, query.node());
     for (int i = 0; i < shape.types().size(); i++) {
       Column column = columns.get(i);
-      Type type = shape.types().get(i);
+      Type type = widened(column.value().type(), shape.types().get(i));
       if (!isKeptAs(column.value().type(), type)) {
-        // A FLOAT column may have been widened, which breaks no view.
-        if (!type.equals(Type.FLOAT) && DeclaredValues.rounds(column.value().type(), type)) {
+        if (DeclaredValues.rounds(column.value().type(), type)) {
           throw changed("column \"%s\" would be rounded to %s".formatted(column.name(), type));
         }
         Expr cast =
@@ -42,6 +43,23 @@ record ViewColumns(Context context, Statement.View view, Shape shape) {
       }
     }
     return new Table(rows.node(), columns, query.order());
+  }
+
+  /** A FLOAT may have been widened. The view then follows, so that it neither fails nor rounds. */
+  private static Type widened(Type own, Type kept) {
+    if (!own.nested() || !NestedExprs.alike(own, kept)) {
+      return kept.equals(Type.FLOAT) && DeclaredValues.rounds(own, kept) ? Type.DOUBLE : kept;
+    }
+    return new Type(
+        kept.kind(),
+        kept.precision(),
+        kept.scale(),
+        kept.variant(),
+        Streams.zip(
+                own.children().stream(),
+                kept.children().stream(),
+                (now, then) -> new Field(then.name(), widened(now.type(), then.type())))
+            .toList());
   }
 
   /** A catalog has no narrow integers, and none for the keyword NULL. */
@@ -114,7 +132,7 @@ record ViewColumns(Context context, Statement.View view, Shape shape) {
       }
       long before = names.stream().limit(picked.size()).filter(NameCase.sameAs(name)).count();
       Column column = found.get((int) before);
-      picked.add(Column.of(name, column.value()));
+      picked.add(Column.of(name, column.value()).copying(column.copied()));
     }
     return picked;
   }

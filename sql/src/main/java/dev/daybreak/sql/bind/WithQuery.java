@@ -15,6 +15,7 @@ import dev.daybreak.sql.syntax.Statement;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A query that WITH names. All its uses share its rows. */
 final class WithQuery {
@@ -27,6 +28,8 @@ final class WithQuery {
 
   /** The places of the columns that have {@link Negations}, which follow the keys. */
   private final List<Integer> flags;
+
+  private @Nullable ClockedView clocked;
 
   /**
    * @param repeated whether it may be used more than once
@@ -77,7 +80,15 @@ final class WithQuery {
     return new WithQuery(context, id, kept, view.columns(), true);
   }
 
+  void follow(ClockedView view) {
+    clocked = view;
+  }
+
   Table use() {
+    return (clocked == null ? this : clocked.here(this, context)).rows();
+  }
+
+  private Table rows() {
     Node node = table.node();
     Trees.charge(node, context);
     Node rows =
@@ -94,8 +105,9 @@ final class WithQuery {
                     rows.outputs().stream(),
                     (column, symbol) ->
                         Column.of(
-                            column.name(),
-                            Literals.isKeywordNull(column.value()) ? Literals.NULL : symbol))
+                                column.name(),
+                                Literals.isKeywordNull(column.value()) ? Literals.NULL : symbol)
+                            .copying(column.copied()))
                 .toList(),
             Streams.zip(keys.stream(), table.order().stream(), (symbol, key) -> key.on(symbol))
                 .toList())

@@ -4,7 +4,6 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.sql.SqlException;
-import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +35,7 @@ public record Script(
       Statement.Temporary statement,
       Set<String> laterViews,
       Set<String> laterFunctions,
-      @Nullable Instant clock) {
+      @Nullable ViewClock clock) {
     public Definition(Origin origin, Statement.Temporary statement) {
       this(origin, statement, Set.of(), Set.of(), null);
     }

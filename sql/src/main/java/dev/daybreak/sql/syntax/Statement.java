@@ -103,13 +103,20 @@ public sealed interface Statement extends Syntax
   /**
    * A statement that changes no answer within one job, such as UNCACHE TABLE.
    *
-   * @param table what it caches or uncaches, or else empty
+   * @param table null for all. A path is a name of one part
    */
-  record Tuning(Position at, String table, boolean caches) implements Statement {
-    public static final String EVERY_TABLE = "*";
+  record Tuning(Position at, Action action, @Nullable Name table) implements Statement {
+    /** What it does to cached views. */
+    public enum Action {
+      NONE,
+      CACHE,
+      UNCACHE,
+      REFRESH,
+      REFRESH_PATH
+    }
 
     public Tuning(Position at) {
-      this(at, "", false);
+      this(at, Action.NONE, null);
     }
   }
 

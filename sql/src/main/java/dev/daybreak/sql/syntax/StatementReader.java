@@ -17,6 +17,7 @@ import dev.daybreak.sql.grammar.SqlParser.DropContext;
 import dev.daybreak.sql.grammar.SqlParser.ExplainContext;
 import dev.daybreak.sql.grammar.SqlParser.ProcedureContext;
 import dev.daybreak.sql.grammar.SqlParser.RefreshContext;
+import dev.daybreak.sql.grammar.SqlParser.RefreshOneContext;
 import dev.daybreak.sql.grammar.SqlParser.RepairContext;
 import dev.daybreak.sql.grammar.SqlParser.SetContext;
 import dev.daybreak.sql.grammar.SqlParser.SetVariableContext;
@@ -29,6 +30,7 @@ import dev.daybreak.sql.grammar.SqlParser.UtilityContext;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Expression.Null;
 import dev.daybreak.sql.syntax.Expression.Subquery;
+import dev.daybreak.sql.syntax.Statement.Tuning.Action;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -95,10 +97,19 @@ final class StatementReader {
           new Statement.Command(at, "REFRESH of a materialized view");
 
       case CacheContext cache ->
-          new Statement.Tuning(at, queries.target(cache.target()).toString(), true);
-      case UncacheContext uncache when uncache.target() != null ->
-          new Statement.Tuning(at, queries.target(uncache.target()).toString(), false);
-      case UncacheContext _ -> new Statement.Tuning(at, Statement.Tuning.EVERY_TABLE, false);
+          new Statement.Tuning(at, Action.CACHE, queries.target(cache.target()));
+      case UncacheContext uncache ->
+          new Statement.Tuning(
+              at,
+              Action.UNCACHE,
+              uncache.target() == null ? null : queries.target(uncache.target()));
+      case RefreshOneContext refresh when refresh.target() != null ->
+          new Statement.Tuning(at, Action.REFRESH, queries.target(refresh.target()));
+      case RefreshOneContext refresh ->
+          new Statement.Tuning(
+              at,
+              Action.REFRESH_PATH,
+              new Expression.Name(at, terminals.string(refresh.string()).value()));
       case RefreshContext _ -> new Statement.Tuning(at);
       case DropContext drop
           when drop.VIEW() != null && drop.target().getStart().equals(drop.target().getStop()) ->

@@ -1,0 +1,22 @@
+package dev.daybreak.script;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a session records of a {@linkplain CachedViews cached view}, besides its clock.
+ *
+ * @param reads the folded names of the tables and views that its rows come from, and its own
+ * @param within the clocks of those that were cached before it
+ */
+public record ViewCache(List<String> reads, Map<String, Instant> within, @Nullable Due due) {
+  /**
+   * What becomes of it if the statement that is under way succeeds.
+   *
+   * @param statement from 1
+   * @param stays whether it is then cached again
+   */
+  public record Due(int statement, boolean stays) {}
+}
