@@ -17,3 +17,4 @@ Both dialects took a file's types from DuckDB's reading of it.
 A job in Spark's dialect infers Spark's types, at any depth. The binder, which was tried first, cannot: it does not know how a column is stored. An
 instant is not moved to the zone that Hive names.
 The first file decides, as in Spark: a tester (a model) showed that a later INT96 file shifted the times of all others.
+That patch missed a later file that Spark itself had written, as another tester (a model) found. Now every file has Spark's types, and the first one's zone holds where they are merged.

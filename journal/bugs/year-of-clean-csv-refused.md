@@ -22,3 +22,4 @@ The first rule for subtotals refused a firm named Total whose two rows came to t
 
 A second tester (a model) then had clean tables refused whose amounts were multiples of a unit, such as whole GiB in bytes: their many digits passed for evidence.
 `Grain` now finds the unit that the rows at a file's ends may share. `GRAND_TOTAL`, `Total*` and `Totals 2026` had been caught only by their sums, and are now labels.
+That made a label of the value `total_amount` too, and a third tester (a model) had a clean file of four rows refused. After `total_`, only a number or `all` now counts.

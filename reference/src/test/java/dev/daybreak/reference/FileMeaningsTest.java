@@ -275,4 +275,37 @@ class FileMeaningsTest {
         "outer values",
         () -> assertThat(shown).as("outer values").isEqualTo("-0.0 1.5"));
   }
+
+  @Test
+  void anEmptyStringMeansTheSameInAColumnAndInAField() throws IOException {
+    write(
+        "a.json",
+        """
+        {"kg": 9, "due": "2026-01-02", "p": {"kg": 9, "all": [9, ""], "due": "2026-01-02"}}
+        {"kg": "", "due": "", "p": {"kg": "", "all": [], "due": ""}}
+        {"kg": 10, "due": "2026-01-03", "p": {"kg": 10, "all": [10], "due": "2026-01-03"}}
+        """);
+    assertThat(
+            run(
+                Language.SPARK,
+                "SELECT max(kg), count(kg), max(p.kg), count(p.kg), max(array_max(p.all)) FROM t"))
+        .isEqualTo("10,2,10,2,10");
+  }
+
+  @Test
+  void anEmptyStringKeepsAColumnOfDatesText() throws IOException {
+    write("a.json", "{\"due\": \"2026-01-02\"}\n{\"due\": \"\"}\n");
+    assertThat(run("SELECT count(due), max(due) FROM t")).isEqualTo("2,2026-01-02");
+  }
+
+  @Test
+  void nestedTimesWithOffsetsAndDatesWithSlashesAreTextAsInDuckDb() throws IOException {
+    write(
+        "a.json",
+        """
+        {"p": {"at": "2026-01-05T23:30:00-05:00", "due": "1/14/2026", "on": "14-01-2026"}}
+        """);
+    assertThat(run("SELECT p.at::DATE, p.at LIKE '2026-01-05T%', p.due, p.on FROM t"))
+        .isEqualTo("2026-01-05,true,1/14/2026,2026-01-14");
+  }
 }

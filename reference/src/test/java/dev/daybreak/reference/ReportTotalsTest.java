@@ -196,4 +196,10 @@ class ReportTotalsTest {
       assertThat(count(lines.toString())).isEqualTo(rows);
     }
   }
+
+  @Test
+  void aNameThatBeginsWithTotalIsNoLabel() throws IOException {
+    assertThat(count("name,kg id,0 note,1 city,0 total_amount,1")).isEqualTo(4);
+    assertRefused("name,kg id,3 note,1 city,5 TOTAL_2026,9", ABOVE);
+  }
 }

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,11 @@ public final class Widening {
    * dates, since it would order them differently.
    */
   public static @Nullable Type common(Type a, Type b) {
+    return common(a, b, Type::timestampOf);
+  }
+
+  /** The same, where {@code moments} gives the type for two unequal types of dates and times. */
+  public static @Nullable Type common(Type a, Type b, BinaryOperator<Type> moments) {
     if (a.equals(b)) {
       return a;
     }
@@ -38,13 +44,13 @@ public final class Widening {
       return a.equals(Type.UNTYPED) ? b : a;
     }
     if (a.nested() || b.nested()) {
-      return a.kind() == b.kind() ? commonNested(a, b) : null;
+      return a.kind() == b.kind() ? commonNested(a, b, moments) : null;
     }
     if (a.string() && b.string()) {
       return Type.BINARY;
     }
     if (a.moment() && b.moment()) {
-      return Type.timestampOf(a, b);
+      return moments.apply(a, b);
     }
     if (a.whole() && b.whole()) {
       return a.wholeDigits() > b.wholeDigits() ? a : b;
@@ -58,12 +64,12 @@ public final class Widening {
   }
 
   /** It has the fields of both, matched by name. */
-  private static @Nullable Type commonNested(Type a, Type b) {
+  private static @Nullable Type commonNested(Type a, Type b, BinaryOperator<Type> moments) {
     Map<String, Field> fields = new LinkedHashMap<>();
     a.children().forEach(field -> fields.put(NameCase.fold(field.name()), field));
     for (Field field : b.children()) {
       Field first = fields.getOrDefault(NameCase.fold(field.name()), field);
-      Type both = common(first.type(), field.type());
+      Type both = common(first.type(), field.type(), moments);
       if (both == null) {
         return null;
       }

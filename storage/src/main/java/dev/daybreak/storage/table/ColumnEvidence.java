@@ -40,9 +40,6 @@ final class ColumnEvidence {
 
   private final boolean spark;
 
-  /** Whether the first file with values has another type in Spark, which goes by that file. */
-  private boolean inSparksType;
-
   ColumnEvidence(String name, boolean spark) {
     this.name = name;
     this.spark = spark;
@@ -102,10 +99,7 @@ final class ColumnEvidence {
   }
 
   private Type typeIn(Footer footer, int position) {
-    Type own = footer.evidentType(position, FileColumn::type);
-    Type sparks = spark ? footer.evidentType(position, FileColumn::sparksType) : own;
-    inSparksType = types.isEmpty() ? !sparks.equals(own) : inSparksType;
-    return inSparksType ? sparks : own;
+    return footer.evidentType(position, spark ? FileColumn::sparksType : FileColumn::type);
   }
 
   /** Takes note of a file that has the column as pandas' index. */
@@ -121,12 +115,12 @@ final class ColumnEvidence {
 
   /** Its values in text files; null if it is in none, or if Parquet shows it to hold strings. */
   @Nullable TextValues text() {
-    return textFrom.isEmpty() || types.containsKey(Type.VARCHAR) || isSparksString() ? null : text;
+    return textFrom.isEmpty() || types.containsKey(Type.VARCHAR) || isPlainString() ? null : text;
   }
 
-  /** Spark takes no string of JSON for a date or a time. */
-  private boolean isSparksString() {
-    return spark && types.isEmpty() && text.areQuotedMoments();
+  /** Spark takes no string of JSON for a date or a time, and DuckDB none beside a blank one. */
+  private boolean isPlainString() {
+    return (spark || text.sawBlankString()) && types.isEmpty() && text.areQuotedMoments();
   }
 
   /** Makes the column unusable, whatever its type. The first reason is kept. */
@@ -179,15 +173,23 @@ final class ColumnEvidence {
     boolean unlikeParquet =
         types.keySet().stream().anyMatch(other -> Widening.common(other, type) == null);
     return new Inferred.Typed(
-        isSparksString() || (type.nested() && (spark || unlikeParquet))
+        isPlainString() || (type.nested() && (spark || unlikeParquet))
             ? text.typeWithPlainStrings(spark)
             : type);
+  }
+
+  /** Spark goes by the first Parquet file, so no later one makes instants of its times. */
+  private Type commonMoment(Type first, Type later) {
+    Type both = Type.timestampOf(first, later);
+    return spark && !text.sawValue() && first.kind() == Type.Kind.TIMESTAMP
+        ? Type.timestamp(first.zoned(), both.nanos())
+        : both;
   }
 
   private Inferred common(Map<Type, String> files) {
     Type widest = null;
     for (Type type : files.keySet()) {
-      widest = widest == null ? type : Widening.common(widest, type);
+      widest = widest == null ? type : Widening.common(widest, type, this::commonMoment);
       if (widest == null) {
         Type first = files.keySet().iterator().next();
         return new Inferred.Refused(

@@ -63,10 +63,6 @@ final class JsonShape {
     final Map<String, Place> children = new LinkedHashMap<>();
     Kind kind = Kind.UNSEEN;
     TypeGuess guess = TypeGuess.NOTHING;
-
-    /** Such a string would be lost among dates, so they stay text, as in DuckDB. */
-    boolean sawBlank;
-
     @Nullable TextValues values;
 
     TextValues values() {
@@ -117,7 +113,6 @@ final class JsonShape {
     } else {
       boolean string = token == JsonToken.VALUE_STRING;
       note(place, string ? Kind.STRING : Kind.NUMBER_OR_BOOLEAN);
-      place.sawBlank |= parser.getString().isBlank();
       place.guess = string ? place.guess : place.guess.merge(TypeGuess.of(parser.getString()));
       // One number is enough to show that later strings lie among numbers.
       if (place.kind != Kind.NUMBER_OR_BOOLEAN || place.values == null) {
@@ -134,7 +129,6 @@ final class JsonShape {
   private void addAll(@Nullable Place place, Place other) {
     if (place != null && other.kind != Kind.UNSEEN) {
       note(place, other.kind);
-      place.sawBlank |= other.sawBlank;
       place.guess = place.guess.merge(other.guess);
       if (other.values != null) {
         place.values().addAll(other.values);
@@ -173,23 +167,28 @@ final class JsonShape {
     return isNested(root) ? typeOf(root, true, false) : null;
   }
 
-  /** The same, where no string is a date or a time. Spark also orders fields by name. */
-  @Nullable Type typeWithPlainStrings(boolean sorted) {
-    return isNested(root) ? typeOf(root, false, sorted) : null;
+  /**
+   * The same, where no string is a date or a time. Spark also orders fields by name, and takes a
+   * blank string among numbers for null.
+   */
+  @Nullable Type typeWithPlainStrings(boolean spark) {
+    return isNested(root) ? typeOf(root, false, spark) : null;
   }
 
-  private static Type typeOf(Place place, boolean moments, boolean sorted) {
+  private static Type typeOf(Place place, boolean moments, boolean spark) {
     if (!isNested(place)) {
       return switch (place.kind) {
-        case STRING -> moments && !place.sawBlank ? place.values().type() : Type.VARCHAR;
+        case STRING ->
+            moments && !place.values().areTextToDuckDb() ? place.values().type() : Type.VARCHAR;
         case NUMBER_OR_BOOLEAN -> place.guess.type();
+        case SCALARS -> spark && !place.values().sawString() ? place.guess.type() : Type.VARCHAR;
         default -> Type.VARCHAR;
       };
     }
     List<Field> fields = new ArrayList<>();
     place.children.forEach(
-        (name, child) -> fields.add(new Field(name, typeOf(child, moments, sorted))));
-    if (sorted) {
+        (name, child) -> fields.add(new Field(name, typeOf(child, moments, spark))));
+    if (spark) {
       fields.sort(Comparator.comparing(Field::name));
     }
     return place.kind == Kind.ARRAY ? Type.array(fields.getFirst().type()) : Type.struct(fields);

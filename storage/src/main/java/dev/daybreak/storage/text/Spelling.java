@@ -56,13 +56,17 @@ final class Spelling {
 
   /** Whether this can only be null, where a number, a date or a boolean is expected. */
   boolean isNoValue(byte[] bytes, int start, int length) {
+    return isBlank(bytes, start, length)
+        || isDumpedNull(bytes, start, length)
+        || isDeclaredNull(bytes, start, length);
+  }
+
+  static boolean isBlank(byte[] bytes, int start, int length) {
     int spaces = 0;
     while (spaces < length && bytes[start + spaces] == ' ') {
       spaces++;
     }
-    return spaces == length
-        || isDumpedNull(bytes, start, length)
-        || isDeclaredNull(bytes, start, length);
+    return spaces == length;
   }
 
   /** A date with its year first. Any other text is given back as it is. */

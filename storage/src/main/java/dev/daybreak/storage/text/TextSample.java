@@ -263,6 +263,8 @@ public record TextSample(
       }
       if (csv && options.nullText().isEmpty() && Spelling.isDumpedNull(bytes, start, length)) {
         column.values.addDumpedNull(url);
+      } else if (!csv && Spelling.isBlank(bytes, start, length)) {
+        column.values.addBlankString();
       } else if (spelling.isNoValue(bytes, start, length)) {
         column.values.addBlank();
       } else if (!column.values.settled()) {
@@ -280,7 +282,9 @@ public record TextSample(
 
     private void takeInLeaf(TextValues values, String value, boolean string) {
       byte[] bytes = value.getBytes(UTF_8);
-      if (spelling.isNoValue(bytes, 0, bytes.length)) {
+      if (Spelling.isBlank(bytes, 0, bytes.length)) {
+        values.addBlankString();
+      } else if (spelling.isNoValue(bytes, 0, bytes.length)) {
         values.addBlank();
       } else if (!values.settled()) {
         values.add(value, string, null, options.dateOrder(), url);

@@ -23,6 +23,8 @@ public final class TextValues {
 
   private static final int MAX_REMARKS = 2;
 
+  private static final Pattern OFFSET = Pattern.compile(":.*[+-]");
+
   /** A column with so many more words than numbers is text, whatever follows. */
   private static final int DECISIVE_WORDS = 1_000;
 
@@ -58,6 +60,9 @@ public final class TextValues {
   private boolean besideDecimalCommas;
   private int otherCommas;
   private boolean sawBlank;
+  private boolean sawBlankString;
+  private boolean sawString;
+  private boolean sawOffset;
   private boolean sawUnquoted;
   private long measureCount;
   private long quotedCount;
@@ -66,6 +71,30 @@ public final class TextValues {
   /** Hears of a value that is null beside numbers, and itself beside text. */
   void addBlank() {
     sawBlank = true;
+  }
+
+  /** Hears of a JSON string with nothing in it but spaces. */
+  void addBlankString() {
+    addBlank();
+    sawBlankString = true;
+  }
+
+  /** DuckDB keeps such a string, and so takes no other beside it for a date or a time. */
+  public boolean sawBlankString() {
+    return sawBlankString;
+  }
+
+  /** Whether DuckDB keeps these JSON strings as text, and as times they would read otherwise. */
+  boolean areTextToDuckDb() {
+    return sawBlankString
+        || sawOffset
+        || dateSeparators.contains("/")
+        || dateSeparators.contains(".");
+  }
+
+  /** Whether some JSON string is neither blank nor stands for null. */
+  boolean sawString() {
+    return sawString;
   }
 
   void addDumpedNull(String url) {
@@ -128,6 +157,8 @@ public final class TextValues {
     if (look == ApparentType.ODD_MOMENT) {
       own = guessDate(value, order);
     }
+    sawString |= string;
+    sawOffset |= string && look == ApparentType.MOMENT && OFFSET.matcher(value).find();
     sawUnquoted |= !string;
     if (string) {
       own = own.merge(TypeGuess.QUOTED);
@@ -229,6 +260,9 @@ public final class TextValues {
     besideDecimalCommas |= other.besideDecimalCommas;
     addOtherCommas(other.otherCommas);
     sawBlank |= other.sawBlank;
+    sawBlankString |= other.sawBlankString;
+    sawOffset |= other.sawOffset;
+    sawString |= other.sawString;
     sawUnquoted |= other.sawUnquoted;
     measureCount += other.measureCount;
     quotedCount += other.quotedCount;

@@ -18,7 +18,7 @@ final class TotalLabels {
 
   /** These are also ordinary values, such as the firm Total Access. pandas' margins are All. */
   private static final Pattern OTHER_LABEL =
-      Pattern.compile("(?i)all|.+ (total|result)|totals?[ _].+|sub[ _-]?(total.*|sum)");
+      Pattern.compile("(?i)all|.+ (total|result)|totals?( .+|_(all|\\d+))|sub[ _-]?(total.*|sum)");
 
   private static final Pattern MEAN =
       Pattern.compile(

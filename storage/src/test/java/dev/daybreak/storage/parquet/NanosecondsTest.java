@@ -94,10 +94,11 @@ class NanosecondsTest {
         .isEqualTo("v\n1970-01-01 08:00:00.000000007\n1970-07-01 09:00:00.000000007\n");
   }
 
-  @Test
-  void toSparkALaterInt96MakesNoInstantsOfTheFirstFilesTimes() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"other.version", "org.apache.spark.version"})
+  void toSparkALaterInt96MakesNoInstantsOfTheFirstFilesTimes(String writer) throws IOException {
     Files.move(
-        write("optional int96 v", Map.of(), 1, new NanoTime(JULIAN_DAY_OF_EPOCH, 0)),
+        write("optional int96 v", Map.of(writer, "3.5.0"), 1, new NanoTime(JULIAN_DAY_OF_EPOCH, 0)),
         folder.resolve("b.parquet"));
     var _ = write("optional int64 v (TIMESTAMP(MICROS,false))", Map.of(), 1, 0L);
     assertThat(Reading.of(folder, TextOptions.NONE.forSpark()).column("v").type().zoned())
