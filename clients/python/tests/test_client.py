@@ -1,5 +1,5 @@
 import signal
-from datetime import UTC, date, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta, timezone
 
 import pytest
 from conftest import Cluster
@@ -7,6 +7,16 @@ from conftest import Cluster
 from daybreak import Client, JobFailed, Refused, State, Table, Unreachable
 
 TOTALS = "SELECT city, sum(amount) AS total FROM sales WHERE day >= $since AND city <> $skip GROUP BY city"
+
+
+def test_a_datetime_keeps_its_zone_and_its_time_of_day(cluster: Cluster) -> None:
+    sql = """SELECT ts < $at, day < $at, $at BETWEEN day AND ts, ts - INTERVAL 1 HOUR IN ($at), hour($at)
+        FROM (SELECT TIMESTAMP '2026-01-01 23:00:00' AS ts, DATE '2026-01-01' AS day)"""
+    utc = datetime(2026, 1, 1, 22, tzinfo=UTC)
+    for at in utc, utc.astimezone(timezone(timedelta(hours=2))), utc.replace(tzinfo=None):
+        assert list(cluster.client.query(sql, parameters={"at": at})) == [(False, True, True, True, 22)]
+    as_text = cluster.client.submit(sql, parameters={"at": str(utc)}, output="rows:", key="k")
+    assert cluster.client.submit(sql, parameters={"at": utc}, output="rows:", key="k").id == as_text.id
 
 
 def test_jobs_succeed_fail_and_are_refused_truthfully(cluster: Cluster) -> None:
