@@ -12,6 +12,7 @@ class LossyProxy(ThreadingHTTPServer):
         self.target = f"http://127.0.0.1:{port}/"
         self.cookies = cookies
         self.next_loss = None
+        self.requests = []
         Thread(target=self.serve_forever, args=(0.02,), daemon=True).start()
 
     def __exit__(self, *_):
@@ -22,7 +23,8 @@ class LossyProxy(ThreadingHTTPServer):
 class Forward(BaseHTTPRequestHandler):
     def do_POST(self):
         message = self.rfile.read(int(self.headers["Content-Length"]))
-        with urlopen(Request(self.server.target, message, dict(self.headers))) as reply:
+        self.server.requests.append(request := Request(self.server.target, message, dict(self.headers)))
+        with urlopen(request) as reply:
             body, cookie = reply.read(), reply.headers["Set-Cookie"]
         loss = None
         if cookie.endswith("=end"):

@@ -22,12 +22,14 @@ import sqlalchemy
 from conftest import Cluster, until
 from lossy_proxy import LossyProxy
 from pyhive import hive
+from TCLIService import ttypes
 from TCLIService.ttypes import (
     TCloseOperationReq,
     TCloseSessionReq,
     TExecuteStatementReq,
     TFetchResultsReq,
     TGetOperationStatusReq,
+    TOpenSessionReq,
     TOperationState,
     TStatusCode,
 )
@@ -297,6 +299,21 @@ def test_a_statement_sent_again_after_its_end_is_never_silently_wrong(
         assert run(connection, "SELECT count(*) FROM hooked") == [(rows,)]
 
 
+@pytest.mark.parametrize("after_error_page", [False, True])
+def test_a_copy_that_arrives_after_dbts_next_statement_is_refused(pool, after_error_page):
+    with LossyProxy(follower(pool)["http_port"], cookies=True) as proxy:
+        connection = over_http(transport := THttpClient(proxy.url), pool.description["token"])
+        run(connection, "CREATE OR REPLACE TABLE overtaken (n INT)")
+        if after_error_page:
+            transport.headers = None
+        for n in 1, 2, 1, 2:
+            inserting = start(connection, f"{FROM_DBT}insert into overtaken select {n}")
+            assert end_of(inserting, 0) == TOperationState.FINISHED_STATE
+        with urlopen(next(request for request in proxy.requests if b"select 1" in request.data)) as reply:
+            assert b"late copy" in reply.read()
+        assert run(connection, "FROM overtaken") == [(1,), (1,), (2,), (2,)]
+
+
 def test_a_failure_says_whether_earlier_statements_have_changed_anything(pool):
     for first, said in ("CREATE TEMP VIEW v AS SELECT 1", "Nothing before it"), ("CREATE SCHEMA made", "1 has run"):
         with pytest.raises(hive.OperationalError, match=said):
@@ -490,14 +507,64 @@ def test_two_equal_hooks_both_run_over_http(pool):
     assert run(connection, "SELECT count(*) FROM twice") == [(2,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue: conf-overlay-ignored")
-def test_a_statements_own_settings_apply_or_are_refused(pool):
+def with_overlay(connection, sql, overlay, wait=True):
+    reply = connection.client.ExecuteStatement(TExecuteStatementReq(connection.sessionHandle, sql, overlay, not wait))
+    hive._check_status(reply)
+    cursor = connection.cursor()
+    cursor._operationHandle, cursor._state = reply.operationHandle, cursor._STATE_RUNNING
+    return cursor.fetchall() if wait else cursor
+
+
+@pytest.mark.parametrize("source", ["", "FROM range(1)"])
+def test_a_statements_own_settings_hold_for_it_alone(pool, source):
+    hour, tokyo = f"SELECT hour(timestamp_seconds(0)) {source}", {"spark.sql.session.timeZone": "Asia/Tokyo"}
     with connect(pool) as connection:
-        sql, zone = "SELECT hour(timestamp_seconds(0))", {"spark.sql.session.timeZone": "Asia/Tokyo"}
-        reply = connection.client.ExecuteStatement(TExecuteStatementReq(connection.sessionHandle, sql, zone))
-        if reply.status.statusCode != TStatusCode.ERROR_STATUS:
-            page = connection.client.FetchResults(TFetchResultsReq(reply.operationHandle, maxRows=1))
-            assert page.results.columns[0].i32Val.values == [9]
+        run(connection, "SET TIME ZONE '+01:00'")
+        assert with_overlay(connection, hour, tokyo) == [(9,)]
+        assert with_overlay(connection, f"SET a = 2; {hour}", tokyo | {"a": "1", "b": "1"}) == [(9,)]
+        with pytest.raises(hive.OperationalError, match="absent"):
+            with_overlay(connection, "SET c = ${b}; FROM absent", tokyo | {"b": "3"})
+        assert run(connection, hour) == [(1,)]
+        assert [run(connection, f"SET {name}")[0][1] for name in "abc"] == ["2", "<undefined>", "3"]
+
+
+def test_a_statements_own_settings_do_not_become_those_of_a_new_session(pool):
+    with connect(pool) as connection:
+        connection._sessionHandle = connection.client.OpenSession(TOpenSessionReq(client_protocol=7)).sessionHandle
+        with_overlay(connection, "SET a = ${b}", {"b": "1"})
+        assert run(connection, "SET") == [("a", "1")]
+
+
+@pytest.mark.parametrize("name", ["spark.sql.caseSensitive", "daybreak.team", "use:database"])
+def test_a_statements_setting_that_cannot_hold_is_refused(pool, name):
+    with connect(pool) as connection, pytest.raises(hive.OperationalError, match=name):
+        with_overlay(connection, "SELECT 1", {name: "true"})
+
+
+def test_a_statement_with_other_settings_is_no_retry(pool):
+    connection = connect(pool, "dbt")
+    cursors = [with_overlay(connection, "SELECT ${n}", {"n": n}, wait=False) for n in "12"]
+    assert [cursor.fetchall() for cursor in cursors] == [[(1,)], [(2,)]]
+
+
+def test_no_other_catalog_is_taken_for_the_pools(pool):
+    with pytest.raises(hive.OperationalError, match="no catalog staging"):
+        connect(pool, configuration={"use:catalog": "staging"})
+    with connect(pool, configuration={"use:catalog": "spark_catalog"}) as connection:
+        for call in "GetSchemas", "GetTables", "GetColumns", "GetFunctions":
+            request = getattr(ttypes, f"T{call}Req")(connection.sessionHandle, schemaName="default")
+            request.functionName = "%"
+            for request.catalogName in None, "", "spark_catalog", "staging":
+                status = getattr(connection.client, call)(request).status
+                assert (status.statusCode == TStatusCode.ERROR_STATUS) == (request.catalogName == "staging")
+
+
+def test_every_date_arrives_as_spark_prints_it(pool):
+    days = ["-0044-03-15", "0000-02-29", "0044-03-15", "+10000-01-01", "-12345-12-31"]
+    sql = "SELECT " + ", ".join(f"DATE '{day}'" for day in days)
+    with connect(pool) as connection:
+        assert run(connection, sql) == [tuple(days)]
+        assert run(connection, f"{sql} FROM range(9999)") == [tuple(days)] * 9999
 
 
 @pytest.mark.parametrize(
@@ -523,13 +590,15 @@ def test_the_statement_that_overfills_a_session_is_blamed(pool):
     failure.match("Statement 2 of 3 failed.*when compressed")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue: moved-pool-stalls-query")
-def test_a_waiting_query_follows_its_pools_folder(tmp_path):
+@pytest.mark.parametrize(
+    "sql", ["SELECT sum(amount) FROM sales", "DECLARE n BIGINT; SET VAR n = (SELECT sum(amount) FROM sales); SELECT n"]
+)
+def test_a_waiting_query_follows_its_pools_folder(tmp_path, sql):
     pool = Cluster(tmp_path)
     pool.command("up", "--dir", pool.file.parent, "--coordinators", 1, "--workers", 1, "--memory", "512m")
     try:
         pool.signal("worker", signal.SIGKILL)
-        job = pool.client.submit("SELECT sum(amount) FROM sales", tables={"sales": pool.sales}, output="rows:")
+        job = pool.client.submit(sql, tables={"sales": pool.sales}, output="rows:", dialect="spark")
         pool.command("down", "--dir", pool.file.parent)
         pool.file = pool.file.parent.rename(tmp_path / "moved") / pool.file.name
         pool.command("up", "--dir", pool.file.parent)
@@ -540,6 +609,8 @@ def test_a_waiting_query_follows_its_pools_folder(tmp_path):
 
         status = until(end_or_stall)
         assert status.state == State.SUCCEEDED, status.reason
+        assert [int(n) for (n,) in pool.client.rows(job.id)] == [23]
+        assert not (tmp_path / "cluster").exists()
     finally:
         pool.command("down", "--dir", pool.file.parent)
 

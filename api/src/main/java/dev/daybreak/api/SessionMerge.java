@@ -10,10 +10,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param after the session of their outcome
  * @param touched from the same outcome
+ * @param current null for a new session
  * @param kept what the outcomes of later requests have touched, which stays as in {@code current}
  */
 public record SessionMerge(
-    String after, List<String> touched, String current, List<String> kept, @Nullable String team) {
+    String after,
+    List<String> touched,
+    @Nullable String current,
+    List<String> kept,
+    @Nullable String team) {
   public SessionMerge {
     kept = requireNonNullElse(kept, List.of());
   }

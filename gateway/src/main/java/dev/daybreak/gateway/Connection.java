@@ -20,6 +20,9 @@ final class Connection {
   /** Beyond this the oldest that has ended is closed, since dbt closes none. */
   static final int MAX_OPERATIONS = 100;
 
+  /** In place of a reply's number, for a request that has no cookie. */
+  static final long NO_REPLY = 0;
+
   final UUID id = UUID.randomUUID();
   final Login login;
   final SharedSession session;
@@ -36,6 +39,7 @@ final class Connection {
   private @Nullable Operation last;
   private boolean closed;
   private boolean ofDbt;
+  private long newestReply = NO_REPLY;
   private volatile long usedNanos;
 
   /** The team is null for the token's own. */
@@ -95,15 +99,45 @@ final class Connection {
     ofDbt = true;
   }
 
+  /** A request shows that its client has had the reply of this number. */
+  synchronized void clientHad(long reply) {
+    newestReply = Math.max(newestReply, reply);
+  }
+
+  /**
+   * dbt makes one call at a time. It has no cookie in the one that follows a proxy's error page.
+   */
+  private boolean mayBeLateCopy(String sql, long lastReply) {
+    return lastReply < newestReply
+        && (lastReply != NO_REPLY
+            || (last != null
+                && !sql.equals(last.sql)
+                && operations.values().stream()
+                    .anyMatch(each -> each.sql.equals(sql) && !each.wasFetched())));
+  }
+
+  /** Null unless dbt has sent it. */
+  private @Nullable String nodeOf(String sql) {
+    String node = Dbt.nodeOf(sql, last == null ? null : last.node);
+    return node == null && ofDbt ? "" : node;
+  }
+
   /** Starts a statement, unless it is dbt's retry of the last one. */
-  synchronized UUID execute(String sql, Heard heard) {
-    Function<StatementRun, Result> work = run -> run.execute(Dbt.withOwnStagingView(sql));
-    if (last == null || !operations.containsValue(last)) {
-      return start(sql, work);
+  synchronized UUID execute(String sql, Map<String, String> given, Heard heard, long lastReply) {
+    if (nodeOf(sql) != null && mayBeLateCopy(sql, lastReply)) {
+      throw new JobException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "This statement was not run, since it may be a late copy of one that dbt has sent again meanwhile.");
+    }
+    Map<String, String> overlay = SessionOptions.ofStatement(given, team);
+    Function<StatementRun, Result> work =
+        run -> run.executeWithOverlay(overlay, Dbt.withOwnStagingView(sql));
+    if (last == null || !operations.containsValue(last) || !overlay.equals(last.overlay)) {
+      return start(sql, overlay, work);
     }
     return switch (Dbt.sendingOf(sql, heard, last)) {
-      case NEW -> start(sql, work);
-      case NEW_OR_RETRY -> start(sql, _ -> refusePossibleRetry());
+      case NEW -> start(sql, overlay, work);
+      case NEW_OR_RETRY -> start(sql, overlay, _ -> refusePossibleRetry());
       case RETRY -> add(last);
     };
   }
@@ -115,13 +149,17 @@ final class Connection {
   }
 
   /** Starts work that gives rows, in the background. */
-  synchronized UUID start(String sql, Function<StatementRun, Result> work) {
+  UUID start(String sql, Function<StatementRun, Result> work) {
+    return start(sql, Map.of(), work);
+  }
+
+  private synchronized UUID start(
+      String sql, Map<String, String> overlay, Function<StatementRun, Result> work) {
     if (closed) {
       throw new JobException(ErrorCode.CANCELLED, "The session is closed.");
     }
     makeRoomFor(1);
-    String node = Dbt.nodeOf(sql, last == null ? null : last.node);
-    var operation = new Operation(sql, node == null && ofDbt ? "" : node, this);
+    var operation = new Operation(sql, overlay, nodeOf(sql), this);
     last = operation;
     operation.start(work);
     return add(operation);

@@ -88,7 +88,7 @@ import org.jspecify.annotations.Nullable;
 final class HiveService implements TCLIService.Iface {
   static final int MAX_MESSAGE_BYTES = 2 << 20;
   private static final int MAX_ITEMS = 1000;
-  private static final short ROWS = 0;
+  private static final short LOG = 1;
 
   private static final Duration TOUCH_EVERY = Duration.ofSeconds(20);
 
@@ -106,6 +106,7 @@ final class HiveService implements TCLIService.Iface {
   private final TCLIService.Processor<HiveService> processor = new TCLIService.Processor<>(this);
   private boolean leftRunning;
   private int callNumber;
+  private long lastReply = Connection.NO_REPLY;
 
   HiveService(Login login, Connections connections, Heard heard) {
     this.login = login;
@@ -120,14 +121,20 @@ final class HiveService implements TCLIService.Iface {
     return reply.toByteArray();
   }
 
-  /** The same over HTTP, where a message may come twice. */
-  byte[] processOnce(byte[] message) throws TException {
+  /**
+   * The same over HTTP, where a message may come twice. Takes the number of the last reply that its
+   * client had.
+   */
+  byte[] processOnce(byte[] message, long afterReply) throws TException {
+    lastReply = afterReply;
     TBinaryProtocol in = reading(message);
     TMessage call = in.readMessageBegin();
     callNumber = call.seqid;
-    return changedBy(call, in) instanceof Connection connection
-        ? connection.replies.once(callNumber, message, () -> process(message))
-        : process(message);
+    if (!(changedBy(call, in) instanceof Connection connection)) {
+      return process(message);
+    }
+    connection.clientHad(afterReply);
+    return connection.replies.once(callNumber, message, () -> process(message));
   }
 
   /**
@@ -254,7 +261,9 @@ final class HiveService implements TCLIService.Iface {
           UUID handle =
               connection.execute(
                   requireNonNull(request.getStatement()),
-                  request.isRunAsync() ? heard : Heard.EVERYTHING);
+                  requireNonNullElse(request.getConfOverlay(), Map.of()),
+                  request.isRunAsync() ? heard : Heard.EVERYTHING,
+                  lastReply);
           leftRunning = request.isRunAsync();
           Operation operation = connection.get(handle);
           if (request.getQueryTimeout() > 0) {
@@ -301,7 +310,9 @@ final class HiveService implements TCLIService.Iface {
   }
 
   private Operation operation(@Nullable TOperationHandle handle) {
-    return connections.holding(handle, login).get(Handles.idOf(handle));
+    Connection connection = connections.holding(handle, login);
+    connection.clientHad(lastReply);
+    return connection.get(Handles.idOf(handle));
   }
 
   @Override
@@ -349,7 +360,7 @@ final class HiveService implements TCLIService.Iface {
     return answer(
         TFetchResultsResp::new,
         reply -> {
-          if (request.getFetchType() != ROWS) {
+          if (request.getFetchType() == LOG) {
             var _ = operation(request.getOperationHandle());
             // The log, which Beeline shows, is empty.
             reply.setResults(RowSets.of(RowSets.emptyColumns(Result.NONE.first().columns()), 0));
@@ -421,7 +432,9 @@ final class HiveService implements TCLIService.Iface {
         TGetSchemasResp::new,
         reply ->
             reply.setOperationHandle(
-                ask(request.getSessionHandle(), all -> all.schemas(request.getSchemaName()))));
+                ask(
+                    request.getSessionHandle(),
+                    all -> all.in(request.getCatalogName()).schemas(request.getSchemaName()))));
   }
 
   @Override
@@ -433,10 +446,11 @@ final class HiveService implements TCLIService.Iface {
                 ask(
                     request.getSessionHandle(),
                     all ->
-                        all.tables(
-                            request.getSchemaName(),
-                            request.getTableName(),
-                            request.getTableTypes()))));
+                        all.in(request.getCatalogName())
+                            .tables(
+                                request.getSchemaName(),
+                                request.getTableName(),
+                                request.getTableTypes()))));
   }
 
   @Override
@@ -456,10 +470,11 @@ final class HiveService implements TCLIService.Iface {
                 ask(
                     request.getSessionHandle(),
                     all ->
-                        all.columns(
-                            request.getSchemaName(),
-                            request.getTableName(),
-                            request.getColumnName()))));
+                        all.in(request.getCatalogName())
+                            .columns(
+                                request.getSchemaName(),
+                                request.getTableName(),
+                                request.getColumnName()))));
   }
 
   @Override
@@ -470,7 +485,9 @@ final class HiveService implements TCLIService.Iface {
             reply.setOperationHandle(
                 ask(
                     request.getSessionHandle(),
-                    all -> all.functions(request.getSchemaName(), request.getFunctionName()))));
+                    all ->
+                        all.in(request.getCatalogName())
+                            .functions(request.getSchemaName(), request.getFunctionName()))));
   }
 
   @Override

@@ -14,19 +14,26 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Base64;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import org.apache.thrift.TException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Thrift over HTTP: each POST, to any path, is one message. Each reply sets a cookie, and Thrift's
- * client for Python sends back that of the last reply that it got. So a lost reply shows.
+ * client for Python sends back that of the last reply that it got. So a lost reply shows, and so
+ * does a request that a later one has overtaken.
  */
 final class HttpPort implements Closeable {
   private static final int BACKLOG = 1024;
   private static final String RUNNING_COOKIE = "daybreak_heard=running";
+  private static final String NUMBER_COOKIE = "daybreak_reply=";
+  private static final Pattern NUMBER = Pattern.compile(NUMBER_COOKIE + "(\\d{1,18})");
   private static final String END_COOKIE = "daybreak_heard=end";
 
+  private final AtomicLong replies = new AtomicLong();
   private final HttpServer server;
   private final Logins logins;
   private final Connections connections;
@@ -102,19 +109,32 @@ final class HttpPort implements Closeable {
       return;
     }
     var service = new HiveService(login, connections, heardBy(exchange));
-    byte[] reply = service.processOnce(message);
+    byte[] reply = service.processOnce(message, lastReplyOf(exchange));
     if (Dbt.postsTo(requireNonNullElse(exchange.getRequestURI().getPath(), ""))) {
       service.cameFromDbt();
     }
     exchange
         .getResponseHeaders()
-        .set("Set-Cookie", service.leftRunning() ? RUNNING_COOKIE : END_COOKIE);
+        .set(
+            "Set-Cookie",
+            NUMBER_COOKIE
+                + replies.incrementAndGet()
+                + "&"
+                + (service.leftRunning() ? RUNNING_COOKIE : END_COOKIE));
     send(exchange, 200, "application/x-thrift", reply);
   }
 
   private static Heard heardBy(HttpExchange exchange) {
-    String cookies = requireNonNullElse(exchange.getRequestHeaders().getFirst("Cookie"), "");
-    return cookies.contains(RUNNING_COOKIE) ? Heard.RUNNING : Heard.UNKNOWN;
+    return cookiesOf(exchange).contains(RUNNING_COOKIE) ? Heard.RUNNING : Heard.UNKNOWN;
+  }
+
+  private static long lastReplyOf(HttpExchange exchange) {
+    Matcher number = NUMBER.matcher(cookiesOf(exchange));
+    return number.find() ? Long.parseLong(number.group(1)) : Connection.NO_REPLY;
+  }
+
+  private static String cookiesOf(HttpExchange exchange) {
+    return requireNonNullElse(exchange.getRequestHeaders().getFirst("Cookie"), "");
   }
 
   private static String tokenOf(HttpExchange exchange) {

@@ -3,6 +3,8 @@ package dev.daybreak.gateway;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.Rows;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import java.sql.DatabaseMetaData;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +18,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers JDBC's questions about the catalog with SHOW and DESCRIBE, so the same grants hold. */
 record Metadata(StatementRun run, Connection connection) {
+  private static final String CATALOG = "spark_catalog";
+
+  /** Refuses the name of any catalog but the pool's one. */
+  static void requireCatalog(@Nullable String pattern) {
+    if (!like(pattern, CATALOG)) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          "There is no catalog %s. Name none, or %s.".formatted(pattern, CATALOG));
+    }
+  }
+
+  Metadata in(@Nullable String catalog) {
+    requireCatalog(catalog);
+    return this;
+  }
+
   /** Takes the columns' names, each with any type after a colon. */
   static Result rows(String columns, List<List<@Nullable String>> rows) {
     List<Rows.Column> described =

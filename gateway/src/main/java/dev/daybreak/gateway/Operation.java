@@ -2,6 +2,7 @@ package dev.daybreak.gateway;
 
 import dev.daybreak.plan.ErrorCode;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -17,6 +18,9 @@ final class Operation {
 
   final String sql;
 
+  /** The settings that came with it. */
+  final Map<String, String> overlay;
+
   /** Null unless dbt has sent it. */
   final @Nullable String node;
 
@@ -28,12 +32,18 @@ final class Operation {
   private volatile boolean fetched;
   private volatile boolean timedOut;
 
-  Operation(String sql, @Nullable String node, Connection connection) {
-    connection.hold(sql.length());
+  Operation(String sql, Map<String, String> overlay, @Nullable String node, Connection connection) {
     this.sql = sql;
+    this.overlay = overlay;
+    connection.hold(characters());
     this.node = node;
     this.connection = connection;
     run = new StatementRun(connection);
+  }
+
+  private long characters() {
+    return sql.length()
+        + overlay.entrySet().stream().mapToLong(each -> each.toString().length()).sum();
   }
 
   void start(Function<StatementRun, Result> work) {
@@ -130,7 +140,7 @@ final class Operation {
 
   void close() {
     cancel();
-    connection.hold(-sql.length());
+    connection.hold(-characters());
     var _ = ended.thenAcceptAsync(Cursor::close, Thread::startVirtualThread);
   }
 }

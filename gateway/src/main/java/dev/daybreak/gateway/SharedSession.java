@@ -90,9 +90,16 @@ final class SharedSession {
       }
     }
 
-    /** Takes over what its statements have set in the session that they found. */
+    /**
+     * Takes over what its statements have set.
+     *
+     * @param found the session that they began with; null if that had settings of their own
+     */
     void adopt(
-        Version found, String after, List<String> touched, Function<SessionMerge, String> merge) {
+        @Nullable Version found,
+        String after,
+        List<String> touched,
+        Function<SessionMerge, String> merge) {
       Version base = found;
       String next = after;
       List<String> kept = List.of();
@@ -106,7 +113,7 @@ final class SharedSession {
                   .sorted()
                   .toList();
           String sealed = current.sealed;
-          if (sealed == null || (current.equals(base) && later.equals(kept))) {
+          if (closed || (current.equals(base) && later.equals(kept))) {
             Map<String, Long> setters = new HashMap<>(setBy);
             touched.forEach(part -> setters.merge(part, number, Math::max));
             keep(new Version(current.number + 1, next), setters);

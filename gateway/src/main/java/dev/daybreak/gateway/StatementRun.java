@@ -55,7 +55,20 @@ final class StatementRun {
 
   Result execute(Map<String, String> settings, String sql) {
     SharedSession.Version found = call.session();
-    var request = new Outcome.Request(connection.submissionOf(sql), found.sealed(), settings);
+    return resultOf(outcomeOf(found.sealed(), settings, sql), found);
+  }
+
+  /** The same, with settings that hold only for these statements. */
+  Result executeWithOverlay(Map<String, String> overlay, String sql) {
+    if (overlay.isEmpty()) {
+      return execute(sql);
+    }
+    String own = requireNonNull(outcomeOf(call.session().sealed(), overlay, "").session());
+    return resultOf(outcomeOf(own, Map.of(), sql), null);
+  }
+
+  private Outcome outcomeOf(@Nullable String session, Map<String, String> settings, String sql) {
+    var request = new Outcome.Request(connection.submissionOf(sql), session, settings);
     var byKey =
         new Cancellation(requireNonNull(request.submission().key()), request.submission().team());
     cancellation = byKey;
@@ -63,11 +76,14 @@ final class StatementRun {
       throw neverRan();
     }
     Outcome outcome = submit(request, byKey);
-    String id = outcome.job() instanceof JobStatus status ? status.id() : null;
-    job = id;
+    job = outcome.job() instanceof JobStatus status ? status.id() : null;
     while (outcome.job() instanceof JobStatus status && !status.state().ended()) {
       outcome = ask(() -> follow(status.id()));
     }
+    return outcome;
+  }
+
+  private Result resultOf(Outcome outcome, SharedSession.@Nullable Version found) {
     // The statements before one that has failed are not undone, and neither are their settings.
     if (outcome.session() instanceof String next) {
       call.adopt(found, next, outcome.touched(), sessions -> ask(() -> client.merge(sessions)));
@@ -79,7 +95,7 @@ final class StatementRun {
       throw new Failure.Raised(
           new Failure(String.valueOf(status.errorCode()), String.valueOf(status.reason())));
     }
-    return outcome.rows() instanceof Rows rows ? new Result(rows, id) : Result.NONE;
+    return outcome.rows() instanceof Rows rows ? new Result(rows, job) : Result.NONE;
   }
 
   private static JobException neverRan() {

@@ -5,9 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.daybreak.api.CsvPage;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.time.MonthDay;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.BitSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.hive.service.rpc.thrift.TColumn;
 import org.apache.thrift.TException;
 import org.apache.thrift.protocol.TField;
@@ -25,6 +28,8 @@ final class WireColumn extends TColumn {
   private static final long serialVersionUID = 1;
   private static final TField VALUES = new TField("values", TType.LIST, (short) 1);
   private static final TField NULLS = new TField("nulls", TType.STRING, (short) 2);
+  private static final int PLAIN_DATE = "2026-01-30".length();
+  private static final Pattern DATE = Pattern.compile("(\\d+)(-\\d\\d-\\d\\d)( \\(BC\\))?");
 
   private final HiveType type;
   private final BitSet nulls = new BitSet();
@@ -39,7 +44,9 @@ final class WireColumn extends TColumn {
   void add(byte[] csv, int start, int end) {
     if (start < end
         && csv[start] != '"'
-        && (type == HiveType.STRING || type == HiveType.DATE || type == HiveType.TIMESTAMP)) {
+        && (type == HiveType.STRING
+            || type == HiveType.TIMESTAMP
+            || (type == HiveType.DATE && end - start == PLAIN_DATE))) {
       put(csv, start, end - start);
       count++;
     } else {
@@ -64,8 +71,21 @@ final class WireColumn extends TColumn {
       case FLOAT, DOUBLE -> room(Double.BYTES).putDouble(real(number));
       case BINARY -> put(Base64.getMimeDecoder().decode(text));
       case DECIMAL -> put(new BigDecimal(number).toPlainString().getBytes(UTF_8));
-      case DATE, TIMESTAMP, ARRAY, MAP, STRUCT, STRING -> put(text.getBytes(UTF_8));
+      case DATE -> put(asSparksDate(text).getBytes(UTF_8));
+      case TIMESTAMP, ARRAY, MAP, STRUCT, STRING -> put(text.getBytes(UTF_8));
     }
+  }
+
+  /** Spark signs a year outside 0 to 9999, so {@code 0045-03-15 (BC)} is {@code -0044-03-15}. */
+  private static String asSparksDate(String text) {
+    Matcher date = DATE.matcher(text);
+    if (text.length() == PLAIN_DATE || !date.matches()) {
+      return text;
+    }
+    int year = Integer.parseInt(date.group(1));
+    return MonthDay.parse("-" + date.group(2))
+        .atYear(date.group(3) == null ? year : 1 - year)
+        .toString();
   }
 
   /** Jackson's fast parser rounds as the JDK's does. */

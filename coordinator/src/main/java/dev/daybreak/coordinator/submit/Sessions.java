@@ -47,8 +47,8 @@ public record Sessions(UnaryOperator<String> derive) {
 
   public String merge(String team, SessionMerge asked) {
     Requests.require(
-        asked.after() != null && asked.touched() != null && asked.current() != null,
-        "The request needs 'after', 'touched' and 'current'.");
+        asked.after() != null && asked.touched() != null,
+        "The request needs 'after' and 'touched'.");
     var changes =
         new SessionChanges(
             ScriptCalls.unpack(open(team, asked.after())),
