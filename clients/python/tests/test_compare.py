@@ -144,7 +144,17 @@ def test_others_changes_count_also_under_names_that_the_script_defines(cluster: 
     assert changes_after(cluster, "SELECT 1", script, "SELECT 1") == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue: own-alter-counts-as-change")
+@pytest.mark.parametrize("kind", ["cluster", "warehouse"])
+def test_a_scripts_own_alterations_hide_no_others_changes(request: pytest.FixtureRequest, kind: str) -> None:
+    cluster: Cluster = request.getfixturevalue(kind)
+    before = "CREATE SCHEMA IF NOT EXISTS lake; CREATE OR REPLACE TABLE lake.altered AS SELECT 1 AS n, 2 AS m"
+    read = "CREATE OR REPLACE TABLE lake.of_altered AS FROM lake.altered"
+    for own in "ALTER TABLE lake.altered DROP COLUMN m", "CREATE OR REPLACE TABLE lake.altered (n INT)":
+        assert changes_after(cluster, before, f"{read}; {own}", "SELECT 1") == []
+        for other in "INSERT INTO lake.altered VALUES (5)", "ALTER TABLE lake.altered ADD COLUMN z INT":
+            assert changes_after(cluster, before, f"{read}; {own}", other) == ["input"]
+
+
 def test_a_script_that_alters_a_table_it_has_read_is_unchanged(cluster: Cluster) -> None:
     script = "CREATE TABLE lake.of_narrow AS FROM lake.narrow; ALTER TABLE lake.narrow ADD COLUMN z INT"
     assert changes_after(cluster, "CREATE TABLE lake.narrow AS SELECT 1 AS n", script, "SELECT 1") == []

@@ -21,12 +21,14 @@ import org.jspecify.annotations.Nullable;
  * @param url in the form that a job's output would have
  * @param needs the right that the team must keep, if it has named the table and the job is an
  *     operator's
+ * @param read null unless it is an Iceberg table
  */
 public record TableDigest(
     String name,
     String url,
     String digest,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Right needs) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Right needs,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TableRead read) {
   /** A table that is written has an entry of its own, with no digest. */
   public enum Right {
     READ,
@@ -35,6 +37,15 @@ public record TableDigest(
 
   public TableDigest(String name, String url, String digest) {
     this(name, url, digest, null);
+  }
+
+  public TableDigest(String name, String url, String digest, @Nullable Right needs) {
+    this(name, url, digest, needs, null);
+  }
+
+  /** Another snapshot may have the same files. */
+  public boolean isListedAs(TableDigest other) {
+    return equals(new TableDigest(other.name, other.url, other.digest, other.needs, read));
   }
 
   /** A stored view or function, which has its kind in place of a URL. */
@@ -57,6 +68,7 @@ public record TableDigest(
         name,
         url,
         InputDigest.ofTable(definition, table),
-        definition.grants() == null ? null : Right.READ);
+        definition.grants() == null ? null : Right.READ,
+        table.read());
   }
 }

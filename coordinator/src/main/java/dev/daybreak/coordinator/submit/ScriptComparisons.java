@@ -19,6 +19,7 @@ import dev.daybreak.coordinator.log.TableDigest;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.table.AsOf;
 import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.TableRead;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.script.ScriptTraces;
 import dev.daybreak.storage.iceberg.CatalogLookup;
@@ -37,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  * Tells whether others have changed what a script has read or written so far.
  *
  * <p>Invariant: what cannot be compared has changed. A table that the script writes itself is
- * unchanged if the script's commit is its latest, or the script has dropped it.
+ * unchanged if the script's commit is its latest, or the script has dropped it. So is one that it
+ * was the last to alter, if no others have changed its rows.
  */
 record ScriptComparisons(SqlScripts scripts, Comparisons queries) {
   private static final Comparison UNKNOWN = new Comparison(false, true, true);
@@ -111,6 +113,7 @@ record ScriptComparisons(SqlScripts scripts, Comparisons queries) {
                         : !isLatest(written.get(keyOf(table.url())), job)
                             && !traces.hasRemoved(table.url())
                             && !isAsListed(table, job)
+                            && !isAltered(table, script.id(), job)
                             && !isLatest(writing.get(keyOf(table.url())), job));
     Set<String> touchedSince =
         Maps.filterValues(
@@ -151,6 +154,20 @@ record ScriptComparisons(SqlScripts scripts, Comparisons queries) {
     return writer != null && queries.published(writer, job.grants()) == CommittedRows.LATEST;
   }
 
+  private boolean isAltered(TableDigest table, String script, ScriptPlanning.Job job) {
+    TeamResources resources = scripts.resourcesOf(job, "");
+    return table.read() instanceof TableRead read
+        && AsOf.in(table.name()) == null
+        && job.listed().get(table.name()) instanceof TableDigest now
+        && now.url().equals(table.url())
+        && CommittedRows.isOnlyChangedBy(
+            id -> id.startsWith(script + "-"),
+            read,
+            resources.store(),
+            resources.catalog(),
+            resources::checkRead);
+  }
+
   private boolean isAsListed(TableDigest table, ScriptPlanning.Job job) {
     TeamResources resources = scripts.resourcesOf(job, "");
     // A name that the job is given hides the catalog's, also if it is new.
@@ -166,7 +183,7 @@ record ScriptComparisons(SqlScripts scripts, Comparisons queries) {
                 ? spec
                 : TableSpec.of(spec.url() + AsOf.suffixOf(table.name())));
     var _ = HeapBudget.OF_PROCESS.keeping(job.team(), () -> resources.pin(wanted));
-    return table.equals(job.listed().get(table.name()));
+    return job.listed().get(table.name()) instanceof TableDigest now && table.isListedAs(now);
   }
 
   /** The same for a table that is read, and for the output of a job that writes it. */

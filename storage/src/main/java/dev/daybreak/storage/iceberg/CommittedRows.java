@@ -1,11 +1,19 @@
 package dev.daybreak.storage.iceberg;
 
+import static java.util.Comparator.comparingLong;
+
 import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.TableRead;
 import dev.daybreak.storage.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestContent;
@@ -40,6 +48,59 @@ public enum CommittedRows {
       ObjectStore store,
       Catalog catalog,
       Consumer<String> check) {
+    return look(url, store, catalog, check, (table, io) -> of(job, isOwn, table, io))
+        .orElse(CHANGED);
+  }
+
+  /**
+   * Whether one of these jobs was the last to change a table, and no other has changed its rows
+   * since it was read.
+   */
+  public static boolean isOnlyChangedBy(
+      Predicate<String> isOwn,
+      TableRead read,
+      ObjectStore store,
+      Catalog catalog,
+      Consumer<String> check) {
+    return look(
+            read.url(), store, catalog, check, (table, _) -> isOnlyChangedBy(isOwn, read, table))
+        .orElse(false);
+  }
+
+  private static boolean isOnlyChangedBy(
+      Predicate<String> isOwn, TableRead read, TableMetadata table) {
+    Predicate<Snapshot> ofOthers =
+        each -> !(NextVersion.jobOf(each) instanceof String job && isOwn.test(job));
+    // A rollback shows only among the ancestors, and what a replacement has cut off only among all.
+    Optional<Snapshot> lastOfOthers =
+        Stream.ofNullable(table.currentSnapshot())
+            .flatMap(
+                current ->
+                    StreamSupport.stream(
+                        SnapshotUtil.ancestorsOf(current.snapshotId(), table::snapshot)
+                            .spliterator(),
+                        false))
+            .filter(ofOthers.or(each -> Objects.equals(read.snapshot(), each.snapshotId())))
+            .findFirst()
+            .or(
+                () ->
+                    table.snapshots().stream()
+                        .filter(ofOthers)
+                        .max(
+                            comparingLong(Snapshot::sequenceNumber)
+                                .thenComparingLong(Snapshot::timestampMillis)));
+    return read.uuid().equals(String.valueOf(table.uuid()))
+        && Receipts.of(table).newest() instanceof String last
+        && isOwn.test(last)
+        && Objects.equals(read.snapshot(), lastOfOthers.map(Snapshot::snapshotId).orElse(null));
+  }
+
+  private static <T> Optional<T> look(
+      String url,
+      ObjectStore store,
+      Catalog catalog,
+      Consumer<String> check,
+      BiFunction<TableMetadata, StoreIo, T> question) {
     String root = IcebergUrl.place(url);
     StoreIo io = StoreIo.below(root, store, check);
     return io.briefly(
@@ -48,8 +109,7 @@ public enum CommittedRows {
             catalog
                 .homeOf(url, io)
                 .current()
-                .map(version -> of(job, isOwn, version.metadata(), io))
-                .orElse(CHANGED));
+                .map(version -> question.apply(version.metadata(), io)));
   }
 
   private static CommittedRows of(
