@@ -2,8 +2,7 @@
 
 - **Harm:** pool down
 - **Found by:** an independent tester (a model), reading the witness
-- **Test:** `WitnessTest.aCopyThatEndsWithAContestedFoundingIsRestored`
-- **Open**
+- **Test:** `WitnessTest.aCopyThatEndsWithAContestedFoundingIsRestored`, and the two tests of a contest in `JoiningTest`
 
 ## How it showed
 
@@ -16,5 +15,7 @@ Only the next testimony [tells which content won](state-backup-unreadable.md), a
 
 ## Fix
 
-None was built. The contenders can have different lists of members, and coordinators with intact folders may have run in the winner's generation.
-A guess was not shown to be safe for them, and [an earlier guess](backup-loses-checkpoint.md) lost data.
+A coordinator whose folder has one contender's generation knows that it won, and goes on in it. So intact folders still bring such a backup up to date.
+Any other joins none of them. It founds a generation above them all, from the contender with the longest job log: a founding adds nothing to the log, and an old leader's testimony only what was committed.
+A wrong guess between lists of members gives one that the operator had asked for. Joining a guess was not built: members could guess differently, and a folder of the winner would be refused as newer than the state.
+It costs one more look at the store as a coordinator joins.

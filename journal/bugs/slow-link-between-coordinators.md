@@ -2,7 +2,7 @@
 
 - **Harm:** pool down
 - **Found by:** an independent tester (a model), core and promises
-- **Test:** `CrossingsTest`
+- **Test:** `RatisSettingsTest`, and those of [the fragments](large-entry-deposes-leader.md) that have replaced `Crossings`
 
 ## How it showed
 With 1 Mbit/s to the Raft ports, a submission of 0.9 MB was not accepted in 120 s, and a leader fell every 6 to 15 s while the client repeated it.

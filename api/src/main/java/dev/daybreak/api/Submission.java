@@ -79,6 +79,11 @@ public record Submission(
         dialect);
   }
 
+  public Submission withOutput(String url) {
+    return new Submission(
+        sql, tables, parameters, url, overwrite, team, name, key, deadline, after, write, dialect);
+  }
+
   public Submission writing(@Nullable TableWrite how) {
     return new Submission(
         sql, tables, parameters, output, overwrite, team, name, key, deadline, after, how, dialect);

@@ -179,7 +179,7 @@ public final class Coordinator implements AutoCloseable {
     } catch (StoreException _) {
       // It is run again before the first upload, as it is when the state is in a local folder.
     }
-    var witness = new Witness(store, config.state());
+    var witness = new Witness(store, config.state(), disk::hasRunIn);
     var state = new StateFolder(config.state(), witness::requireMounted);
     var crashes = new Crashes(new WorkMarks(config.dir()), store, state, InstantSource.system());
     crashes.share();
@@ -212,6 +212,7 @@ public final class Coordinator implements AutoCloseable {
             credentials,
             witness,
             calls.with(scripts),
+            results,
             crashes,
             links,
             config.rates(),

@@ -14,7 +14,6 @@ import dev.daybreak.coordinator.host.NotLeading;
 import dev.daybreak.coordinator.raft.RaftNode;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectInfo;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,8 +26,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -46,6 +46,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Real coordinators, on real Ratis, whose processes and disks come and go. */
 @Timeout(120)
 class FailoverTest {
+  private static final int LARGE_BYTES = 450_000;
+
   @TempDir private Path root;
   private TestCluster cluster;
 
@@ -361,13 +363,51 @@ class FailoverTest {
     }
   }
 
-  /** Each follower's link takes 600 kbit/s, in order, so heartbeats wait behind an entry. */
+  /** The followers share a link of 600 kbit/s, in order, so heartbeats wait behind an entry. */
   @Test
   void aLargeEntryOnASlowLinkCostsNoLeader() {
     cluster.submit("small");
     RaftNode raft = cluster.supervisor(cluster.leader()).raft().orElseThrow();
     long term = raft.term();
-    var noise = new byte[450_000];
+    var freeAtNanos = new AtomicLong(System.nanoTime());
+    var crossed = new AtomicLong();
+    submitLarge(
+        bytes -> {
+          crossed.addAndGet(bytes);
+          long now = System.nanoTime();
+          long nanos = TimeUnit.MILLISECONDS.toNanos(bytes * 8L) / 600;
+          long arrival = freeAtNanos.updateAndGet(free -> Math.max(free, now) + nanos);
+          new CompletableFuture<Boolean>()
+              .completeOnTimeout(true, arrival - now, TimeUnit.NANOSECONDS)
+              .join();
+        });
+    assertThat(crossed).hasValueGreaterThan(LARGE_BYTES);
+    assertThat(raft.term()).as("the term").isEqualTo(term);
+  }
+
+  @Test
+  void aLeaderThatFallsWithinALargeEntryLeavesOneWholeJob() {
+    RaftNode raft = cluster.supervisor(cluster.leader()).raft().orElseThrow();
+    long term = raft.term();
+    var crossed = new AtomicLong();
+    String id =
+        submitLarge(
+            bytes -> {
+              if (crossed.addAndGet(bytes) > LARGE_BYTES / 2) {
+                TestCluster.await(() -> raft.term() > term);
+              }
+            });
+    assertThat(raft.term()).isGreaterThan(term);
+    cluster.stopAll();
+    cluster.startAll();
+    assertThat(submitLarge(_ -> {})).isEqualTo(id);
+    assertAllSucceed(List.of(id));
+    assertThat(cluster.generation().number()).isOne();
+  }
+
+  /** Tells the link the size of each request before a follower takes it. */
+  private String submitLarge(IntConsumer link) {
+    var noise = new byte[LARGE_BYTES];
     new Random(1).nextBytes(noise);
     var large =
         new Submission(
@@ -382,29 +422,17 @@ class FailoverTest {
             null,
             List.of());
     String hook = "RaftServerImpl.appendEntries";
-    Map<Object, CompletableFuture<Boolean>> crossed = new ConcurrentHashMap<>();
     CodeInjectionForTesting.put(
         hook,
-        (follower, _, args) -> {
-          long millis = ((AppendEntriesRequestProto) args[1]).getSerializedSize() * 8L / 600;
-          if (millis > 1000) {
-            crossed.putIfAbsent(
-                follower,
-                new CompletableFuture<Boolean>()
-                    .completeOnTimeout(true, millis, TimeUnit.MILLISECONDS));
-          }
-          return crossed.get(follower) instanceof CompletableFuture<Boolean> link && link.join();
+        (_, _, args) -> {
+          link.accept(((AppendEntriesRequestProto) args[1]).getSerializedSize());
+          return true;
         });
     try {
-      cluster.client().submit(large);
+      return cluster.client().submit(large).id();
     } finally {
       CodeInjectionForTesting.remove(hook);
     }
-    assertThat(crossed).isNotEmpty();
-    KnownIssue.shows(
-        "large-entry-deposes-leader",
-        "the term",
-        () -> assertThat(raft.term()).as("the term").isEqualTo(term));
   }
 
   @Test

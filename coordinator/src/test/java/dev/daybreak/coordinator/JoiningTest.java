@@ -176,6 +176,49 @@ class JoiningTest {
     assertThat(cluster.submit("late")).isEqualTo(late);
   }
 
+  /**
+   * Backs up a new generation as a bucket's copy has it: beside a rival, and no word of who won.
+   */
+  private void backUpContestedFounding() throws IOException {
+    cluster.stopAll();
+    var witness = new Witness(cluster.store, cluster.state().toString());
+    Path backup = root.resolve("backup");
+    Path offers = Files.createDirectories(backup.resolve("testimonies"));
+    String number = "%015d".formatted(witness.join(null, _ -> false).foundedAt());
+    Path claim = Path.of("witness", number);
+    Files.move(cluster.state().resolve(claim), offers.resolve(number + ".loser"));
+    witness.join(null, _ -> false);
+    copy(cluster.state(), backup);
+    Files.move(backup.resolve(claim), offers.resolve(number + ".winner"));
+    Files.createFile(backup.resolve(claim));
+    cluster.startAll();
+  }
+
+  @Test
+  void aBackupOfAContestedGenerationIsRestoredOnEmptyDisks() throws IOException {
+    String early = cluster.submit("early");
+    backUpContestedFounding();
+    restoreState();
+    for (int node = 0; node < 3; node++) {
+      wipe(node);
+    }
+    cluster.startAll();
+    assertThat(cluster.submit("early")).isEqualTo(early);
+    assertThat(cluster.generation().number()).isGreaterThan(2);
+  }
+
+  @Test
+  void intactDisksTellWhichGenerationWonAContest() throws IOException {
+    cluster.submit("early");
+    backUpContestedFounding();
+    String late = cluster.submit("late");
+    Generation winner = cluster.generation();
+    restoreState();
+    cluster.startAll();
+    assertThat(cluster.submit("late")).isEqualTo(late);
+    assertThat(cluster.generation()).isEqualTo(winner);
+  }
+
   @Test
   void runningWorkersFollowARestoredPool() throws IOException {
     cluster.startWorker();

@@ -94,6 +94,9 @@ final class Joining {
     Testimony last = (disk.isEmpty() ? witness.latestUnlessNew() : witness.latest()).orElse(null);
     requireOwnDisk();
     requireOwnState(last);
+    if (last != null) {
+      end(witness.contestedUpTo(last));
+    }
     if (!joinedOnce) {
       versionAtStart = last == null ? 0 : last.position().version();
     }

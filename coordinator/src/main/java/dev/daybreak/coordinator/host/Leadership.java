@@ -20,6 +20,7 @@ import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.Settings;
 import dev.daybreak.coordinator.log.Verdict;
 import dev.daybreak.coordinator.raft.RaftNode;
+import dev.daybreak.coordinator.results.Results;
 import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.coordinator.witness.Testimony;
 import dev.daybreak.coordinator.witness.Witness;
@@ -71,6 +72,7 @@ public final class Leadership {
       LongSupplier versionAtStart,
       Witness witness,
       BlockingCalls calls,
+      Results results,
       CrashGuard crashes,
       WorkerLinks links,
       Tuning tuning,
@@ -190,7 +192,7 @@ public final class Leadership {
   }
 
   private void loop() throws InterruptedException {
-    JobLog log = JobLog.of(raft.state());
+    JobLog log = JobLog.of(raft.state().withResultsAt(tools.results()::urlFor));
     long restoredUpTo = requireNonNull(firstTestimony.join().restoredUpTo());
     strayPlans.discardThoseNotIn(log);
     var core =
@@ -283,8 +285,7 @@ public final class Leadership {
   /** Says whether the batch is committed. If not, this term is over. */
   private boolean replicate(Batch batch, Watchdog watchdog) {
     try {
-      watchdog.expectWithin(Watchdog.PATIENCE);
-      raft.append(batch);
+      raft.append(batch, () -> watchdog.expectWithin(Watchdog.PATIENCE));
       watchdog.done();
       return true;
     } catch (IOException | RuntimeException e) {
@@ -363,12 +364,7 @@ public final class Leadership {
     return epoch;
   }
 
-  /** Call it several times a second. The waits count from when no entry is crossing any more. */
   boolean isAppendOverdue() {
-    if (raft.isEntryCrossing()) {
-      appending.putOff(Watchdog.PATIENCE);
-      renewing.putOff(Watchdog.PATIENCE);
-    }
     return appending.isOverdue(Duration.ZERO) || renewing.isOverdue(Duration.ZERO);
   }
 

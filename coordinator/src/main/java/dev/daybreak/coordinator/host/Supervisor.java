@@ -7,6 +7,7 @@ import dev.daybreak.coordinator.crashes.CrashGuard;
 import dev.daybreak.coordinator.leader.BlockingCalls;
 import dev.daybreak.coordinator.raft.RaftDisk;
 import dev.daybreak.coordinator.raft.RaftNode;
+import dev.daybreak.coordinator.results.Results;
 import dev.daybreak.coordinator.witness.Generation;
 import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.coordinator.witness.Witness;
@@ -69,6 +70,7 @@ public final class Supervisor implements AutoCloseable {
       NodeCredentials credentials,
       Witness witness,
       BlockingCalls calls,
+      Results results,
       CrashGuard crashes,
       WorkerLinks links,
       Rates rates,
@@ -86,6 +88,7 @@ public final class Supervisor implements AutoCloseable {
             joining::versionAtStart,
             witness,
             calls,
+            results,
             crashes,
             links,
             Tuning.DEFAULT,

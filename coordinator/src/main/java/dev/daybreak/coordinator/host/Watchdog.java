@@ -22,18 +22,11 @@ final class Watchdog {
     this.nanoClock = nanoClock;
   }
 
-  synchronized void expectWithin(Duration limit) {
+  void expectWithin(Duration limit) {
     dueNanos = nanoClock.getAsLong() + limit.toNanos();
   }
 
-  /** Begins the wait anew, if there is one. */
-  synchronized void putOff(Duration limit) {
-    if (dueNanos != null) {
-      expectWithin(limit);
-    }
-  }
-
-  synchronized void done() {
+  void done() {
     dueNanos = null;
   }
 

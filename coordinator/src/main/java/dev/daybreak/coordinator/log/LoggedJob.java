@@ -204,6 +204,25 @@ public record LoggedJob(
         cleaned || end.code() != ErrorCode.OUTCOME_UNKNOWN ? null : cursor);
   }
 
+  /** The same job, with its result in another place. */
+  public LoggedJob returningRowsAt(String url) {
+    var moved =
+        new Change.Submitted(
+            id(),
+            submission().withOutput(url),
+            submitted.fingerprint(),
+            submitted.replaces(),
+            submitted.at(),
+            submitted.confined(),
+            submitted.table(),
+            submitted.result(),
+            submitted.script(),
+            submitted.part());
+    return new LoggedJob(
+        number, version, moved, query, input, steps, startedAt, upload, ending, cleaned, pinnedAt,
+        exposedAt, cursor);
+  }
+
   /** The job after a change, or null if the change has come too late. */
   @Nullable LoggedJob after(Change.OfJob change, long now) {
     if (ending != null) {

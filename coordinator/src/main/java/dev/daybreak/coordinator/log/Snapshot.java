@@ -2,7 +2,9 @@ package dev.daybreak.coordinator.log;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.daybreak.plan.OutputFormat;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,23 @@ public record Snapshot(
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<Ledger.Line> ledger,
     @Nullable Removal removal,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<Receipts.Line> receipts) {
+  /**
+   * Results lie in the pool's state, which may have moved since their jobs were logged.
+   *
+   * @param place gives the present URL of a job's result
+   */
+  public Snapshot withResultsAt(BiFunction<String, OutputFormat, String> place) {
+    List<LoggedJob> moved =
+        jobs.stream()
+            .map(
+                job ->
+                    !job.cleaned() && job.action() instanceof Action.ReturnRows rows
+                        ? job.returningRowsAt(place.apply(job.id(), OutputFormat.of(rows.url())))
+                        : job)
+            .toList();
+    return new Snapshot(position, moved, forgottenUpTo, settings, tally, ledger, removal, receipts);
+  }
+
   /** The jobs that a {@link Change.Removed} dropped, with the log's version then. */
   public record Removal(long version, List<String> jobs) {}
 }

@@ -53,6 +53,7 @@ final class LogMachine extends BaseStateMachine {
   private final Generation generation;
   private final Runnable onRoleChange;
   private JobLog log;
+  private Fragments fragments = new Fragments();
   private @Nullable FutureTask<SingleFileSnapshotInfo> writing;
   private volatile Settings settings;
   private volatile boolean logFailed;
@@ -99,6 +100,7 @@ final class LogMachine extends BaseStateMachine {
       log =
           JobLog.of(Stored.decode(Files.readAllBytes(latest.getFile().getPath()), Snapshot.class));
       settings = log.settings();
+      fragments = new Fragments();
       setLastAppliedTermIndex(latest.getTermIndex());
     }
   }
@@ -106,12 +108,16 @@ final class LogMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
-    byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
-    Batch batch = Stored.decode(bytes, Batch.class);
+    long epoch = generation.epoch(entry.getTerm());
+    Fragments.Taken taken = fragments.take(epoch, entry.getStateMachineLogEntry().getLogData());
+    Batch batch =
+        taken instanceof Fragments.Whole(var bytes)
+            ? Stored.decode(bytes.toByteArray(), Batch.class)
+            : null;
     // A server that has lost the lead and won it again can append what its former self decided.
-    boolean current = batch.epoch() == generation.epoch(entry.getTerm());
+    boolean current = batch == null ? taken instanceof Fragments.Kept : batch.epoch() == epoch;
     synchronized (this) {
-      if (current) {
+      if (current && batch != null) {
         log.apply(batch);
         settings = log.settings();
       }
@@ -127,6 +133,10 @@ final class LogMachine extends BaseStateMachine {
   @Override
   public long takeSnapshot() throws IOException {
     if (writing == null) {
+      if (fragments.isWithinBatch()) {
+        // The snapshot would replace the batch's first fragments, and not hold them.
+        return RaftLog.INVALID_LOG_INDEX;
+      }
       Applied all = since(0);
       writing = new FutureTask<>(() -> write(all));
       Thread.ofPlatform().name("snapshot").daemon().start(writing);

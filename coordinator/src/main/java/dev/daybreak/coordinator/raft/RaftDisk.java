@@ -128,6 +128,10 @@ public final class RaftDisk implements AutoCloseable {
     }
   }
 
+  public boolean hasRunIn(Generation generation) {
+    return Files.isDirectory(folderOf(generation));
+  }
+
   /** Whether this member has ever taken an entry in the generation. */
   public boolean hasEntriesOf(Generation generation) throws IOException {
     return !LogFiles.segments(filesOf(generation)).isEmpty();

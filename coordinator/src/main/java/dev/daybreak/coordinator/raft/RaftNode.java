@@ -62,7 +62,6 @@ public final class RaftNode implements AutoCloseable {
   private final RaftGroupId group;
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
-  private final Crossings crossings = new Crossings(System::nanoTime);
 
   /** Starts the member, on a disk that {@link RaftDisk#bearsOut} the witness. */
   public RaftNode(
@@ -167,26 +166,41 @@ public final class RaftNode implements AutoCloseable {
     return machine.since(0).changes();
   }
 
-  /** Returns once the batch is committed and applied. After a failure it may yet be. */
-  public void append(Batch batch) throws IOException {
-    long call = calls.incrementAndGet();
-    ByteString entry = ByteString.copyFrom(Stored.encode(batch));
+  /**
+   * Returns once the batch is committed and applied. After a failure it may yet be. Only one batch
+   * that has changes may be under way.
+   *
+   * @param beforeEntry is called for each entry that the batch takes
+   */
+  public void append(Batch batch, Runnable beforeEntry) throws IOException {
+    ByteString bytes = ByteString.copyFrom(Stored.encode(batch));
+    if (bytes.size() <= FragmentSizes.WHOLE_BYTES) {
+      beforeEntry.run();
+      commit(bytes);
+      return;
+    }
+    var sizes = new FragmentSizes();
+    for (int from = 0; from < bytes.size(); ) {
+      int to = Math.min(from + sizes.next(), bytes.size());
+      beforeEntry.run();
+      long began = System.nanoTime();
+      commit(Fragments.cut(batch.epoch(), bytes, from, to));
+      sizes.committedIn(System.nanoTime() - began);
+      from = to;
+    }
+  }
+
+  private void commit(ByteString entry) throws IOException {
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
             .setClientId(client)
             .setServerId(server.getId())
             .setGroupId(group)
-            .setCallId(call)
+            .setCallId(calls.incrementAndGet())
             .setMessage(Message.valueOf(entry))
             .setType(RaftClientRequest.writeRequestType())
             .build();
-    RaftClientReply reply;
-    crossings.began(call, entry.size());
-    try {
-      reply = server.submitClientRequest(request);
-    } finally {
-      crossings.ended(call);
-    }
+    RaftClientReply reply = server.submitClientRequest(request);
     if (!reply.isSuccess()
         || !reply.getMessage().getContent().equals(LogMachine.APPLIED.getContent())) {
       throw new IOException("Raft did not take it: " + reply.getException());
@@ -227,12 +241,6 @@ public final class RaftNode implements AutoCloseable {
       millis.put(follower.getId().getId().toStringUtf8(), follower.getLastRpcElapsedTimeMs());
     }
     return millis;
-  }
-
-  /** Whether a large entry may still be on its way to the followers. */
-  public boolean isEntryCrossing() {
-    var log = division.getRaftLog();
-    return crossings.isUnderWay(log.getFlushIndex(), log.getLastCommittedIndex());
   }
 
   /** The followers that answer this leader. */

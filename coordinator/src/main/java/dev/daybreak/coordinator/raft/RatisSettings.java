@@ -26,7 +26,11 @@ import org.jspecify.annotations.Nullable;
 final class RatisSettings {
   static final SizeInBytes SEGMENT_SIZE = SizeInBytes.valueOf("8MB");
   private static final long ELECTION_MILLIS = 1000;
-  private static final long SNAPSHOT_EVERY_ENTRIES = 1024;
+
+  /** A follower that catches up gets 4 MiB at once, which takes this long at 32 KiB/s. */
+  private static final long APPEND_MILLIS = 128_000;
+
+  static final long SNAPSHOT_EVERY_ENTRIES = 1024;
   private static final String PEER_SERVICE = "ratis.grpc.RaftServerProtocolService";
 
   static {
@@ -77,7 +81,7 @@ final class RatisSettings {
    * call this after that.
    */
   static void lengthenAppends(RaftProperties ofServer) {
-    RaftServerConfigKeys.Rpc.setRequestTimeout(ofServer, millis(Crossings.LONGEST.toMillis()));
+    RaftServerConfigKeys.Rpc.setRequestTimeout(ofServer, millis(APPEND_MILLIS));
   }
 
   /**

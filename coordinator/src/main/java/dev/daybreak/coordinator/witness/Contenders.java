@@ -11,15 +11,12 @@ final class Contenders {
 
   /**
    * One that holds all that the winner did, and nothing that was not committed: those of one
-   * generation tell of one log, from the same version on, unless one is a checkpoint. Empty if that
-   * cannot be told.
+   * generation tell of one log, from the same version on, unless one is a checkpoint, and a
+   * founding adds nothing to that log. Empty if none fits.
    *
    * @param next the testimony that follows, if one does
    */
   static Optional<Testimony> choose(List<Testimony> offered, @Nullable Testimony next) {
-    if (next == null && offered.stream().map(Testimony::generation).distinct().count() > 1) {
-      return Optional.empty();
-    }
     return offered.stream()
         .filter(testimony -> next == null || mayPrecede(testimony, next))
         .max(

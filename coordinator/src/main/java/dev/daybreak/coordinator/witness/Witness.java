@@ -66,6 +66,7 @@ public final class Witness {
   }
 
   private final ObjectStore store;
+  private final Predicate<Generation> hasRunIn;
   private final String testimonies;
 
   /**
@@ -89,6 +90,12 @@ public final class Witness {
   private volatile @Nullable Seen confirmed;
 
   public Witness(ObjectStore store, String stateUrl) {
+    this(store, stateUrl, _ -> false);
+  }
+
+  /** The same for a coordinator, which knows the generations that it has run in. */
+  public Witness(ObjectStore store, String stateUrl, Predicate<Generation> hasRunIn) {
+    this.hasRunIn = hasRunIn;
     this.owner = stateUrl + "/owner";
     this.formerMembers = stateUrl + "/members/";
     this.store = store;
@@ -442,17 +449,47 @@ public final class Witness {
         : Stored.decode(content.bytes(), Testimony.class);
   }
 
+  /**
+   * The highest number of the generations that may have won the last number, if a copy has lost
+   * which of several did; otherwise 0. Members could guess differently, so none may be joined.
+   */
+  public int contestedUpTo(Testimony last) {
+    if (isProven(last)
+        || store
+            .head(urlOf(last.number()))
+            .filter(claim -> claim.size() == 0 && claim.owner() == null)
+            .isEmpty()) {
+      return 0;
+    }
+    List<Generation> rivals =
+        offeredFor(last.number(), new Offers()).stream()
+            .map(Testimony::generation)
+            .distinct()
+            .toList();
+    return rivals.size() > 1 ? rivals.stream().mapToInt(Generation::number).max().orElseThrow() : 0;
+  }
+
+  /** No member runs in a generation whose founding has lost. */
+  private boolean isProven(Testimony offered) {
+    return offered.generation().foundedAt() == offered.number()
+        && hasRunIn.test(offered.generation());
+  }
+
+  private List<Testimony> offeredFor(long number, Offers offers) {
+    return offers.namesFor(number).stream()
+        .flatMap(name -> store.get(contents + name).stream())
+        .map(content -> Stored.decode(content.bytes(), Testimony.class))
+        .toList();
+  }
+
   /** A claim that has been copied to a file and back has lost the name of its content. */
   private Testimony readUnnamed(long number, Offers offers) {
-    List<Testimony> offered =
-        offers.namesFor(number).stream()
-            .flatMap(name -> store.get(contents + name).stream())
-            .map(content -> Stored.decode(content.bytes(), Testimony.class))
-            .toList();
+    List<Testimony> offered = offeredFor(number, offers);
     boolean asksNext = offered.size() > 1 && store.head(urlOf(number + 1)).isPresent();
     if (offered.size() > 1 && !asksNext) {
       // If a checkpoint has won, what the others build on may have been pruned.
       offered = offered.stream().filter(this::isWhole).toList();
+      offered = offered.stream().filter(this::isProven).findAny().map(List::of).orElse(offered);
     }
     return Contenders.choose(offered, asksNext ? read(number + 1, offers) : null)
         .orElseThrow(

@@ -21,6 +21,7 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -85,6 +86,16 @@ class RatisSettingsTest {
       RatisSettings.quicken(server.getDivision(GROUP));
       assertThat(longestElectionMillis(server.getDivision(GROUP))).isLessThanOrEqualTo(1000);
     }
+  }
+
+  @Test
+  void ratisSendsNoEntriesAgainWhileTheyMayBeCrossingASlowLink() {
+    var settings = RatisSettings.properties(new Member("a", "127.0.0.1", 0, 0, 0), Path.of("a"), 1);
+    RatisSettings.lengthenAppends(settings);
+    assertThat(
+            RaftServerConfigKeys.Rpc.requestTimeout(settings).toLong(TimeUnit.SECONDS) * (32 << 10))
+        .isGreaterThanOrEqualTo(
+            RaftServerConfigKeys.Log.Appender.bufferByteLimit(settings).getSize());
   }
 
   /** Ratis has no public way to draw the wait, and a test may not time it. */

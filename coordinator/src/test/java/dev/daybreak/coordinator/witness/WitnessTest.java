@@ -22,7 +22,6 @@ import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.S3Settings;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.testkit.EmbeddedS3;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -505,10 +504,7 @@ class WitnessTest {
     Files.delete(state.resolve("witness/%015d".formatted(founded)));
     assertThat(witness.join(MEMBERS, _ -> false).foundedAt()).isEqualTo(founded);
     unname(founded, "winner");
-    KnownIssue.shows(
-        "contested-backup-needs-metadata",
-        "no metadata says",
-        () -> assertThat(teamsInANewGeneration()).containsExactly("kept"));
+    assertThat(teamsInANewGeneration()).containsExactly("kept");
   }
 
   @ParameterizedTest
