@@ -1,6 +1,7 @@
 package dev.daybreak.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.sun.net.httpserver.Headers;
@@ -130,7 +131,7 @@ final class HttpPort implements Closeable {
 
   private static long lastReplyOf(HttpExchange exchange) {
     Matcher number = NUMBER.matcher(cookiesOf(exchange));
-    return number.find() ? Long.parseLong(number.group(1)) : Connection.NO_REPLY;
+    return number.find() ? Long.parseLong(requireNonNull(number.group(1))) : Connection.NO_REPLY;
   }
 
   private static String cookiesOf(HttpExchange exchange) {

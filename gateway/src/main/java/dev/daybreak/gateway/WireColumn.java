@@ -1,6 +1,7 @@
 package dev.daybreak.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.CsvPage;
 import java.math.BigDecimal;
@@ -82,7 +83,7 @@ final class WireColumn extends TColumn {
     if (text.length() == PLAIN_DATE || !date.matches()) {
       return text;
     }
-    int year = Integer.parseInt(date.group(1));
+    int year = Integer.parseInt(requireNonNull(date.group(1)));
     return MonthDay.parse("-" + date.group(2))
         .atYear(date.group(3) == null ? year : 1 - year)
         .toString();
