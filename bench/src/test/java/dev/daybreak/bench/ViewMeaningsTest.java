@@ -204,6 +204,35 @@ class ViewMeaningsTest {
   }
 
   /** With the properties that 0.4.0 gave it. */
+  private ViewBuilder oldView(String query, String... columns) {
+    return view(query, columns)
+        .withProperty("spark.query-column-names", String.join(",", columns))
+        .withProperty("daybreak.setting.ansi", "true")
+        .withProperty("daybreak.setting.zone", "Z")
+        .withProperty(
+            "daybreak.settings-of", UUID.nameUUIDFromBytes(query.getBytes(UTF_8)).toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT n FROM VALUES (1), (3) v(n) -- from C:\\feeds\\\nWHERE n > 2",
+        "SELECT length('a\\\nb') AS n -- it's C:\\\nFROM t",
+        "SELECT n FROM t, (SELECT length(t.dest) - 1 AS n)"
+      })
+  void anOldViewKeepsItsMeaning(String query) {
+    oldView(query, "n").create();
+    assertThat(rig.run("TABLE lake.v")).containsExactly("3");
+  }
+
+  @Test
+  void anOldViewIsNotHeldToTheTypesThatItsReleaseComputed() {
+    oldView("SELECT 1.25 AS n", "n")
+        .withSchema(new Schema(Types.NestedField.optional(1, "n", Types.DecimalType.of(9, 1))))
+        .create();
+    assertThat(rig.run("TABLE lake.v")).containsExactly("1.25");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -213,13 +242,7 @@ class ViewMeaningsTest {
       })
   void anOldViewMayNameOnlyTheFirstColumns(String query) {
     rig.refuses("USE lake; CREATE VIEW v AS " + query, "2 columns to name");
-    view(query, "a", "dest")
-        .withProperty("spark.query-column-names", "a,dest")
-        .withProperty("daybreak.setting.ansi", "true")
-        .withProperty("daybreak.setting.zone", "Z")
-        .withProperty(
-            "daybreak.settings-of", UUID.nameUUIDFromBytes(query.getBytes(UTF_8)).toString())
-        .create();
+    oldView(query, "a", "dest").create();
     assertThat(rig.run("SELECT dest, a FROM lake.v")).containsExactly("Lima,Oslo");
     assertThat(rig.run(ALTER + "; CREATE VIEW lake.w AS TABLE lake.v; TABLE lake.w"))
         .containsExactly("Oslo,Lima");

@@ -13,6 +13,7 @@ import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.sql.syntax.LenientText;
 import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.Origin;
 import dev.daybreak.sql.syntax.Position;
@@ -50,8 +51,8 @@ final class StoredDefinitions {
   private static final String ZONE = "zone";
   private static final String SOURCE = "source.";
 
-  /** Its lists of aliases name every column. 0.4.0 did not require that, and wrote no such key. */
-  private static final String FULL_ALIASES = "full-aliases";
+  /** It keeps Spark's rules. 0.4.0 was more lenient, and wrote no such key. */
+  private static final String STRICT = "full-aliases";
 
   /**
    * The names in it that were those of tables outside the catalog, which its user must have too.
@@ -182,7 +183,7 @@ final class StoredDefinitions {
     if (binding.origin().spark() instanceof SparkSettings spark) {
       settings.put(ANSI, String.valueOf(spark.ansi()));
       settings.put(ZONE, spark.zone().getId());
-      settings.put(FULL_ALIASES, "true");
+      settings.put(STRICT, "true");
     }
     String dialect = Names.fold(binding.environment().language().name());
     return new StoredSql(
@@ -212,18 +213,17 @@ final class StoredDefinitions {
                 ? new SparkSettings(!"false".equals(settings.get(ANSI)), ZoneOffset.UTC)
                     .with("spark.sql.session.timeZone", settings.getOrDefault(ZONE, "UTC"))
                 : null;
+    String text =
+        kind == StoredSql.Kind.VIEW ? sql.sql() : "CREATE TEMPORARY FUNCTION f" + sql.sql();
     var source =
-        new StatementText(
-            kind == StoredSql.Kind.VIEW ? sql.sql() : "CREATE TEMPORARY FUNCTION f" + sql.sql(),
-            1,
-            1);
+        new StatementText(isLenient(sql) ? LenientText.strict(text, language) : text, 1, 1);
     var origin =
         new Origin(
             source.placed(),
             spark,
             sql.namespace(),
             Set.copyOf(List.of(settings.getOrDefault(TABLES, "").split(",", -1))),
-            !isForeign(sql) && !settings.containsKey(FULL_ALIASES));
+            isLenient(sql));
     return new Script.Definition(
         origin,
         switch (source.parse(language, Map.of())) {
@@ -244,14 +244,17 @@ final class StoredDefinitions {
         clock);
   }
 
-  /** The types of plain files are inferred at each use, so a view of those keeps none. */
+  /**
+   * The types of plain files are inferred at each use, so a view of those keeps none. Nor does one
+   * of 0.4.0.
+   */
   private static Statement.View viewOf(String name, Query query, StoredSql sql) {
     List<String> sources =
         IntStream.range(0, sql.sources().size())
             .mapToObj(i -> sql.settings().getOrDefault(SOURCE + i, sql.sources().get(i)))
             .toList();
     List<Type> types =
-        sql.settings().containsKey(TABLES)
+        sql.settings().containsKey(TABLES) || isLenient(sql)
             ? List.of()
             : sql.columns().stream()
                 .map(column -> requireNonNullElse(column.type(), Type.UNTYPED))
@@ -263,6 +266,10 @@ final class StoredDefinitions {
         sql.columns().stream().map(column -> new Name(START, column.name())).toList(),
         query,
         new Statement.Shape(sql.columns().size(), sources, types, isForeign(sql)));
+  }
+
+  private static boolean isLenient(StoredSql sql) {
+    return !isForeign(sql) && !sql.settings().containsKey(STRICT);
   }
 
   private static boolean isForeign(StoredSql sql) {

@@ -64,7 +64,7 @@ final class FromBinder {
           "There are only %d columns to name.".formatted(visible.size()));
     }
     if (context.spark
-        && !context.origin.partialAliases()
+        && !context.origin.lenient()
         && !columnNames.isEmpty()
         && columnNames.size() < visible.size()) {
       throw context.text.error(
@@ -106,7 +106,8 @@ final class FromBinder {
       Table right =
           item(
               join.right(),
-              join.seesLeft() && !(join.right() instanceof Source.Named)
+              (join.seesLeft() || context.origin.lenient())
+                      && !(join.right() instanceof Source.Named)
                   ? scope.nested(before.columns())
                   : scope);
       boolean lateral =

@@ -11,15 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param namespace where a table with a bare name is looked for in the catalog, if anywhere
  * @param outside for a stored definition, the only names that mean tables outside the catalog,
  *     folded. Null for a statement of a script, where any name may
- * @param partialAliases whether a list of aliases may name only the first columns even in Spark's
- *     dialect, as in a definition that 0.4.0 has stored
+ * @param lenient whether, even in Spark's dialect, a list of aliases may name only the first
+ *     columns and a subquery needs no LATERAL, as in a definition that 0.4.0 has stored
  */
 public record Origin(
     SqlText text,
     @Nullable SparkSettings spark,
     @Nullable String namespace,
     @Nullable Set<String> outside,
-    boolean partialAliases) {
+    boolean lenient) {
   public Origin(
       SqlText text,
       @Nullable SparkSettings spark,

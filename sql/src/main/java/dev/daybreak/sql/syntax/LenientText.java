@@ -1,0 +1,44 @@
+package dev.daybreak.sql.syntax;
+
+import dev.daybreak.sql.grammar.SqlParser;
+import java.util.Arrays;
+import java.util.List;
+import org.antlr.v4.runtime.Token;
+
+/** Migrates the text of a view or function that 0.4.0 has stored. No character moves. */
+public final class LenientText {
+  private LenientText() {}
+
+  /**
+   * Blanks out what that release ignored: a backslash that ends a comment, and a function's NOT
+   * NULL and LANGUAGE.
+   */
+  public static String strict(String sql, Language language) {
+    char[] strict = sql.replace("\\\n", " \n").toCharArray();
+    // No comment goes on past a carriage return.
+    List<Token> tokens = Lexer.scan(new SqlText(sql.replace("\\\n", "\\\r")), language);
+    boolean inHead = tokens.getFirst().getType() == SqlParser.CREATE;
+    int depth = 0;
+    for (int i = 0; i < tokens.size() - 1; i++) {
+      Token token = tokens.get(i);
+      int type = token.getType();
+      inHead &= type != SqlParser.RETURN || depth > 0;
+      depth +=
+          switch (token.getText()) {
+            case "(", "<" -> 1;
+            case ")", ">", ">>", ">>>" -> -token.getText().length();
+            default -> 0;
+          };
+      boolean ignored =
+          (type == SqlParser.LANGUAGE && depth == 0)
+              || (type == SqlParser.NOT && tokens.get(i + 1).getType() == SqlParser.NULL);
+      if (inHead && ignored) {
+        Arrays.fill(strict, token.getStartIndex(), tokens.get(++i).getStopIndex() + 1, ' ');
+      } else {
+        sql.getChars(
+            token.getStartIndex(), token.getStopIndex() + 1, strict, token.getStartIndex());
+      }
+    }
+    return new String(strict);
+  }
+}
