@@ -3,7 +3,6 @@
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), trying the later fixes to SQL and files
 - **Test:** `GuardsTest.aCaseBeforeAnInGuardsItsSubquery`
-- **Open:** a fix was taken back
 
 ## How it showed
 
@@ -22,3 +21,5 @@ computed the value anew, until the query was refused as too large.
 
 The third form passed the test, but [had valid queries refused](guarded-ins-refused.md) that 0.2.0 answers. It was taken back, since this bug is as old as 0.2.0 and needs a bad value.
 Keeping it for a single subquery on the left of the `IN` was not tried. A fix must compute the guarded value once, for all searches of the `IN`.
+
+The subquery now gives [a value and a fault](../subquery-faults.md), once for all searches. The `CASE` guards the fault as it guards any expression.

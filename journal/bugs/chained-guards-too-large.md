@@ -2,8 +2,7 @@
 
 - **Harm:** never ends
 - **Found by:** the author of the fix, after an independent tester (a model) had one query refused
-- **Test:** `JoinKeysTest.aChainOfQueriesWithCastsInSubqueriesIsNotRefused` and `leftJoinsWithGuardedCastsInSubqueriesAreNotRefused`, and `leftJoinsWithCastsInSubqueriesDoNotMultiply` for the mended part
-- **Open:** only left joins whose subqueries read the first table, and have no guard, were mended
+- **Test:** `JoinKeysTest`'s `aChainOf…` tests, and `leftJoinsWithGuardedCastsInSubqueriesAreNotRefused`
 
 ## How it showed
 
@@ -22,5 +21,8 @@ Each such cast is guarded by a copy of the outer rows, which hold all earlier st
 as in `ON o.v > 0 AND p.id = (…)` or `coalesce(o.v, (…))`. An independent tester (a model) had 14 of the first form refused, and 10 of either took over 4 s.
 Leaving out the joins that neither the values nor the guards read might mend those. It was not built, since it changes the plan of every guarded subquery after a left join.
 
-The rest is open. A `WITH` query's copies share its rows, and the plan that runs stays small, but every walk of the bound tree enters each copy, so the limit must count them.
+The rest stayed open for a time. A `WITH` query's copies share its rows, and the plan that runs stays small, but every walk of the bound tree enters each copy, so the limit must count them.
 Sharing the rows before a lateral item would store a comma join before it has its key.
+
+The subquery now gives [a value and a fault](../subquery-faults.md), and no guard copies a row. One that needs a `Domain` still copies the outer values, which `LeanCopies` keeps small.
+Chains of 20 steps of each kind now plan in under a second. A chain of subqueries that need a `Domain` and cannot fail still doubles, and meets the limit on a plan's size at 14 lateral items.

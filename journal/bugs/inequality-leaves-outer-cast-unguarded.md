@@ -3,7 +3,6 @@
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), trying the later fixes to SQL
 - **Test:** `GuardsTest.anInequalityGuardsTheCastKeysOfTwoTables`
-- **Open:** not tried
 
 ## How it showed
 
@@ -16,4 +15,4 @@ Not traced. The tables probably meet the outer values by a cast key before the i
 
 ## Fix
 
-None yet.
+The subquery now gives [a value and a fault](../subquery-faults.md). Its keys cannot fail, and their faults are sought among the rows that pass the inequality.

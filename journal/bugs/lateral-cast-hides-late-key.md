@@ -3,7 +3,6 @@
 - **Harm:** never ends
 - **Found by:** the author of the fix, with random queries
 - **Test:** `JoinKeysTest.aLateralCastHidesNoKeyThatFollowsASubquery`
-- **Open:** the commoner shapes were mended with `guard-before-cast-key-pairs`
 
 ## How it showed
 
@@ -18,5 +17,8 @@ Where the subquery reads both tables, each row with a bad key is paired with all
 
 ## Fix
 
-None yet. Joining by the union of good and bad keys below the item was tried: a job that must fail would first pair its
+Joining by the union of good and bad keys below the item was tried: a job that must fail would first pair its
 bad rows with all others.
+
+`JoinOrder` now reaches through such a projection where a join would otherwise try over 100 million pairs. It computes the failing columns last.
+Faults alone did not mend this, as had been guessed: a lateral item's top projection stays a plain cast above its join. [The second shape](bad-key-meets-all-rows.md) is open.

@@ -2,8 +2,7 @@
 
 - **Harm:** misleads
 - **Found by:** the author of the fix of `lateral-below-outer-join-fails`, by reasoning
-- **Test:** `GuardsTest.aLateralCastBelowARightJoinIsGuardedByAConditionThatNullsPass`
-- **Open:** the dropped rows' values decide the answer
+- **Test:** `GuardsTest.aLateralCastFailsWhereItsValueDecidesAnOuterJoin`
 
 ## How it showed
 
@@ -16,3 +15,5 @@ With `RIGHT JOIN … WHERE coalesce(d.used, true)`, a lateral item of `d` failed
 ## Fix
 
 None was tried. To drop the row early would leave its partner unmatched, and that row of nulls would pass the condition and change the answer.
+
+So it is no bug. The test puts 8 and then 9 in place of the bad text, and DuckDB gives two different answers. No answer is right for both, and the job must fail.

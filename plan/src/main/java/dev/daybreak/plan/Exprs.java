@@ -98,6 +98,11 @@ public final class Exprs {
     return function == Function.EQUAL || function == Function.NOT_DISTINCT;
   }
 
+  /** Whether the function compares two operands. */
+  public static boolean compares(Function function) {
+    return equates(function) || mirrored(function) != null;
+  }
+
   /** The comparison that means the same with its operands swapped, or null for other functions. */
   public static @Nullable Function mirrored(Function function) {
     return switch (function) {

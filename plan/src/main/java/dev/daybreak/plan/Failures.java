@@ -12,7 +12,7 @@ public final class Failures {
   private Failures() {}
 
   public static boolean mayReject(Expr expr) {
-    if (!(expr instanceof Call call)) {
+    if (!(expr instanceof Call call) || call.function() == Function.FAULT) {
       return false;
     }
     return call.function() == Function.TRY
@@ -26,9 +26,17 @@ public final class Failures {
         && call.args().size() > 1;
   }
 
+  /** What a TRY tries, or any other expression itself. */
+  public static Expr withoutTry(Expr expr) {
+    return expr instanceof Call call && call.function() == Function.TRY
+        ? call.args().getFirst()
+        : expr;
+  }
+
   /** Whether it may fail on such a value, which a query's own TRY does not hide. */
   private static boolean mayObject(Expr expr) {
     return expr instanceof Call call
+        && call.function() != Function.FAULT
         && !(call.function() == Function.TRY && hidesObjections(call))
         && (objects(call) || call.args().stream().anyMatch(Failures::mayObject));
   }
@@ -80,7 +88,8 @@ public final class Failures {
     if (!(expr instanceof Call call) || !mayReject(call)) {
       return expr;
     }
-    if (call.function() == Function.CAST || call.function() == Function.TRY_CAST) {
+    if ((call.function() == Function.CAST || call.function() == Function.TRY_CAST)
+        && !call.type().nested()) {
       Expr value = nullIfRejected(call.args().getFirst());
       return Exprs.isAsWritten(call)
           ? Exprs.castAsWritten(Function.TRY_CAST, call.type(), value)
@@ -109,6 +118,7 @@ public final class Failures {
           !(args.getLast() instanceof Literal.Text padding) || padding.value().isEmpty();
       case JAVA_FORMAT, SORT_WITH -> true;
       case ERROR,
+          RAISE,
           SPARK,
           MAKE_MAP,
           WHOLE_MICROS,
@@ -130,7 +140,139 @@ public final class Failures {
           TO_BASE,
           TO_FIXED ->
           !args.subList(1, args.size()).stream().allMatch(Lambdas::isConstant);
-      default -> false;
+      // Logic and comparisons.
+      case AND,
+          OR,
+          NOT,
+          IS_NULL,
+          IS_NOT_NULL,
+          CASE,
+          COALESCE,
+          TRY,
+          FAULT,
+          EQUAL,
+          NOT_EQUAL,
+          LESS,
+          LESS_EQUAL,
+          GREATER,
+          GREATER_EQUAL,
+          NOT_DISTINCT,
+          IN,
+          LEAST,
+          GREATEST,
+          ONE_ZERO ->
+          false;
+      // Arithmetic, which can only overflow.
+      case REINTERPRET,
+          ADD,
+          SUBTRACT,
+          MULTIPLY,
+          DIVIDE,
+          MEAN,
+          QUOTIENT,
+          INTEGER_DIVIDE,
+          MODULO,
+          NEGATE,
+          ABS,
+          SIGN,
+          ROUND,
+          TRUNCATE,
+          ROUND_EVEN,
+          FLOOR,
+          CEIL,
+          BIT_AND,
+          BIT_OR,
+          BIT_XOR,
+          SHIFT_RIGHT,
+          GCD,
+          LCM,
+          BIT_COUNT,
+          CBRT,
+          EXP,
+          ATAN,
+          SINH,
+          COSH,
+          TANH,
+          ATAN2,
+          POWER,
+          IS_NAN,
+          IS_INFINITE,
+          IS_FINITE ->
+          false;
+      // Strings.
+      case CONCAT,
+          CONCAT_WS,
+          LENGTH,
+          OCTET_LENGTH,
+          HEX,
+          UPPER,
+          LOWER,
+          REVERSE,
+          MD5,
+          SHA1,
+          SHA256,
+          INITCAP,
+          STRIP_ACCENTS,
+          SUBSTRING,
+          LEFT,
+          RIGHT,
+          TRIM,
+          LTRIM,
+          RTRIM,
+          REPEAT,
+          REPLACE,
+          TRANSLATE,
+          SPLIT_PART,
+          STRPOS,
+          STARTS_WITH,
+          ENDS_WITH,
+          CONTAINS,
+          ASCII,
+          PARTITION_VALUE ->
+          false;
+      // Dates and times. One that is infinite counts as an overflow.
+      case EXTRA_NANOS,
+          DATE_PART,
+          DATE_TRUNC,
+          DATE_DIFF,
+          DATE_SUB,
+          ADD_MONTHS,
+          STEP,
+          LAST_DAY,
+          STRFTIME,
+          TRY_STRPTIME ->
+          false;
+      // Nested values and lambdas.
+      case MAKE_NESTED,
+          FIELD,
+          ALL_FIELDS,
+          ELEMENT,
+          MAP_VALUE,
+          ARRAY_LENGTH,
+          ARRAY_POSITION,
+          ARRAY_SLICE,
+          ARRAY_FLATTEN,
+          ARRAY_ZIP,
+          ARRAY_RANGE,
+          ARRAY_JOIN,
+          ARRAY_SORT,
+          ARRAY_REVERSE,
+          ARRAY_DISTINCT,
+          ARRAY_INTERSECT,
+          ARRAY_EXCEPT,
+          SPLIT,
+          ENCODED,
+          ARRAY_OF_ENCODED,
+          NULLS_LAST_KEY,
+          LAMBDA,
+          VARIABLE,
+          LET,
+          TRANSFORM,
+          FILTER,
+          REDUCE ->
+          false;
+      // Spark's lenient forms.
+      case WRAPPING_ADD, WRAPPING_MULTIPLY, TRY_SPARK -> false;
     };
   }
 

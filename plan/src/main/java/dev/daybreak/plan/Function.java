@@ -32,6 +32,10 @@ public enum Function {
   TRY,
   /** (VARCHAR) T: fails the job with this message. */
   ERROR,
+  /** (any) BINARY: the error that a {@link #TRY} with its flag would hide, or else null. */
+  FAULT,
+  /** (BINARY) BOOLEAN: true for a null. Otherwise it fails the job with that {@link #FAULT}. */
+  RAISE,
 
   // Comparisons. Integer types may be mixed, and so may decimals of one scale. NaN equals itself
   // and is above every other number, and the two zeros are equal.

@@ -25,7 +25,8 @@ public class JobException extends RuntimeException {
   }
 
   public JobException(ErrorCode code, String message, @Nullable Throwable cause) {
-    super(message, cause);
+    // A job may pass over millions of bad values, and a trace would be most of their cost.
+    super(message, cause, true, code != ErrorCode.BAD_CAST && code != ErrorCode.INVALID_ARGUMENT);
     this.code = code;
   }
 

@@ -1,5 +1,6 @@
 package dev.daybreak.planner;
 
+import dev.daybreak.plan.ColumnPruning;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Query;
@@ -13,7 +14,6 @@ import dev.daybreak.plan.stage.TableUse;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.planner.cost.Costs;
 import dev.daybreak.planner.cost.Estimator;
-import dev.daybreak.planner.rewrite.ColumnPruning;
 import dev.daybreak.planner.rewrite.JoinOrder;
 import dev.daybreak.planner.stage.Cutter;
 import dev.daybreak.planner.stage.Distributor;

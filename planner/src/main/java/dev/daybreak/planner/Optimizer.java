@@ -1,5 +1,6 @@
 package dev.daybreak.planner;
 
+import dev.daybreak.plan.ColumnPruning;
 import dev.daybreak.plan.Ids;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
@@ -8,7 +9,6 @@ import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.planner.cost.Estimator;
-import dev.daybreak.planner.rewrite.ColumnPruning;
 import dev.daybreak.planner.rewrite.DistinctAggregates;
 import dev.daybreak.planner.rewrite.EarlyAggregates;
 import dev.daybreak.planner.rewrite.FieldPruning;

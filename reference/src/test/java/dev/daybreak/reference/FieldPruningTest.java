@@ -2,6 +2,7 @@ package dev.daybreak.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.daybreak.plan.ColumnPruning;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
@@ -9,7 +10,6 @@ import dev.daybreak.plan.Select;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSchema;
-import dev.daybreak.planner.rewrite.ColumnPruning;
 import dev.daybreak.planner.rewrite.FieldPruning;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.SqlCompiler;

@@ -266,14 +266,19 @@ class FileMeaningsTest {
         () -> assertThat(found).as("keys found").isEqualTo("1"));
   }
 
-  @Test
-  void aZeroKeepsItsSignInACorrelatedSubquery() throws IOException {
-    write("a.csv", "id,x\n1,-0.0\n2,1.5\n");
-    String shown = run(Language.SPARK, "SELECT (SELECT string(t.x)) FROM t");
-    KnownIssue.shows(
-        "outer-zero-loses-sign",
-        "outer values",
-        () -> assertThat(shown).as("outer values").isEqualTo("-0.0 1.5"));
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT string(t.x)",
+        "SELECT max(string(t.x * u.id / u.id)) FROM t u WHERE u.x = t.x AND u.id <= t.id",
+        "SELECT string(e) FROM explode(array(t.x)) AS u(e)",
+        "SELECT max(string(u.x)) FROM t u, t w WHERE string(u.x) = string(t.x) AND w.id = t.id + 0",
+        "SELECT s FROM (SELECT string(t.x * 1) AS s UNION ALL SELECT 'z') ORDER BY s LIMIT 1"
+      })
+  void aZeroKeepsItsSignInACorrelatedSubquery(String subquery) throws IOException {
+    write("a.csv", "id,x\n1,-0.0\n2,1.5\n3,0.0\n");
+    String shown = run(Language.SPARK, "SELECT (%s) FROM t ORDER BY id".formatted(subquery));
+    assertThat(shown).isEqualTo("-0.0 1.5 0.0");
   }
 
   @Test

@@ -10,7 +10,6 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.planner.stage.Sizing;
 import dev.daybreak.testkit.DuckDb;
-import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A value is computed for just the rows that reach it. DuckDB's answers use TRY_CAST. */
@@ -65,8 +65,7 @@ class GuardsTest extends StagedQueries {
                 "(SELECT max(CAST(body AS INT)) FROM events e WHERE e.device = d.device)");
     assertThatThrownBy(() -> check(sql.replace("used", "(used OR device = 2)"), SMALL))
         .hasMessageContaining("'n/a'");
-    KnownIssue.shows(
-        "case-before-in-unguarded", "n/a", () -> write(sql, "csv", SMALL, new ArrayList<>()));
+    check(sql, SMALL);
   }
 
   @ParameterizedTest
@@ -84,6 +83,27 @@ class GuardsTest extends StagedQueries {
     check(sql.formatted("s"), SMALL);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"CAST(%s AS DATE) > DATE '2026-01-13'", "CAST(%s AS TIME) > TIME '10:13:00'"})
+  void aCastOfAGuardedTimeKeepsItsValue(String test) {
+    String condition =
+        test.formatted("CAST(concat('2026-01-1', body, ' 10:1', body, ':00') AS TIMESTAMP)");
+    check("SELECT count(*) AS n FROM events JOIN kinds USING (kind) WHERE " + condition, SMALL);
+    check(
+        "SELECT (SELECT count(*) FROM events e WHERE e.kind = k.kind AND %s) AS n FROM kinds k"
+            .formatted(condition),
+        SMALL);
+  }
+
+  @Test
+  void aCastOfAConstantCostsASubqueryNoSecondScan() {
+    String sql =
+        "SELECT device FROM devices d WHERE EXISTS (FROM events e WHERE e.device = d.device AND id > CAST('5900' AS INT))";
+    assertThat(check(sql, SMALL).stream().flatMap(stage -> find(stage, Node.Scan.class).stream()))
+        .hasSize(2);
+  }
+
   @Test
   void anInequalityGuardsTheCastKeysOfTwoTables() {
     String rows =
@@ -98,10 +118,7 @@ class GuardsTest extends StagedQueries {
                 WHERE c.id > o.id AND CAST(c.z AS INT) = o.v AND b.v = CAST(o.z AS INT)) AS n
         FROM bad_last o""";
     check(sql.replace("CAST(c.z AS INT)", "c.v"), SMALL);
-    KnownIssue.shows(
-        "inequality-leaves-outer-cast-unguarded",
-        "n/a",
-        () -> write(sql, "csv", SMALL, new ArrayList<>()));
+    check(sql, SMALL);
   }
 
   @ParameterizedTest
@@ -124,15 +141,29 @@ class GuardsTest extends StagedQueries {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"SEMI, EXISTS", "ANTI, NOT EXISTS"})
+  void theWhereGuardsALateralItemThatIsOnlyTested(String join, String test) {
+    String item =
+        "(FROM events e WHERE e.device = d.device AND id < 999 AND CAST(body AS INT) > 5)";
+    assertGives(
+        "SELECT device FROM devices d %s JOIN LATERAL %s ON true WHERE used".formatted(join, item),
+        "SELECT device FROM devices d WHERE used AND " + test + item.replace("CAST(", "TRY_CAST("),
+        SMALL,
+        new ArrayList<>());
+  }
+
+  /** Its own row is dropped, but the value decides which partner is left to be padded. */
   @Test
-  void aLateralCastBelowARightJoinIsGuardedByAConditionThatNullsPass() {
+  void aLateralCastFailsWhereItsValueDecidesAnOuterJoin() {
     String sql =
         """
         SELECT o.device, x FROM devices d
         CROSS JOIN LATERAL (SELECT CAST(body AS INT) AS x FROM events e WHERE e.device = d.device)
         RIGHT JOIN devices o ON o.device = x WHERE coalesce(d.used, true)""";
-    KnownIssue.shows(
-        "outer-join-unguards-lateral", "n/a", () -> write(sql, "csv", SMALL, new ArrayList<>()));
+    assertThatThrownBy(() -> check(sql, SMALL)).hasMessageContaining("'n/a'");
+    String mended = sql.replace("body", "replace(body, 'n/a', '%d')");
+    assertThat(duck.difference(mended.formatted(8), mended.formatted(9))).isNotEmpty();
   }
 
   @ParameterizedTest
@@ -154,6 +185,11 @@ class GuardsTest extends StagedQueries {
         "SELECT o.device, x FROM devices o RIGHT JOIN (devices d CROSS JOIN LATERAL (SELECT CAST(body AS INT) AS x FROM events e WHERE e.device = d.device)) ON o.device = x WHERE coalesce(d.used, true)",
         "SELECT o.device, x FROM devices o LEFT JOIN (devices d CROSS JOIN LATERAL (SELECT CAST(body AS INT) AS x FROM events e WHERE e.device = d.device)) ON o.device = x WHERE d.used",
         "SELECT o.device, x FROM (FROM devices WHERE used) d CROSS JOIN LATERAL (SELECT CAST(body AS INT) AS x FROM events e WHERE e.device = d.device) FULL JOIN devices o ON o.device = x WHERE coalesce(d.n, 9) > 5",
+        "SELECT d.device, id FROM devices d LEFT JOIN LATERAL (FROM events e WHERE e.device = d.device AND CAST(body AS INT) > 3) ON true WHERE kind <> 'note'",
+        "SELECT d.device, x FROM devices d, LATERAL (SELECT kind, max(CAST(body AS INT)) AS x FROM events e WHERE e.device = d.device GROUP BY kind) WHERE kind <> 'note'",
+        "SELECT d.device, id FROM devices d, LATERAL (SELECT id, CAST(body AS INT) AS unused FROM events e WHERE e.device = d.device ORDER BY id LIMIT 1)",
+        "SELECT device FROM devices d WHERE used AND EXISTS (FROM events e WHERE CAST(body AS INT) > 5 AND e.device = d.device)",
+        "SELECT CASE WHEN used THEN (SELECT max(CAST(body AS INT)) FROM events e WHERE e.device = d.device) END AS x, count(*) AS c FROM devices d GROUP BY x",
         "SELECT device, x FROM (FROM devices WHERE used) d, LATERAL (SELECT CAST(body AS INT) AS x FROM events e WHERE e.device = d.device)",
         "SELECT (SELECT count(*) FROM (FROM events e WHERE e.kind = k.kind) e JOIN devices d ON CAST(body AS INT) = d.n) AS x FROM kinds k",
         "SELECT id, (SELECT count(*) FROM devices d WHERE e.kind <> 'note' AND d.n = CAST(e.body AS INT)) AS c FROM events e",
@@ -193,6 +229,8 @@ class GuardsTest extends StagedQueries {
         "SELECT id FROM events e JOIN devices d ON (kind = 'note' AND CAST(body AS INT) = d.n) OR (kind = 'size' AND CAST(body AS INT) = d.n)",
         "SELECT (SELECT max(CAST(body AS INT)) FROM events e WHERE e.device = d.device) FROM devices d",
         "SELECT CASE WHEN NOT used THEN (SELECT max(CAST(body AS INT)) FROM events e WHERE e.device = d.device) END FROM devices d",
+        "SELECT device FROM devices d WHERE EXISTS (FROM events e WHERE e.device = d.device AND CAST(body AS INT) > 99)",
+        "SELECT c FROM devices d, LATERAL (SELECT kind, count(*) AS c FROM events e WHERE e.device = d.device AND CAST(body AS INT) > 3 GROUP BY kind) WHERE c > 0",
         "SELECT sum(v) FROM (SELECT device, CAST(body AS INT) AS v FROM events) JOIN devices USING (device) WHERE used AND n = 1",
         "SELECT count(*) FROM (SELECT device FROM events WHERE CAST(body AS INT) > 0) JOIN devices USING (device) WHERE used AND n = 1"
       })

@@ -252,25 +252,54 @@ class JoinKeysTest extends StagedQueries {
     joinsOfCount(from, 100);
   }
 
-  @Test
-  void aChainOfQueriesWithCastsInSubqueriesIsNotRefused() {
-    String step = ", w%d AS (FROM w%d o WHERE EXISTS (FROM few WHERE id = o.id AND code::INT > 3))";
+  @ParameterizedTest
+  @CsvSource({"=, 96", "<, 95"})
+  void aChainOfQueriesWithCastsInSubqueriesIsNotRefused(String comparison, int count)
+      throws IOException {
+    String step =
+        ", w%d AS (FROM w%d o WHERE EXISTS (FROM few WHERE id %s o.id AND code::INT > 3))";
     String from =
         IntStream.range(0, 16)
-            .mapToObj(i -> step.formatted(i + 1, i))
+            .mapToObj(i -> step.formatted(i + 1, i, comparison))
             .collect(Collectors.joining("", "(WITH w0 AS (FROM few)", " FROM w16)"));
-    KnownIssue.shows("chained-guards-too-large", "more than 1000000 parts", () -> explain(from));
+    joinsOfCount(from, count);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "code::INT AS id FROM few WHERE",
+        "max(code::INT) AS id FROM few WHERE",
+        "max(id) AS id FROM few WHERE code::INT >= 0 AND"
+      })
+  void aChainOfLateralItemsWithCastsIsNotRefused(String start) throws IOException {
+    String from =
+        IntStream.range(0, 16)
+            .mapToObj(i -> ", LATERAL (SELECT %s few.id = t%d.id) t%d".formatted(start, i, i + 1))
+            .collect(Collectors.joining("", "few t0", " WHERE t16.id > 9"));
+    joinsOfCount(from, 90);
   }
 
   @Test
-  void leftJoinsWithGuardedCastsInSubqueriesAreNotRefused() {
+  void aChainOfNextRowsWithCastsIsNotRefused() throws IOException {
+    String next =
+        " LEFT JOIN LATERAL (SELECT id FROM few WHERE id > coalesce(t%d.id, 50) AND code::INT > 0 ORDER BY id LIMIT 1) t%d ON true";
+    String from =
+        IntStream.range(0, 10)
+            .mapToObj(i -> next.formatted(i, i + 1))
+            .collect(Collectors.joining("", "few t0", " WHERE t10.id BETWEEN 51 AND 59"));
+    joinsOfCount(from, 18);
+  }
+
+  @Test
+  void leftJoinsWithGuardedCastsInSubqueriesAreNotRefused() throws IOException {
     String join =
         "LEFT JOIN few t%1$d ON o.kind > 0 AND t%1$d.id = (SELECT max(code::INT) FROM few WHERE id = o.id + %1$d)";
     String from =
         IntStream.range(0, 16)
             .mapToObj(join::formatted)
             .collect(Collectors.joining(" ", "few o ", ""));
-    KnownIssue.shows("chained-guards-too-large", "more than 1000000 parts", () -> explain(from));
+    joinsOfCount(from, 100);
   }
 
   @ParameterizedTest
@@ -397,7 +426,13 @@ class JoinKeysTest extends StagedQueries {
         """
         a WHERE EXISTS (FROM few WHERE code::INT IS NOT DISTINCT FROM a.id)
           OR EXISTS (FROM b WHERE b.id = a.id AND b.code::INT > 69989)""";
-    assertThat(joinsOfCount(from, 110)).noneMatch(join -> join.keys().isEmpty());
+    assertThat(joinsOfCount(from, 110))
+        .filteredOn(join -> join.keys().isEmpty())
+        .as("only the one row that holds the key's fault is joined without a key")
+        .singleElement()
+        .matches(
+            join ->
+                join.right().outputs().stream().allMatch(column -> column.name().equals("fault")));
   }
 
   private static String nestedNotIns(int levels) {
@@ -419,10 +454,18 @@ class JoinKeysTest extends StagedQueries {
                SELECT c.code::INT AS v FROM b c
                WHERE NOT EXISTS (FROM b d WHERE d.id = c.id AND d.code::INT = 9) AND c.id = b.id) z
              WHERE EXISTS (FROM a e WHERE e.id = a.id) AND b.code::INT = a.id) WHERE total > 0""");
+    assertThat(plan).doesNotContainPattern(TOO_MANY_ROWS);
+  }
+
+  @Test
+  void aRowWithABadKeyMeetsOnlyThePartnersThatItsSubqueryGives() {
+    String plan =
+        explain(
+            "a, b WHERE EXISTS (FROM b c WHERE c.id = a.id AND c.id = b.id AND c.kind < 9) AND a.id = b.body::INT");
     KnownIssue.shows(
-        "lateral-cast-hides-late-key",
-        TOO_MANY_ROWS,
-        () -> assertThat(plan).doesNotContainPattern(TOO_MANY_ROWS));
+        "bad-key-meets-all-rows",
+        "Join inner where",
+        () -> assertThat(plan).doesNotContain("Join inner where"));
   }
 
   @Test

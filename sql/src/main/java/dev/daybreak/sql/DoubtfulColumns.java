@@ -12,6 +12,7 @@ import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Lambdas;
@@ -206,7 +207,7 @@ final class DoubtfulColumns {
         ofNested = ofNested.and(args.get(i));
       }
       if (EQUALITIES.contains(call.function())
-          && arg instanceof Call(var function, var inner, var type)
+          && Failures.withoutTry(arg) instanceof Call(var function, var inner, var type)
           && function == Function.CAST
           && type.floating()
           && inner.getFirst() instanceof Symbol text) {
@@ -222,6 +223,8 @@ final class DoubtfulColumns {
       refuse(any, NULLS);
     }
     return switch (call.function()) {
+      case TRY -> args.getFirst();
+      case FAULT -> DoubtTree.NONE;
       case FIELD -> ofNested.part(NestedExprs.fieldPosition(call));
       case ELEMENT, ARRAY_FLATTEN -> ofNested.part(0);
       case MAP_VALUE -> args.getFirst().part(0).part(1);
@@ -360,7 +363,7 @@ final class DoubtfulColumns {
   }
 
   private boolean isDate(Expr expr) {
-    return switch (expr) {
+    return switch (Failures.withoutTry(expr)) {
       case Symbol symbol -> dates.contains(symbol);
       case Literal.Text text -> ISO_DATE.matcher(text.value()).matches();
       case Literal _ -> false;

@@ -31,7 +31,7 @@ final class Spellings {
   private static final Pattern MAY_BE_MOMENT = Pattern.compile("(?s)(?!0000|[01]$|9{4,}$)\\d.*");
 
   private static final Set<Function> CHOICES =
-      Set.of(Function.CASE, Function.COALESCE, Function.LEAST, Function.GREATEST);
+      Set.of(Function.CASE, Function.COALESCE, Function.TRY, Function.LEAST, Function.GREATEST);
 
   private static final Set<Function> CUTS =
       Set.of(Function.LEFT, Function.RIGHT, Function.SUBSTRING, Function.SPLIT_PART);

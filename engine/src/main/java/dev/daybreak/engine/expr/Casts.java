@@ -136,10 +136,7 @@ final class Casts {
             return;
           }
           if (!lenient) {
-            throw new JobException(
-                ErrorCode.BAD_CAST,
-                "Cannot cast the %s %s to %s. TRY_CAST gives null for such values."
-                    .formatted(from, row.show(0), to));
+            throw row.badCast(0);
           }
           out.setNull();
         });

@@ -70,7 +70,7 @@ final class CommonCalls {
     }
     int certain =
         switch (call.function()) {
-          case TRY, LAMBDA -> 0;
+          case TRY, FAULT, LAMBDA -> 0;
           case AND, OR, CASE, COALESCE, REDUCE -> 1;
           default -> call.args().size();
         };

@@ -55,7 +55,7 @@ record Compiler(List<Symbol> layout, boolean perEntry, Workspace workspace) {
     return switch (call.function()) {
       case AND, OR -> new Connective(call, this);
       case CASE, COALESCE -> new Choice(call, this);
-      case TRY -> new Attempt(call, this);
+      case TRY, FAULT -> new Attempt(call, this);
       case LET -> Closure.let(call, this);
       case TRANSFORM, FILTER -> new EachElement(call, this);
       case REDUCE -> new Reduction(call, this);
@@ -66,7 +66,9 @@ record Compiler(List<Symbol> layout, boolean perEntry, Workspace workspace) {
         if (call.type().bytes()) {
           kernel.results().forEach(workspace::watch);
         }
-        yield applied(kernel, call.args());
+        // A cast's further arguments are flags, which its kernel must not take for the value.
+        boolean casts = call.function() == Function.CAST || call.function() == Function.TRY_CAST;
+        yield applied(kernel, casts ? call.args().subList(0, 1) : call.args());
       }
     };
   }

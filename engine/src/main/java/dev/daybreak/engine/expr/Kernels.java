@@ -20,6 +20,7 @@ final class Kernels {
           COALESCE,
           IN,
           TRY,
+          FAULT,
           LET,
           TRANSFORM,
           FILTER,
@@ -31,6 +32,7 @@ final class Kernels {
       case NOT -> new LongResult().unary(value -> value ^ 1);
       case IS_NULL -> nullTest(1);
       case IS_NOT_NULL -> nullTest(0);
+      case RAISE -> RowWise.ofNullsToo(call, Attempt::raise);
       case ERROR ->
           new RowWise(
               call,

@@ -144,6 +144,18 @@ final class Row {
     return call.args().get(arg).type().string() ? "'" + text + "'" : text;
   }
 
+  JobException badCast(int arg) {
+    return new JobException(
+        ErrorCode.BAD_CAST,
+        "Cannot cast the "
+            + call.args().get(arg).type()
+            + " "
+            + show(arg)
+            + " to "
+            + call.type()
+            + ". TRY_CAST gives null for such values.");
+  }
+
   JobException overflow() {
     return new JobException(
         ErrorCode.OVERFLOW,

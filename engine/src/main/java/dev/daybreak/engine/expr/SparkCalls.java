@@ -89,10 +89,7 @@ final class SparkCalls implements Args {
   private JobException failure(RuntimeException cause) {
     String name = SparkKernels.plainName(row.text(0).toString());
     if (name.startsWith("cast")) {
-      return new JobException(
-          ErrorCode.BAD_CAST,
-          "Cannot cast the %s %s to %s. TRY_CAST gives null for such values."
-              .formatted(type(0), row.show(1), call.type()));
+      return row.badCast(1);
     }
     String shown =
         IntStream.range(1, row.size()).mapToObj(row::show).collect(Collectors.joining(", "));

@@ -16,6 +16,9 @@ public final class Selectivity {
   private static final double EQUAL_TO_UNCOUNTED = 0.02;
   private static final double NULL_OR_PATTERN = 0.1;
 
+  /** Most jobs have no bad value at all. */
+  private static final double FAULTY = 1e-6;
+
   private Selectivity() {}
 
   static Estimate filter(Estimate input, List<Expr> conjuncts) {
@@ -70,7 +73,8 @@ public final class Selectivity {
       case OR ->
           1 - args.stream().mapToDouble(arg -> 1 - shareOf(input, arg)).reduce(1, (a, b) -> a * b);
       case NOT -> 1 - shareOf(input, args.getFirst());
-      case NOT_EQUAL, IS_NOT_NULL -> 1 - EQUAL_TO_UNCOUNTED;
+      case NOT_EQUAL, IS_NOT_NULL ->
+          Exprs.calls(call, Function.FAULT) ? FAULTY : 1 - EQUAL_TO_UNCOUNTED;
       case EQUAL, NOT_DISTINCT, IS_NULL, LIKE, CONTAINS, STARTS_WITH, ENDS_WITH -> NULL_OR_PATTERN;
       default -> UNKNOWN;
     };

@@ -102,13 +102,12 @@ public final class JoinOrder {
     return left * right * share > Math.max(MANY_PAIRS, SMALL_TABLE_ROWS * (left + right));
   }
 
-  /** Whether it is a join, under filters, and projections that can be computed for any row. */
+  /** Whether it is a join, under filters and projections. */
   private static boolean isNested(Node node) {
     return switch (node) {
       case Node.Join join -> join.kind() != JoinKind.FULL;
       case Node.Filter filter -> isNested(filter.input());
-      case Node.Project project ->
-          project.exprs().stream().noneMatch(Failures::mayReject) && isNested(project.input());
+      case Node.Project project -> isNested(project.input());
       default -> false;
     };
   }
@@ -192,6 +191,9 @@ public final class JoinOrder {
 
     private final Map<Symbol, Expr> computed = new LinkedHashMap<>();
 
+    /** The columns that may fail. They are computed last, and written out in what reads them. */
+    private final Map<Symbol, Expr> computedLast = new LinkedHashMap<>();
+
     Nest(boolean deep) {
       this.deep = deep;
     }
@@ -201,11 +203,11 @@ public final class JoinOrder {
         case Node.Join join when join.kind() == JoinKind.INNER -> {
           add(join.left());
           add(join.right());
-          conditions.addAll(Joins.conditions(join));
+          conditions.addAll(writtenOut(Joins.conditions(join)));
         }
         case Node.Join join when join.kind().mayCopyRight() -> {
           add(join.left());
-          List<Expr> on = Joins.conditions(join);
+          List<Expr> on = writtenOut(Joins.conditions(join));
           Set<Symbol> needs = Exprs.symbols(on);
           needs.removeAll(join.right().outputs());
           attachments.add(
@@ -214,19 +216,26 @@ public final class JoinOrder {
         case Node.Join join when join.kind() != JoinKind.FULL -> add(Joins.flipped(join));
         case Node.Project project when deep && isNested(project) -> {
           add(project.input());
-          for (int i = 0; i < project.outputs().size(); i++) {
+          List<Expr> values = writtenOut(project.exprs());
+          for (int i = 0; i < values.size(); i++) {
             if (!project.outputs().get(i).equals(project.exprs().get(i))) {
-              computed.put(project.outputs().get(i), project.exprs().get(i));
+              (Failures.mayReject(values.get(i)) ? computedLast : computed)
+                  .put(project.outputs().get(i), values.get(i));
             }
           }
         }
         case Node.Filter filter
             when filter.input() instanceof Node.Join || (deep && isNested(filter)) -> {
           add(filter.input());
-          conditions.addAll(filter.conjuncts());
+          conditions.addAll(writtenOut(filter.conjuncts()));
         }
         default -> trees.add(apply(node));
       }
+    }
+
+    private List<Expr> writtenOut(List<Expr> exprs) {
+      return Exprs.substitute(
+          exprs, List.copyOf(computedLast.keySet()), List.copyOf(computedLast.values()));
     }
 
     Node order() {
@@ -249,7 +258,7 @@ public final class JoinOrder {
         attachments.removeIf(attachment -> isSame(attachment, best.attachment()));
         trees.add(filtered(make(best)));
       }
-      return trees.getFirst();
+      return Nodes.extend(trees.getFirst(), computedLast);
     }
 
     /** A key that may reject a value waits for other joins, unless those would make many pairs. */

@@ -45,6 +45,10 @@ final class Simplifier {
       case AND -> connective(call, Exprs.FALSE);
       case OR -> factor(connective(call, Exprs.TRUE));
       case CASE -> call.args().getFirst().equals(Exprs.TRUE) ? call.args().get(1) : call;
+      case TRY ->
+          Failures.hidesObjections(call) && Failures.mayReject(call.args().getFirst())
+              ? Failures.nullIfRejected(call.args().getFirst())
+              : call;
       case CAST ->
           call.args().getFirst().type().equals(call.type()) ? call.args().getFirst() : call;
       case IS_NOT_NULL ->

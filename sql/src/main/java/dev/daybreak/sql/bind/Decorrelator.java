@@ -10,7 +10,6 @@ import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JoinKind;
-import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
@@ -31,16 +30,13 @@ import java.util.function.Predicate;
  * <p>Mostly the subquery meets the outer row only in filters, which can be lifted into the join's
  * condition. Where they cannot, {@link Domain} runs it for all outer values at once.
  *
- * <p>Invariant: what may reject a value sees only rows that some outer row asks for.
+ * <p>Invariant: what is lifted, or run for all outer values, also sees rows that no outer row asks
+ * for. So it must reject no value: see {@link QuietRows}.
  */
 final class Decorrelator {
-  /** Marks the join of {@link #askedFor}, by identity. No answer depends on what that drops. */
-  private static final Literal GUARD = Literal.of(true);
-
   private final Context context;
   private final Set<Symbol> outerColumns;
   private final OuterRows outer;
-  private final List<Expr> reach;
 
   /** Rows that do not depend on the outer row, and the conditions that pick those that are its. */
   record Lifted(Node node, List<Expr> conditions) {
@@ -57,13 +53,10 @@ final class Decorrelator {
     }
   }
 
-  /**
-   * @param reach conditions on the outer rows that need the subquery; the others may get anything
-   */
-  Decorrelator(Context context, OuterRows outer, List<Expr> reach) {
+  Decorrelator(Context context, OuterRows outer) {
     this.context = context;
     this.outer = outer;
-    this.reach = reach;
+
     this.outerColumns = new HashSet<>(outer.node().outputs());
   }
 
@@ -81,11 +74,20 @@ final class Decorrelator {
             rows.outputs(),
             Trees.mayReject(rows) || own.stream().anyMatch(Failures::mayReject),
             table ->
-                new Decorrelator(context, new OuterRows(context, table), reach)
+                new Decorrelator(context, new OuterRows(context, table))
                     .joinAbove(kind, rows, own));
     return side.canEnter(outer.node())
         ? Nodes.filter(side.within(outer.node()), kind == JoinKind.INNER ? conditions : List.of())
         : joinAbove(kind, rows, conditions);
+  }
+
+  /** Whether an inner join leaves all that may reject a value above itself. */
+  static boolean rejectsOnlyAboveJoin(Node rows) {
+    return switch (rows) {
+      case Node.Project _, Node.Filter _, Node.Unnest _ ->
+          rejectsOnlyAboveJoin(((Node.Unary) rows).input());
+      default -> !QuietRows.areNeeded(rows);
+    };
   }
 
   private Node joinAbove(JoinKind kind, Node rows, List<Expr> conditions) {
@@ -96,7 +98,11 @@ final class Decorrelator {
       // Laterals knows its items by identity, so the rows must not be rebuilt.
       return Trees.join(kind, outer.node(), rows, conditions);
     }
-    if (kind == JoinKind.INNER && conditions.isEmpty() && lift(rows).isEmpty()) {
+    boolean mayReject = QuietRows.areNeeded(rows);
+    if (kind == JoinKind.INNER && mayReject && !conditions.isEmpty()) {
+      return Nodes.filter(joinAbove(kind, rows, List.of()), conditions);
+    }
+    if (kind == JoinKind.INNER && conditions.isEmpty() && (mayReject || lift(rows).isEmpty())) {
       // Above an inner join, these see the outer row as they would below it.
       if (rows instanceof Node.Project project) {
         return projected(joinAbove(kind, project.input(), conditions), project);
@@ -110,7 +116,7 @@ final class Decorrelator {
       }
     }
     Node keyed = readyToLift(rows);
-    Lifted lifted = orOverDomain(lift(keyed).map(all -> withTablesTied(all, keyed)), keyed);
+    Lifted lifted = orOverDomain(lift(keyed).map(this::withTablesTied), keyed);
     return Trees.join(kind, outer.node(), lifted.node, Nodes.concat(lifted.conditions, conditions));
   }
 
@@ -125,36 +131,28 @@ final class Decorrelator {
     Node.Aggregate aggregate = (Node.Aggregate) row;
     Node keyed = readyToLift(aggregate.input());
     Optional<Lifted> lifted =
-        lift(keyed).map(all -> all.picksByEquality() ? withTablesTied(all, keyed) : all);
+        lift(keyed).map(all -> all.picksByEquality() ? withTablesTied(all) : all);
     Lifted input = orOverDomain(lifted.flatMap(this::byEquality), keyed);
-    Lifted reached = new Lifted(input.node, Nodes.concat(reach, input.conditions));
-    return joinAggregate(outer.node(), reached, aggregate.calls(), context);
+
+    return joinAggregate(outer.node(), input, aggregate.calls(), context);
   }
 
-  private Lifted withTablesTied(Lifted lifted, Node rows) {
+  private Lifted withTablesTied(Lifted lifted) {
     return lifted.lostItsKey()
-        ? new OuterKeys(context, outer, lifted).tied(reach, Trees.mayReject(rows)).orElse(lifted)
+        ? new OuterKeys(context, outer, lifted).tied().orElse(lifted)
         : lifted;
   }
 
   private Node readyToLift(Node rows) {
-    Node keyed = SplitTexts.byFingerprints(rows, outer, reach, Trees.mayReject(rows), context);
+    Node keyed = SplitTexts.byFingerprints(rows, outer, context);
     outerColumns.addAll(outer.node().outputs());
-    return withGuardsForAllRows(keyed);
+    return keyed;
   }
 
   private Node projected(Node joined, Node.Project project) {
     List<Symbol> columns = outer.node().outputs();
     return new Node.Project(
-        joined,
-        Nodes.concat(columns, project.outputs()),
-        Nodes.concat(columns, project.exprs().stream().map(this::whereReached).toList()));
-  }
-
-  private Expr whereReached(Expr value) {
-    return reach.isEmpty() || !Failures.mayReject(value)
-        ? value
-        : Build.onlyIf(Exprs.connect(Function.AND, reach), value);
+        joined, Nodes.concat(columns, project.outputs()), Nodes.concat(columns, project.exprs()));
   }
 
   /**
@@ -185,7 +183,6 @@ final class Decorrelator {
       case Node.Filter filter -> lift(filter.input()).map(input -> filtered(input, filter));
       case Node.Project project when select(project.exprs(), true).isEmpty() ->
           lift(project.input())
-              .map(input -> readyFor(project.exprs(), input))
               .map(
                   input -> {
                     List<Symbol> more =
@@ -232,77 +229,15 @@ final class Decorrelator {
         Streams.zip(
                 row.outputs().stream(),
                 row.exprs().stream(),
-                (column, value) ->
-                    Exprs.test(Function.NOT_DISTINCT, column, Failures.nullIfRejected(value)))
+                (column, value) -> Exprs.test(Function.NOT_DISTINCT, column, value))
             .toList();
-    return new Lifted(outer.allMade(row, reach, Trees.mayReject(row)), same);
+    return new Lifted(Trees.distinct(outer.allMade(row), row.outputs()), same);
   }
 
   private Lifted filtered(Lifted input, Node.Filter filter) {
-    Lifted rows = input;
-    List<Expr> plain = new ArrayList<>();
-    int applied = 0;
-    for (Expr conjunct : filter.conjuncts()) {
-      // If this is the join's only key, a search for the rows without it could try every pair.
-      boolean mayWait =
-          !isCorrelated(conjunct) || rows.conditions.stream().anyMatch(Decorrelator::isEquality);
-      if (rows.conditions.size() > applied && mayWait && mayRejectInnerValue(conjunct)) {
-        rows = askedFor(new Lifted(Nodes.filter(rows.node, List.copyOf(plain)), rows.conditions));
-        plain.clear();
-        applied = rows.conditions.size();
-      }
-      if (isCorrelated(conjunct)) {
-        rows = new Lifted(rows.node, Nodes.concat(rows.conditions, List.of(conjunct)));
-      } else {
-        plain.add(conjunct);
-      }
-    }
-    return new Lifted(Nodes.filter(rows.node, List.copyOf(plain)), rows.conditions);
-  }
-
-  private Lifted readyFor(List<Expr> exprs, Lifted rows) {
-    return exprs.stream().anyMatch(this::mayRejectInnerValue) ? askedFor(rows) : rows;
-  }
-
-  /** Whether it, or an operand that could become a key, may fail without any outer row. */
-  private boolean mayRejectInnerValue(Expr expr) {
-    List<Expr> parts =
-        isCorrelated(expr) && expr instanceof Call call ? call.args() : List.of(expr);
-    return select(parts, false).stream().anyMatch(Failures::mayReject);
-  }
-
-  /** The same, less the rows that the conditions pick for no outer row. */
-  private Lifted askedFor(Lifted rows) {
-    if (rows.conditions.isEmpty()) {
-      return rows;
-    }
-    Node values = outer.values(Exprs.symbols(rows.conditions), reach, true);
-    Node copy = Trees.copy(values, context);
-    List<Expr> on = Exprs.substitute(rows.conditions, values.outputs(), copy.outputs());
     return new Lifted(
-        Trees.join(JoinKind.SEMI, rows.node, copy, Nodes.concat(on, List.of(GUARD))),
-        rows.conditions);
-  }
-
-  /**
-   * The guard of an inner subquery may read this outer row. It then passes what any outer row asks
-   * for, or else each row that it guards would be paired with every outer row.
-   */
-  private Node withGuardsForAllRows(Node tree) {
-    if (!isCorrelated(tree)) {
-      return tree;
-    }
-    Node node = Nodes.mapInputs(tree, this::withGuardsForAllRows);
-    if (!(node instanceof Node.Join join && isGuard(join) && isCorrelated(join.right()))) {
-      return node;
-    }
-    Node asking =
-        join.right() instanceof Node.Aggregate distinct && distinct.calls().isEmpty()
-            ? distinct.input()
-            : join.right();
-    Node all = orOverDomain(lift(asking).map(this::askedFor), asking).node;
-    return Nodes.withInputs(
-        join, List.of(join.left(), Trees.distinct(all, join.right().outputs())));
+        Nodes.filter(input.node, select(filter.conjuncts(), false)),
+        Nodes.concat(input.conditions, select(filter.conjuncts(), true)));
   }
 
   private Optional<Lifted> liftJoin(Node.Join join) {
@@ -312,11 +247,9 @@ final class Decorrelator {
       return Optional.empty();
     }
     return lift(join.left())
-        .map(left -> readyFor(join.residual(), left))
         .flatMap(
             left ->
                 lift(join.right())
-                    .map(right -> readyFor(join.residual(), right))
                     .map(
                         right ->
                             new Lifted(
@@ -370,9 +303,7 @@ final class Decorrelator {
    * then meet all of that query's values, unless they are joined to this one's by a key first.
    */
   private static boolean comparesWithOutermostRow(Node rows) {
-    if (rows instanceof Node.Join join && isGuard(join)) {
-      return comparesWithOutermostRow(join.left());
-    }
+
     return (rows instanceof Node.Filter filter
             && filter.conjuncts().stream()
                 .anyMatch(
@@ -385,18 +316,12 @@ final class Decorrelator {
             && Nodes.inputs(rows).stream().anyMatch(Decorrelator::comparesWithOutermostRow));
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  static boolean isGuard(Node.Join join) {
-    return join.residual().stream().anyMatch(each -> each == GUARD);
-  }
-
   private Lifted orOverDomain(Optional<Lifted> lifted, Node rows) {
     if (lifted.isPresent() && !lifted.get().lostItsKey()) {
       return lifted.get();
     }
     Node ready = Nodes.rewrite(rows, this::withRightSideLifted);
-    Node values = outer.values(Trees.freeSymbols(rows), reach, Trees.mayReject(rows));
-    return new Domain(context, values).run(ready);
+    return new Domain(context, outer.valuesFor(rows)).run(ready);
   }
 
   /**

@@ -21,27 +21,24 @@ import java.util.List;
  */
 final class Domain {
   private final Context context;
-  private final Node values;
+  private final OuterValues values;
 
   /** A subquery's rows for all outer values, and the columns that say for which each row is. */
   private record Tagged(Node node, List<Symbol> tags) {}
 
-  /**
-   * @param values the distinct outer values, under the symbols that the subquery uses
-   */
-  Domain(Context context, Node values) {
+  Domain(Context context, OuterValues values) {
     this.context = context;
     this.values = values;
   }
 
   Decorrelator.Lifted run(Node subquery) {
     Tagged rows = push(subquery);
-    return new Decorrelator.Lifted(rows.node, same(values.outputs(), rows.tags));
+    return new Decorrelator.Lifted(rows.node, same(values.keys(), rows.tags));
   }
 
   private Tagged push(Node node) {
     if (!isCorrelated(node)) {
-      Node copy = Trees.copy(values, context);
+      Node copy = Trees.copy(values.rows(), context);
       return new Tagged(Trees.join(JoinKind.INNER, node, copy, List.of()), copy.outputs());
     }
     return switch (node) {
@@ -53,7 +50,7 @@ final class Domain {
 
   private Tagged pushUnary(Node node, Tagged input) {
     List<Symbol> tags = input.tags;
-    return switch (Trees.mapExprs(node, expr -> Exprs.substitute(expr, values.outputs(), tags))) {
+    return switch (Trees.mapExprs(node, expr -> values.reading(expr, tags))) {
       case Node.Filter n -> new Tagged(Nodes.filter(input.node, n.conjuncts()), tags);
       case Node.Project n ->
           new Tagged(
@@ -74,7 +71,7 @@ final class Domain {
             new Node.Expand(input.node, Nodes.concat(n.outputs(), copies), projections), copies);
       }
       case Node.Aggregate n when n.keys().isEmpty() -> {
-        Node all = Trees.copy(values, context);
+        Node all = Trees.copy(values.rows(), context);
         var rows = new Decorrelator.Lifted(input.node, same(all.outputs(), tags));
         yield new Tagged(Decorrelator.joinAggregate(all, rows, n.calls(), context), all.outputs());
       }
@@ -134,21 +131,21 @@ final class Domain {
       Tagged rows = push(input);
       inputs.add(Nodes.select(rows.node, Nodes.concat(input.outputs(), rows.tags)));
     }
-    List<Symbol> tags = context.symbolsLike(values.outputs());
+    List<Symbol> tags = context.symbolsLike(values.rows().outputs());
     return new Tagged(new Node.Union(inputs, Nodes.concat(union.outputs(), tags)), tags);
   }
 
   private List<Expr> residual(Node.Join join, List<Symbol> tags) {
-    return Exprs.substitute(join.residual(), values.outputs(), tags);
+    return join.residual().stream().map(each -> values.reading(each, tags)).toList();
   }
 
-  private static List<Expr> same(List<Symbol> left, List<Symbol> right) {
+  private static List<Expr> same(List<? extends Expr> left, List<Symbol> right) {
     return Streams.zip(
             left.stream(), right.stream(), (a, b) -> Exprs.test(Function.NOT_DISTINCT, a, b))
         .toList();
   }
 
   private boolean isCorrelated(Node node) {
-    return !Collections.disjoint(Trees.freeSymbols(node), values.outputs());
+    return !Collections.disjoint(Trees.freeSymbols(node), values.columns());
   }
 }

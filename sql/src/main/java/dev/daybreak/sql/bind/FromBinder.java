@@ -296,17 +296,22 @@ final class FromBinder {
 
   private Node joinOn(JoinKind kind, Node left, Node right, List<Expr> conditions) {
     return Collections.disjoint(Trees.freeSymbols(right), left.outputs())
-        ? joined(kind, left, right, conditions)
+        ? joined(kind, left, right, conditions, List.of())
         : context.laterals.add(
-            left, right, conditions, rows -> joined(kind, rows, right, conditions));
+            kind,
+            left,
+            right,
+            conditions,
+            (rows, later) -> joined(kind, rows, right, conditions, later));
   }
 
-  private Node joined(JoinKind kind, Node left, Node right, List<Expr> conditions) {
+  private Node joined(
+      JoinKind kind, Node left, Node right, List<Expr> conditions, List<Expr> later) {
     Relation rows = new Relation(context, left);
     List<Symbol> results =
         Exprs.symbols(conditions).stream().filter(context.subqueries::isResult).toList();
     if (kind == JoinKind.INNER && !results.isEmpty()) {
-      rows.join(kind, right, List.of());
+      rows.join(kind, right, List.of(), later);
       rows.set(rows.node());
       rows.filter(Exprs.connect(Function.AND, conditions));
       return rows.node();
@@ -326,8 +331,8 @@ final class FromBinder {
             "A subquery that uses both sides of a join is supported in an inner join only.");
       }
     }
-    List<Expr> on = rows.withOwnSubqueries(other.withOwnSubqueries(conditions, ofRight), ofLeft);
-    rows.join(kind, other.node(), on);
+    List<Expr> on = rows.withSubqueries(other.withSubqueries(conditions, ofRight), ofLeft);
+    rows.join(kind, other.node(), on, later);
     return rows.node();
   }
 

@@ -5,6 +5,7 @@ import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Ids;
@@ -47,6 +48,7 @@ public final class JsonTexts {
           Function.ELEMENT,
           Function.CASE,
           Function.COALESCE,
+          Function.TRY,
           Function.LET);
 
   private record Place(Type holder, int position) {}
@@ -332,6 +334,7 @@ public final class JsonTexts {
               first,
               Literal.of(first.type().children().get(NestedExprs.fieldPosition(call)).name()));
       case ALL_FIELDS -> textOf(first);
+      case TRY -> textOf(first) instanceof Expr text ? Failures.nullIfRejected(text) : null;
       case ELEMENT -> partOf(first, args.getLast());
       case LET ->
           first.type().nested() ? null : textOf(Lambdas.apply(args.getLast(), List.of(first)));

@@ -19,6 +19,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -31,9 +32,14 @@ import org.jspecify.annotations.Nullable;
 final class Laterals {
   /**
    * @param read the columns of the left side that the item and its ON use
-   * @param join joins the item to a left side
+   * @param join joins the item to a left side, given conditions that its pairs will have to meet
    */
-  private record Item(Node left, Node right, Set<Symbol> read, UnaryOperator<Node> join) {}
+  private record Item(
+      JoinKind kind,
+      Node left,
+      Node right,
+      Set<Symbol> read,
+      BiFunction<Node, List<Expr>, Node> join) {}
 
   private final Context context;
 
@@ -48,15 +54,20 @@ final class Laterals {
   }
 
   /** The item's first join. It gives no column of its own making, as another join would not. */
-  Node add(Node left, Node right, List<Expr> on, UnaryOperator<Node> join) {
-    Node joined = join.apply(left);
+  Node add(
+      JoinKind kind,
+      Node left,
+      Node right,
+      List<Expr> on,
+      BiFunction<Node, List<Expr>, Node> join) {
+    Node joined = join.apply(left, List.of());
     List<Symbol> columns = Nodes.concat(left.outputs(), right.outputs());
     Node result =
         Nodes.select(joined, columns.stream().filter(joined.outputs()::contains).toList());
     Set<Symbol> read = new HashSet<>(Trees.freeSymbols(right));
     on.forEach(each -> read.addAll(context.subqueries.inputsOf(each)));
     read.retainAll(left.outputs());
-    items.put(result, new Item(left, right, read, join));
+    items.put(result, new Item(kind, left, right, read, join));
     return result;
   }
 
@@ -134,7 +145,7 @@ final class Laterals {
     Node rest =
         item == null
             ? Nodes.mapInputs(node, narrow)
-            : Nodes.select(rejoined(item, narrow.apply(item.left), where), node.outputs());
+            : Nodes.select(rejoined(item, narrow.apply(item.left), safe, where), node.outputs());
     return Nodes.filter(
         rest,
         safe.stream()
@@ -183,9 +194,12 @@ final class Laterals {
     };
   }
 
-  private Node rejoined(Item item, Node left, @Nullable List<Expr> where) {
+  private Node rejoined(Item item, Node left, List<Expr> safe, @Nullable List<Expr> where) {
+    List<Expr> later =
+        item.kind == JoinKind.INNER ? within(item.right, safe) : failingNulls(item.right, safe);
+    UnaryOperator<Node> join = rows -> item.join.apply(rows, later);
     if (!Trees.mayReject(item.right)) {
-      return item.join.apply(left);
+      return join.apply(left);
     }
     List<Expr> conditions = Objects.requireNonNullElse(where, List.of());
     Predicate<Expr> isCastKey = each -> Failures.mayReject(each) && Links.isKey(each, left);
@@ -194,10 +208,10 @@ final class Laterals {
         conditions.stream().takeWhile(each -> Exprs.within(each, left)).filter(isCastKey).toList();
     if (Nodes.find(item.right, Node.Unnest.class).isEmpty()) {
       boolean pairs = keys.stream().anyMatch(key -> Links.needsPairs(key, left, item.read));
-      return item.join.apply(pairs ? Nodes.filter(left, keys) : left);
+      return join.apply(pairs ? Nodes.filter(left, keys) : left);
     }
     boolean keyWaits = conditions.stream().filter(isCastKey).count() > keys.size();
-    return unnested(item, left, keys, where != null && !keyWaits);
+    return unnested(item, join, left, keys, where != null && !keyWaits);
   }
 
   /**
@@ -207,7 +221,8 @@ final class Laterals {
    * @param valuesLast whether the item's values are computed above the others. They must not stand
    *     between those and a key or an item that is still to come.
    */
-  private Node unnested(Item item, Node left, List<Expr> keys, boolean valuesLast) {
+  private Node unnested(
+      Item item, UnaryOperator<Node> join, Node left, List<Expr> keys, boolean valuesLast) {
     List<Node> tables = new ArrayList<>();
     List<Expr> conditions = new ArrayList<>();
     takeApart(left, tables, conditions);
@@ -220,7 +235,7 @@ final class Laterals {
     Node near = tables.stream().filter(isApart.negate()).reduce(Laterals::cross).orElseThrow();
     List<Expr> guards = within(near, conditions);
     conditions.removeAll(guards);
-    Node joined = item.join.apply(Nodes.filter(near, guards));
+    Node joined = join.apply(Nodes.filter(near, guards));
     for (Node table : tables.stream().filter(isApart).toList()) {
       joined = valuesLast ? crossBelowValues(joined, table) : cross(joined, table);
     }

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Tells which of a tree's tables a condition reads, and which of them conditions tie together. */
 final class Links {
@@ -42,6 +43,18 @@ final class Links {
     return condition instanceof Call(var function, var sides, _)
         && (function == Function.EQUAL || function == Function.NOT_DISTINCT)
         && sides.stream().noneMatch(side -> Exprs.symbols(side).isEmpty());
+  }
+
+  /** The columns of a join's right side that its conditions equate to values from elsewhere. */
+  static List<Expr> rightKeys(Node.Join join) {
+    return join.residual().stream()
+        .filter(Links::isEquality)
+        .map(each -> ((Call) each).args())
+        .flatMap(sides -> Stream.of(sides, sides.reversed()))
+        .filter(
+            sides -> Collections.disjoint(Exprs.symbols(sides.getFirst()), join.right().outputs()))
+        .map(List::getLast)
+        .toList();
   }
 
   /**

@@ -3,18 +3,13 @@ package dev.daybreak.sql.bind;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
-import dev.daybreak.plan.Failures;
-import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JoinKind;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
-import dev.daybreak.sql.scalar.Build;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Joins tables of a subquery that only the outer row ties, through the distinct outer sides of
@@ -48,7 +43,7 @@ final class OuterKeys {
   }
 
   /** The same conditions, over only the rows that their equalities pick for some outer row. */
-  Optional<Decorrelator.Lifted> tied(List<Expr> reach, boolean exact) {
+  Optional<Decorrelator.Lifted> tied() {
     List<Expr> sides = keys.stream().map(OuterKeys::outerSide).distinct().toList();
     boolean isDomain =
         Exprs.symbols(lifted.conditions()).stream()
@@ -58,44 +53,18 @@ final class OuterKeys {
       return Optional.empty();
     }
     List<Symbol> columns = context.symbolsLike(sides);
-    Node values = outer.allMade(new Node.Project(FromBinder.ONE_ROW, columns, sides), reach, exact);
+    Node made = outer.allMade(new Node.Project(FromBinder.ONE_ROW, columns, sides));
     List<Expr> on = new ArrayList<>();
     for (Call key : keys) {
       Symbol column = columns.get(sides.indexOf(outerSide(key)));
-      Expr inner = key.args().getFirst();
-      if (Failures.mayReject(inner)) {
-        List<Symbol> pair = context.symbolsLike(List.of(Exprs.TRUE, column));
-        values = withRejected(values, key.function(), column, pair);
-        on.add(Exprs.test(Function.EQUAL, Failures.isRejected(inner), pair.getFirst()));
-        on.add(Exprs.test(Function.NOT_DISTINCT, Failures.nullIfRejected(inner), pair.getLast()));
-      } else {
-        on.add(Exprs.test(key.function(), inner, column));
-      }
+      on.add(Exprs.test(key.function(), key.args().getFirst(), column));
     }
-    Set<Symbol> read = Exprs.symbols(on);
-    List<Symbol> used = values.outputs().stream().filter(read::contains).toList();
-    Node distinct = used.equals(columns) ? values : Trees.distinct(values, used);
-    return Optional.of(
-        new Decorrelator.Lifted(joined(lifted.node(), distinct, on), lifted.conditions()));
-  }
-
-  /**
-   * A row whose key is rejected stays, for the conditions above to drop it or fail on it. So each
-   * row of values comes twice, with two more columns: whether it is for such rows, and else the
-   * key.
-   */
-  private static Node withRejected(Node values, Function equality, Symbol key, List<Symbol> pair) {
-    Symbol bad = pair.getFirst();
-    Node both = new Node.Values(List.of(bad), List.of(List.of(Exprs.FALSE), List.of(Exprs.TRUE)));
-    Node twice = Trees.join(JoinKind.INNER, values, both, List.of());
-    List<Expr> mayMatch =
-        equality == Function.EQUAL ? List.of(Build.or(bad, Build.isNotNull(key))) : List.of();
-    return Nodes.extend(
-        Nodes.filter(twice, mayMatch), Map.of(pair.getLast(), Build.onlyIf(Build.not(bad), key)));
+    Node rows = joined(lifted.node(), Trees.distinct(made, columns), on);
+    return Optional.of(new Decorrelator.Lifted(rows, lifted.conditions()));
   }
 
   private static Expr outerSide(Call key) {
-    return Failures.nullIfRejected(key.args().getLast());
+    return key.args().getLast();
   }
 
   private Node joined(Node node, Node values, List<Expr> on) {

@@ -4,25 +4,19 @@ import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Failures;
+import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JoinKind;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /** Rows that subqueries are joined to, and earlier forms of them that are cheaper to copy. */
 final class OuterRows {
-  /**
-   * Each copy of the whole tree doubles its written size, which is limited. After so many, the
-   * conditions are tested once more on the base.
-   */
-  private static final int MAX_DOUBLINGS = 3;
-
-  /** Each key that is joined ahead of its guards doubles the tree too. */
+  /** Each key that is joined ahead of its guards doubles the tree. */
   private static final int MAX_EARLY_KEYS = 4;
 
   private final Context context;
@@ -31,22 +25,13 @@ final class OuterRows {
   /** The tree before subqueries were joined in. Its rows have every value that the tree's have. */
   private Node base;
 
-  /** The tree as it was when it last lost rows. */
-  private Node kept;
-
-  /** The conditions that have dropped rows of the base. */
-  private final List<Expr> passed = new ArrayList<>();
-
   /** Equalities between its tables that may reject a value, and so come after their guards. */
   private final List<Expr> awaited = new ArrayList<>();
-
-  private int doublings;
 
   OuterRows(Context context, Node node) {
     this.context = context;
     this.node = node;
     this.base = node;
-    this.kept = node;
   }
 
   Node node() {
@@ -69,8 +54,7 @@ final class OuterRows {
   /** Goes on from a filter or a join that may drop rows. Those that stay meet the condition. */
   void narrow(Node above, Expr condition) {
     node = above;
-    kept = above;
-    passed.add(condition);
+
     awaited.remove(condition);
     if (Failures.mayReject(condition)
         && Exprs.symbols(condition).stream().noneMatch(context.subqueries::isResult)
@@ -79,13 +63,19 @@ final class OuterRows {
     }
   }
 
+  /** Spares later subqueries the rows that have been dropped, if that is cheap. */
+  void forgetDropped() {
+    if (awaited.isEmpty()
+        && LeanCopies.size(node) <= LeanCopies.SMALL
+        && Trees.freeSymbols(node).isEmpty()) {
+      base = node;
+    }
+  }
+
   /** No copy goes back behind a key that may reject a value, whose lenient form is no key. */
   private void startFrom(Node joined) {
     node = joined;
-    kept = joined;
     base = joined;
-    passed.clear();
-    doublings++;
   }
 
   /**
@@ -104,62 +94,28 @@ final class OuterRows {
   }
 
   /**
-   * The distinct values of those of the symbols that are its columns, in the rows that meet the
-   * conditions. The result is for copying. This may replace {@link #node} by an equal tree, or by
-   * one without the rows that an awaited key drops.
-   *
-   * @param exact whether to leave out the values of the rows that subqueries have removed
+   * The values of those of its columns that a subquery reads, and perhaps more. This may replace
+   * {@link #node} by an equal tree, or by one without the rows that an awaited key drops.
    */
-  @SuppressWarnings("ReferenceEquality")
-  Node values(Collection<Symbol> symbols, List<Expr> conditions, boolean exact) {
-    List<Symbol> used = own(symbols);
-    List<Symbol> read =
-        Nodes.concat(
-            used,
-            conditions.stream()
-                .flatMap(each -> context.subqueries.inputsOf(each).stream())
-                .toList());
-    if (exact
-        && awaited.size() <= MAX_EARLY_KEYS
-        && awaited.stream().anyMatch(key -> Links.needsPairs(key, node, read))) {
+  OuterValues valuesFor(Node subquery) {
+    List<Symbol> used =
+        Trees.freeSymbols(subquery).stream().filter(node.outputs()::contains).toList();
+    if (awaited.size() <= MAX_EARLY_KEYS
+        && awaited.stream().anyMatch(key -> Links.needsPairs(key, node, used))) {
       awaited.forEach(key -> node = joinedBy((Call) key));
       awaited.clear();
       startFrom(node);
     }
-    // Rows that depend on an outer row cannot be stored, and copies of copies multiply by depth.
-    boolean mayShare = awaited.isEmpty() && Trees.freeSymbols(node).isEmpty();
-    boolean retests = exact && (doublings >= MAX_DOUBLINGS || !mayShare);
-    Node earlier = exact && !retests ? kept : base;
-    List<Symbol> tested =
-        Nodes.concat(retests ? passed : List.of(), conditions).stream()
-            .flatMap(each -> context.subqueries.inputsOf(each).stream())
-            .toList();
-    boolean suffices = earlier.outputs().containsAll(Nodes.concat(used, own(tested)));
-    Node source = suffices ? earlier : node;
-    List<Expr> all = conditions;
+    Node source = LeanCopies.of(base.outputs().containsAll(used) ? base : node, used, context);
     if (Trees.breaksTies(source)) {
       node = withTiesShared(node);
-      kept = node;
-      source = node;
+      source = LeanCopies.of(node, used, context);
       if (Trees.breaksTies(base)) {
         base = node;
-        passed.clear();
-      } else {
-        doublings++;
       }
-    } else if (retests && suffices) {
-      all = Nodes.concat(passed.stream().map(context.subqueries::lenient).toList(), conditions);
-    } else if (exact && source == node && node != base) {
-      // Or else each condition of a WHERE would double the work of those before it.
-      node = mayShare ? shared(node) : node;
-      doublings += source instanceof Node.Shared ? 0 : 1;
-      kept = node;
-      source = node;
     }
-    Node least = all.isEmpty() ? belowLeftJoins(source, used) : source;
-    Relation rows = new Relation(context, withLenientFilters(least));
-    rows.joinSubqueries(all);
-    return Trees.distinct(Nodes.filter(rows.node(), all), used);
+    List<Expr> uses = Trees.allExprs(subquery);
+    return OuterValues.of(withLenientFilters(belowLeftJoins(source, used)), used, uses, context);
   }
 
   /**
@@ -197,7 +153,9 @@ final class OuterRows {
         ? Trees.mapExprs(
             below,
             each ->
-                Failures.mayReject(each) && joinsNothing(each, tree)
+                Failures.mayReject(each)
+                        && ((Exprs.calls(each, Function.RAISE) && !Links.isEquality(each))
+                            || joinsNothing(each, tree))
                     ? Failures.lenient(each)
                     : each)
         : below;
@@ -221,16 +179,11 @@ final class OuterRows {
         && node.outputs().containsAll(used);
   }
 
-  /** The distinct rows that such a projection makes of the {@link #values}. */
-  Node allMade(Node.Project row, List<Expr> conditions, boolean exact) {
-    Node values = values(Exprs.symbols(row.exprs()), conditions, exact);
-    Node copy = Trees.copy(values, context);
-    List<Expr> exprs = Exprs.substitute(row.exprs(), values.outputs(), copy.outputs());
-    return Trees.distinct(new Node.Project(copy, row.outputs(), exprs), row.outputs());
-  }
-
-  private List<Symbol> own(Collection<Symbol> symbols) {
-    return symbols.stream().filter(node.outputs()::contains).toList();
+  /** What such a projection makes of each of its {@linkplain #valuesFor values}. */
+  Node allMade(Node.Project row) {
+    OuterValues values = valuesFor(row);
+    Node copy = Trees.copy(values.rows(), context);
+    return Trees.mapExprs(Nodes.withInput(row, copy), each -> values.reading(each, copy.outputs()));
   }
 
   /** Ties break on the columns that are in use, so a narrower copy could keep other rows. */

@@ -287,7 +287,7 @@ public final class QueryBinder {
 
   private Node computedRow(List<Expr> typed) {
     Relation row = new Relation(context, FromBinder.ONE_ROW);
-    row.joinSubqueries(typed);
-    return new Node.Project(row.node(), context.symbolsLike(typed), typed);
+    List<Expr> values = row.withSubqueries(typed);
+    return new Node.Project(row.node(), context.symbolsLike(typed), values);
   }
 }

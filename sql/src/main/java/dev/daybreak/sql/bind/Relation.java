@@ -10,17 +10,19 @@ import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Ordering;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A tree that is being built upwards. A subquery is joined in when an expression first needs it.
@@ -29,14 +31,8 @@ final class Relation {
   private final Context context;
   private OuterRows rows;
 
-  /** A subquery that is computed only for the rows that meet some conditions. */
-  private record Guarded(List<Symbol> results, List<Expr> reach) {}
-
-  /** The columns that stand for each one's results. */
-  private final Map<Guarded, List<Symbol>> guarded = new HashMap<>();
-
-  /** The results of the subqueries that every row reaches, and which so need no guarded copy. */
-  private final Set<Symbol> unguarded = new HashSet<>();
+  /** For each result of a subquery that may fail, what reads it and raises its faults. */
+  private final Map<Symbol, Expr> uses = new HashMap<>();
 
   Relation(Context context, Node node) {
     this.context = context;
@@ -50,8 +46,7 @@ final class Relation {
   /** Goes on from an operator over {@link #node}. */
   void set(Node above) {
     rows = new OuterRows(context, above);
-    guarded.clear();
-    unguarded.clear();
+    uses.values().removeIf(use -> !Exprs.within(use, above));
   }
 
   /** Makes the values columns, and gives their symbols. */
@@ -113,12 +108,9 @@ final class Relation {
       boolean negated = conjunct instanceof Call call && call.function() == Function.NOT;
       Expr search = negated ? ((Call) conjunct).args().getFirst() : conjunct;
       Node tested = subqueries.testedRows(search);
-      if (negated) {
-        // After the search, their guard would repeat it, at each level of a nest.
-        joinSubqueries(subqueries.guardedTotals(search));
-      }
-      if (tested != null && !Trees.freeSymbols(tested).isEmpty()) {
-        rows.narrow(joined(negated ? JoinKind.ANTI : JoinKind.SEMI, tested, List.of()), conjunct);
+      JoinKind kind = negated ? JoinKind.ANTI : JoinKind.SEMI;
+      if (tested != null && searched(kind, tested) instanceof Node found) {
+        rows.narrow(found, conjunct);
       } else {
         List<Expr> test = withSubqueries(List.of(conjunct));
         rows.narrow(Nodes.filter(node(), test), conjunct);
@@ -126,95 +118,144 @@ final class Relation {
     }
   }
 
+  /**
+   * The semi or anti join of a correlated EXISTS, if all that may reject a value can be a condition
+   * of that join, which then guards it as any join does.
+   */
+  private @Nullable Node searched(JoinKind kind, Node tested) {
+    if (Trees.freeSymbols(tested).isEmpty()) {
+      return null;
+    }
+    Node search = withSubqueries(tested);
+    if (!QuietRows.areNeeded(search)) {
+      return new Decorrelator(context, rows).join(kind, search, List.of());
+    }
+    if (!(search instanceof Node.Filter(var input, var conditions, _))
+        || Links.tieOnlyThroughOuterRow(conditions, input)) {
+      return null;
+    }
+    List<Expr> on =
+        conditions.stream()
+            .dropWhile(each -> !Failures.mayReject(each))
+            .filter(each -> !Exprs.within(each, input))
+            .toList();
+    Node rest =
+        Nodes.filter(input, conditions.stream().filter(each -> !on.contains(each)).toList());
+    return QuietRows.areNeeded(rest)
+            || !conditions.stream().filter(Failures::mayReject).allMatch(on::contains)
+        ? null
+        : new Decorrelator(context, rows).join(kind, rest, on);
+  }
+
   /** Joins rows that may depend on the current row. */
   void join(JoinKind kind, Node other, List<Expr> conditions) {
-    rows.narrow(joined(kind, other, conditions), Exprs.TRUE);
+    join(kind, other, conditions, List.of());
   }
 
-  private Node joined(JoinKind kind, Node other, List<Expr> conditions) {
-    joinSubqueries(List.copyOf(Trees.freeSymbols(other)));
-    return new Decorrelator(context, rows, List.of()).join(kind, other, conditions);
-  }
-
-  void joinSubqueries(List<? extends Expr> values) {
-    for (Symbol symbol : Exprs.symbols(values)) {
-      Node row = context.subqueries.rowOf(symbol);
-      if (row != null && !node().outputs().contains(symbol)) {
-        joinOneRow(row, List.of());
-      }
+  /**
+   * @param later conditions that cannot fail, and without which a pair will not count
+   */
+  void join(JoinKind kind, Node other, List<Expr> conditions, List<Expr> later) {
+    Node item = withSubqueries(other);
+    if (!QuietRows.areNeeded(item)
+        || Collections.disjoint(Trees.freeSymbols(item), node().outputs())
+        || (kind == JoinKind.INNER && Decorrelator.rejectsOnlyAboveJoin(item))) {
+      rows.narrow(new Decorrelator(context, rows).join(kind, item, conditions), Exprs.TRUE);
+    } else if (kind.emitsRight()) {
+      joinQuietly(kind, item, conditions, later);
+    } else {
+      Expr found = context.subqueries.exists(Nodes.filter(item, conditions));
+      filter(kind == JoinKind.SEMI ? found : Build.not(found));
     }
   }
 
-  private void joinOneRow(Node row, List<Expr> reach) {
-    joinSubqueries(Nodes.concat(reach, Trees.freeSymbols(row)));
-    rows.widen(new Decorrelator(context, rows, reach).joinOneRow(row));
+  /**
+   * Joins a lateral item whose columns raise its faults. A row whose item has lost rows to a fault
+   * must stay until it is raised, so it is joined as by a left join.
+   */
+  private void joinQuietly(JoinKind kind, Node item, List<Expr> conditions, List<Expr> later) {
+    QuietRows quiet = quiet(Nodes.filter(item, conditions));
+    quiet.guardBy(Exprs.substitute(later, item.outputs(), quiet.node().outputs()));
+    List<Symbol> ofRows = joinSearches(quiet);
+    Node right = quiet.node();
+    List<Expr> on = List.of();
+    if (!conditions.isEmpty() && right instanceof Node.Filter filter) {
+      right = filter.input();
+      on = filter.conjuncts();
+    }
+    var joins = new Decorrelator(context, rows);
+    Expr stays = Exprs.TRUE;
+    Node joined;
+    if (Subqueries.givesOneRow(right) && (kind == JoinKind.INNER || on.isEmpty())) {
+      joined = joins.joinOneRow(right);
+      stays = Exprs.connect(Function.AND, on);
+    } else if (kind == JoinKind.INNER && !ofRows.isEmpty()) {
+      Symbol matched = context.symbolLike(Exprs.TRUE);
+      joined = joins.join(JoinKind.LEFT, Nodes.extend(right, Map.of(matched, Exprs.TRUE)), on);
+      stays = matched;
+    } else {
+      joined = joins.join(kind, right, on);
+    }
+    Node kept = Nodes.filter(joined, List.of(Faults.raising(ofRows, stays)));
+    rows.narrow(Nodes.extend(kept, usesOf(item, quiet, ofRows)), Exprs.TRUE);
   }
 
   /** Joins the values' subqueries in, and gives the values in terms of the tree's columns. */
   List<Expr> withSubqueries(List<? extends Expr> values) {
-    List<Expr> replaced =
-        values.stream()
-            .map(
-                value ->
-                    Exprs.symbols(value).stream().anyMatch(this::needsGuards)
-                        ? Branches.replace(
-                            value, context.subqueries::isInWithTotals, this::whereReached)
-                        : value)
-            .toList();
-    joinSubqueries(replaced);
-    return replaced;
+    return withSubqueries(values, Exprs.symbols(values));
   }
 
-  /**
-   * The same for the conditions of a join, of which this is one side. Only these results are joined
-   * in, and only what reads this side alone guards them.
-   */
-  List<Expr> withOwnSubqueries(List<Expr> conditions, List<Symbol> results) {
-    if (results.stream().noneMatch(this::needsGuards)) {
-      joinSubqueries(results);
-      return conditions;
-    }
-    List<Symbol> own = Nodes.concat(node().outputs(), results);
-    UnaryOperator<List<Expr>> guards =
-        reach ->
-            reach.stream()
-                .filter(each -> own.containsAll(context.subqueries.inputsOf(each)))
-                .map(each -> context.subqueries.withCopies(each, own))
-                .toList();
-    Expr replaced =
-        Branches.replace(
-            Exprs.connect(Function.AND, conditions),
-            context.subqueries::isInWithTotals,
-            (symbol, reach) ->
-                results.contains(symbol) ? whereReached(symbol, guards.apply(reach)) : symbol);
-    joinSubqueries(Exprs.symbols(replaced).stream().filter(results::contains).toList());
-    return Exprs.operands(Function.AND, replaced);
+  /** The same for only these results, as one side of a join has them. */
+  List<Expr> withSubqueries(List<? extends Expr> values, Collection<Symbol> results) {
+    results.forEach(this::joinSubqueryOf);
+    return values.stream().map(each -> uses.isEmpty() ? each : Trees.replace(each, uses)).toList();
   }
 
-  /** Whether it is the result of a subquery that is yet to be joined, and may fail for a row. */
-  private boolean needsGuards(Symbol symbol) {
-    return !node().outputs().contains(symbol) && context.subqueries.mayFail(symbol);
+  /** The same for the results that a tree reads. */
+  private Node withSubqueries(Node tree) {
+    Set<Symbol> read = Trees.freeSymbols(tree);
+    read.forEach(this::joinSubqueryOf);
+    return Collections.disjoint(read, uses.keySet()) ? tree : Trees.replace(tree, uses);
   }
 
-  /** A column that equals the symbol in the rows that meet the conditions. */
-  private Expr whereReached(Symbol symbol, List<Expr> conditions) {
-    if (!needsGuards(symbol) || unguarded.contains(symbol)) {
-      return symbol;
+  private void joinSubqueryOf(Symbol result) {
+    Node written = context.subqueries.rowOf(result);
+    if (written == null || uses.containsKey(result) || node().outputs().contains(result)) {
+      return;
     }
-    Node row = Objects.requireNonNull(context.subqueries.rowOf(symbol));
-    if (conditions.isEmpty()) {
-      unguarded.addAll(row.outputs());
-      return symbol;
+    Node row = withSubqueries(written);
+    if (QuietRows.areNeeded(row)) {
+      QuietRows quiet = quiet(row);
+      joinOneRow(quiet.node());
+      uses.putAll(usesOf(row, quiet, joinSearches(quiet)));
+    } else {
+      joinOneRow(row);
     }
-    List<Expr> reach = conditions.stream().map(context.subqueries::lenient).toList();
-    List<Symbol> columns =
-        guarded.computeIfAbsent(
-            new Guarded(row.outputs(), reach),
-            _ -> {
-              Node copy = Trees.copy(row, context);
-              joinOneRow(copy, reach);
-              return copy.outputs();
-            });
-    return columns.get(row.outputs().indexOf(symbol));
+  }
+
+  /** Its columns have new symbols, since the subquery's own stand for their uses. */
+  private QuietRows quiet(Node subquery) {
+    rows.forgetDropped();
+    return QuietRows.of(Trees.copy(subquery, context), context);
+  }
+
+  private void joinOneRow(Node row) {
+    rows.widen(new Decorrelator(context, rows).joinOneRow(row));
+  }
+
+  /** Gives the faults that they find. */
+  private List<Symbol> joinSearches(QuietRows quiet) {
+    List<Node> searches = quiet.searches();
+    searches.forEach(this::joinOneRow);
+    return searches.stream().map(search -> search.outputs().getFirst()).toList();
+  }
+
+  private static Map<Symbol, Expr> usesOf(Node subquery, QuietRows quiet, List<Symbol> ofRows) {
+    Map<Symbol, Expr> uses = new LinkedHashMap<>();
+    for (Symbol column : subquery.outputs()) {
+      Symbol value = quiet.node().outputs().get(uses.size());
+      uses.put(column, Faults.raising(Nodes.concat(ofRows, quiet.faultsOf(List.of(value))), value));
+    }
+    return uses;
   }
 }

@@ -3,7 +3,6 @@ package dev.daybreak.sql.bind;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
-import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Lambdas;
 import dev.daybreak.plan.NestedExprs;
@@ -14,8 +13,10 @@ import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Functions;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Unnests the parts of a text, or the elements of an array.
@@ -49,31 +50,50 @@ final class SplitTexts {
         List.of(SortKey.ascending(columns.getLast()), SortKey.ascending(position)));
   }
 
+  /** The text, if the operator is as {@link #unnest} made it, with or without its fingerprint. */
+  static @Nullable Expr loneText(Node.Unnest unnest) {
+    return unnest.input() instanceof Node.Project(var input, var columns, var values)
+            && input.equals(FromBinder.ONE_ROW)
+            && columns.getFirst().equals(unnest.text())
+            && withText(unnest, values.getFirst()).equals(unnest)
+        ? values.getFirst()
+        : null;
+  }
+
+  /** Such an operator, for another text. */
+  static Node withText(Node.Unnest unnest, Expr text) {
+    return Nodes.withInput(unnest, row(text, unnest.input().outputs()));
+  }
+
+  /** The first column is the text, and any other its fingerprint. */
+  private static Node.Project row(Expr text, List<Symbol> columns) {
+    List<Expr> rest = Collections.nCopies(columns.size() - 1, fingerprint(text));
+    return new Node.Project(FromBinder.ONE_ROW, columns, Nodes.concat(List.of(text), rest));
+  }
+
   /**
    * The subquery, in which each text that is computed from the outer row alone is found by its
    * fingerprint among all such texts. The outer rows gain a column for it.
-   *
-   * @param reach as for {@link OuterRows#values}, as is {@code exact}
    */
-  static Node byFingerprints(
-      Node subquery, OuterRows outer, List<Expr> reach, boolean exact, Context context) {
+  static Node byFingerprints(Node subquery, OuterRows outer, Context context) {
     if (subquery instanceof Node.Shared) {
       return subquery;
     }
     if (!(subquery instanceof Node.Unnest unnest
-        && unnest.input() instanceof Node.Project project
-        && outer.aloneMakes(project))) {
-      return Nodes.mapInputs(
-          subquery, input -> byFingerprints(input, outer, reach, exact, context));
+        && loneText(unnest) instanceof Expr text
+        && outer.aloneMakes((Node.Project) unnest.input()))) {
+      return Nodes.mapInputs(subquery, input -> byFingerprints(input, outer, context));
     }
-    Node texts = outer.allMade(project, reach, exact);
-    Symbol own = project.outputs().getLast();
+    List<Symbol> given = unnest.input().outputs();
+    Symbol own = given.size() > 1 ? given.getLast() : context.symbolLike(fingerprint(text));
+    List<Symbol> columns = Nodes.concat(given, List.of(own)).stream().distinct().toList();
+    var texts =
+        OuterValues.of(outer.allMade(row(text, columns)), columns, List.copyOf(columns), context);
     Symbol sought = context.symbolLike(own);
-    outer.widen(
-        Nodes.extend(
-            outer.node(), Map.of(sought, Failures.nullIfRejected(project.exprs().getLast()))));
+    outer.widen(Nodes.extend(outer.node(), Map.of(sought, fingerprint(text))));
     return Nodes.withInput(
-        unnest, Nodes.filter(texts, List.of(Exprs.test(Function.EQUAL, own, sought))));
+        unnest,
+        Nodes.filter(texts.asColumns(context), List.of(Exprs.test(Function.EQUAL, own, sought))));
   }
 
   /** A short text itself; of a longer one, its start and its digest. */

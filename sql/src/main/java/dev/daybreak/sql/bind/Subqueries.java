@@ -7,7 +7,6 @@ import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
-import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.JoinKind;
@@ -22,15 +21,12 @@ import dev.daybreak.sql.scalar.Literals;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,12 +43,6 @@ final class Subqueries {
 
   /** For the result of each EXISTS, the rows that it tests. */
   private Map<Symbol, Node> tested = new HashMap<>();
-
-  /** For each one-row tree that may fail, its copy which cannot. */
-  private final IdentityHashMap<Node, Node> lenientRows = new IdentityHashMap<>();
-
-  /** For the search of each IN, a column of the totals that tell whether a miss is unknown. */
-  private final Map<Expr, Symbol> totals = new HashMap<>();
 
   Subqueries(Context context) {
     this.context = context;
@@ -86,13 +76,6 @@ final class Subqueries {
     return expr instanceof Symbol symbol ? tested.get(symbol) : null;
   }
 
-  /** The totals of the IN whose search this is, if they need a guard. */
-  List<Symbol> guardedTotals(Expr search) {
-    return totals.get(search) instanceof Symbol total && mayFail(total)
-        ? List.of(total)
-        : List.of();
-  }
-
   Expr scalar(Table table) {
     Expr value = onlyColumn(table);
     if (Literals.isKeywordNull(table.values().getFirst())) {
@@ -123,10 +106,7 @@ final class Subqueries {
   Expr exists(Node query) {
     List<Node> parts = UnlinkedTables.split(withoutOutputs(query));
     return Exprs.connect(
-        Function.AND,
-        parts.stream()
-            .map(part -> hasRows(part, parts.size() == 1 ? part : cutShort(part)))
-            .toList());
+        Function.AND, parts.stream().map(part -> hasRows(part, parts.size() > 1)).toList());
   }
 
   /** A count would visit all rows in a range of the outer row. A semi join stops at the first. */
@@ -151,14 +131,12 @@ final class Subqueries {
   }
 
   private Expr hasRows(Node query) {
-    Node rows = withoutOutputs(query);
-    return hasRows(rows, rows);
+    return hasRows(withoutOutputs(query), false);
   }
 
-  /**
-   * A filter tests the rows. Anything else counts the witnesses, which exist just when those do.
-   */
-  private Expr hasRows(Node rows, Node witnesses) {
+  /** A filter mostly tests the rows by a join. Anything else counts them. */
+  private Expr hasRows(Node rows, boolean isPart) {
+    Node witnesses = isPart || QuietRows.areNeeded(rows) ? cutShort(rows) : rows;
     Symbol count = context.ids.symbol("count", Type.BIGINT);
     Symbol found = context.ids.symbol("exists", Type.BOOLEAN);
     Node counted =
@@ -197,9 +175,7 @@ final class Subqueries {
                   Exprs.test(comparison, left, summary.min),
                   Exprs.test(comparison, left, summary.max));
         };
-    if (comparison == Function.EQUAL) {
-      totals.put(found, summary.rows);
-    }
+
     Expr unknown =
         Build.and(
             Comparisons.compare(Function.GREATER, summary.rows, Build.bigint(0)),
@@ -262,11 +238,6 @@ final class Subqueries {
         && testedRows(call.args().getFirst()) != null;
   }
 
-  /** Its totals read what its search does, so they need no guard that repeats the search. */
-  boolean isInWithTotals(Expr expr) {
-    return isIn(expr) && totals.containsKey(((Call) expr).args().getFirst());
-  }
-
   /** The symbols that an expression uses, itself or in its subqueries, but for their results. */
   Set<Symbol> inputsOf(Expr expr) {
     Set<Symbol> inputs = new LinkedHashSet<>();
@@ -281,89 +252,14 @@ final class Subqueries {
     return inputs;
   }
 
-  /** Whether it is the result of a subquery that may reject a value of some outer rows. */
-  boolean mayFail(Symbol symbol) {
-    return rowOf(symbol) instanceof Node row
-        && !Trees.freeSymbols(row).isEmpty()
-        && Trees.mayReject(row);
-  }
-
-  /**
-   * A condition that holds wherever this one holds without an error. Neither it nor its subqueries
-   * reject a value, so it can be computed for every row, with no guard of its own.
-   */
-  Expr lenient(Expr condition) {
-    return Failures.lenient(withLenientResults(condition));
-  }
-
-  /** The same value, from copies of all results but these. The originals are joined elsewhere. */
-  Expr withCopies(Expr expr, List<Symbol> kept) {
-    return withLenientResults(expr, symbol -> isResult(symbol) && !kept.contains(symbol));
-  }
-
-  private Expr withLenientResults(Expr expr) {
-    return withLenientResults(expr, this::restsOnFailure);
-  }
-
-  private Expr withLenientResults(Expr expr, Predicate<Symbol> copied) {
-    Map<Symbol, Expr> copies = new HashMap<>();
-    for (Symbol symbol : Exprs.symbols(expr)) {
-      if (copied.test(symbol)) {
-        copies.put(symbol, lenientResult(symbol));
-      }
-    }
-    return Trees.replace(expr, copies);
-  }
-
-  private boolean restsOnFailure(Symbol symbol) {
-    return mayFail(symbol)
-        || (rowOf(symbol) instanceof Node row
-            && Trees.freeSymbols(row).stream().anyMatch(this::restsOnFailure));
-  }
-
-  private Expr lenientResult(Symbol symbol) {
-    Node row = Objects.requireNonNull(rowOf(symbol));
-    Node copy = lenientRows.get(row);
-    if (copy == null) {
-      copy = withoutFailures(Trees.copy(row, context));
-      lenientRows.put(row, copy);
-    }
-    register(copy);
-    return copy.outputs().get(row.outputs().indexOf(symbol));
-  }
-
-  /** It needs none of its guards, whose copies would multiply with each level of subqueries. */
-  private Node withoutFailures(Node node) {
-    if (node instanceof Node.Join join && Decorrelator.isGuard(join)) {
-      return Nodes.select(withoutFailures(join.left()), join.outputs());
-    }
-    return node instanceof Node.Shared
-        ? node
-        : Trees.mapExprs(
-            Nodes.mapInputs(node, this::withoutFailures),
-            expr -> nullIfRejected(withLenientResults(expr)));
-  }
-
-  /** An equality stays one, so that it can be a key. */
-  private static Expr nullIfRejected(Expr expr) {
-    return expr instanceof Call(var function, var sides, var type)
-            && function == Function.NOT_DISTINCT
-        ? new Call(function, sides.stream().map(Failures::nullIfRejected).toList(), type)
-        : Failures.nullIfRejected(expr);
-  }
-
   /** Replaces parts of an expression, also where its subqueries use them. */
   Expr replace(Expr expr, Map<Expr, Expr> replacements) {
     Expr replaced = Trees.replace(expr, replacements);
     for (Symbol symbol : Exprs.symbols(replaced)) {
-      UnaryOperator<Node> change =
-          tree ->
-              Nodes.rewrite(
-                  tree, node -> Trees.mapExprs(node, each -> Trees.replace(each, replacements)));
       if (results.containsKey(symbol)) {
-        Node row = change.apply(results.get(symbol));
+        Node row = Trees.replace(results.get(symbol), replacements);
         register(row);
-        tested.computeIfPresent(symbol, (_, rows) -> change.apply(rows));
+        tested.computeIfPresent(symbol, (_, rows) -> Trees.replace(rows, replacements));
         Trees.freeSymbols(row).forEach(free -> replace(free, replacements));
       }
     }
@@ -383,7 +279,7 @@ final class Subqueries {
     row.outputs().forEach(symbol -> results.put(symbol, row));
   }
 
-  private static boolean givesOneRow(Node node) {
+  static boolean givesOneRow(Node node) {
     return node instanceof Node.Project project
         ? givesOneRow(project.input())
         : node instanceof Node.Aggregate aggregate && aggregate.keys().isEmpty();

@@ -65,6 +65,7 @@ final class TextOrigins {
               Function.ARRAY_FLATTEN,
               Function.FILTER,
               Function.COALESCE,
+              Function.TRY,
               Function.CASE));
 
   private final Context context;
@@ -187,6 +188,7 @@ final class TextOrigins {
       case CASE -> branchesInReach(args);
       case COALESCE -> argumentsInReach(args);
       case LEAST, GREATEST -> args;
+      case TRY -> args.subList(0, 1);
       default -> List.of();
     };
   }

@@ -2,6 +2,7 @@ package dev.daybreak.sql.bind;
 
 import dev.daybreak.plan.AggregateCall;
 import dev.daybreak.plan.Call;
+import dev.daybreak.plan.ColumnPruning;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
@@ -44,6 +45,10 @@ final class Trees {
     };
   }
 
+  static List<Expr> allExprs(Node tree) {
+    return Nodes.find(tree, Node.class).stream().flatMap(node -> exprs(node).stream()).toList();
+  }
+
   /** The operator with each of its expressions changed. */
   static Node mapExprs(Node node, UnaryOperator<Expr> change) {
     UnaryOperator<List<Expr>> all = exprs -> exprs.stream().map(change).toList();
@@ -71,6 +76,11 @@ final class Trees {
             call.args().stream().map(arg -> replace(arg, replacements)).toList(),
             call.type())
         : expr;
+  }
+
+  /** The same in all expressions of a tree. */
+  static Node replace(Node tree, Map<? extends Expr, ? extends Expr> replacements) {
+    return Nodes.rewrite(tree, node -> mapExprs(node, each -> replace(each, replacements)));
   }
 
   /** The columns of outer queries that a tree uses. */
@@ -113,6 +123,24 @@ final class Trees {
     return Nodes.filter(node, List.of(Build.isNotNull(first)));
   }
 
+  /** The tree with just these columns, and without the subqueries that it then does not read. */
+  static Node pruned(Node tree, List<Symbol> columns) {
+    Node narrow = ColumnPruning.apply(tree, columns);
+    Node fewer = withoutUnusedJoins(narrow);
+    return fewer.equals(narrow) ? narrow : pruned(fewer, columns);
+  }
+
+  private static Node withoutUnusedJoins(Node tree) {
+    if (tree instanceof Node.Join join
+        && join.kind() == JoinKind.LEFT
+        && join.left().outputs().containsAll(join.outputs())
+        && join.residual().stream().noneMatch(Failures::mayReject)
+        && Nodes.isUnique(join.right(), Links.rightKeys(join))) {
+      return Nodes.select(withoutUnusedJoins(join.left()), join.outputs());
+    }
+    return tree instanceof Node.Shared ? tree : Nodes.mapInputs(tree, Trees::withoutUnusedJoins);
+  }
+
   /** Counts a tree against the limits. */
   static void charge(Node node, Context context) {
     charge(node, context, 0);
@@ -139,6 +167,10 @@ final class Trees {
     List<Symbol> outputs =
         kind.emitsRight() ? Nodes.concat(left.outputs(), right.outputs()) : left.outputs();
     return new Node.Join(kind, left, right, List.of(), conditions, outputs);
+  }
+
+  static Node inlined(Node.Shared use) {
+    return new Node.Project(use.input(), use.outputs(), List.copyOf(use.input().outputs()));
   }
 
   static Node distinct(Node node, List<Symbol> keys) {

@@ -122,8 +122,7 @@ final class WithQuery {
         root,
         node ->
             node instanceof Node.Shared shared && uses.count(shared.id()) == 1
-                ? new Node.Project(
-                    shared.input(), shared.outputs(), List.copyOf(shared.input().outputs()))
+                ? Trees.inlined(shared)
                 : node);
   }
 

@@ -1,14 +1,5 @@
-package dev.daybreak.planner.rewrite;
+package dev.daybreak.plan;
 
-import dev.daybreak.plan.AggregateCall;
-import dev.daybreak.plan.Call;
-import dev.daybreak.plan.Expr;
-import dev.daybreak.plan.Exprs;
-import dev.daybreak.plan.Node;
-import dev.daybreak.plan.Nodes;
-import dev.daybreak.plan.SortKey;
-import dev.daybreak.plan.Symbol;
-import dev.daybreak.plan.WindowCall;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -84,7 +75,8 @@ public final class ColumnPruning {
         yield new Node.Aggregate(input, n.keys(), calls, n.partial());
       }
       case Node.Join n -> {
-        Set<Symbol> used = with(kept, Joins.conditions(n));
+        Set<Symbol> used =
+            with(kept, Nodes.concat(Nodes.concat(n.leftKeys(), n.rightKeys()), n.residual()));
         yield new Node.Join(
             n.kind(), prune(n.left(), used), prune(n.right(), used), n.keys(), n.residual(), kept);
       }

@@ -1,0 +1,103 @@
+package dev.daybreak.sql.bind;
+
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Failures;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Symbol;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Finds the outer values of a subquery in a smaller tree than the outer rows. An earlier subquery
+ * that may fail is several joins, so a chain of them would multiply with each copy. More values
+ * than the outer rows have cost only time.
+ */
+final class LeanCopies {
+  /** In operators, as are the next two. */
+  static final int SMALL = 64;
+
+  private static final int LARGE = 500;
+  private static final int HUGE = 2000;
+
+  private LeanCopies() {}
+
+  /** Rows that have every combination of these columns that the tree has. */
+  static Node of(Node tree, List<Symbol> columns, Context context) {
+    if (Trees.allExprs(tree).stream().noneMatch(each -> Exprs.calls(each, Function.FAULT))) {
+      return tree;
+    }
+    Node exact = Trees.pruned(tree, columns);
+    if (size(exact) <= LARGE) {
+      return exact;
+    }
+    Node more = Trees.pruned(withoutFailingFilters(exact), columns);
+    if (standsAlone(more) && size(more) <= size(exact) / 2) {
+      return more;
+    }
+    return size(exact) <= HUGE
+        ? exact
+        : origin(exact, List.copyOf(columns), context)
+            .map(rows -> withNulls(rows, columns, context))
+            .orElse(exact);
+  }
+
+  static int size(Node tree) {
+    return Nodes.find(tree, Node.class).size();
+  }
+
+  /** Whether it needs nothing that was left out, to break its ties or to guard it. */
+  private static boolean standsAlone(Node rows) {
+    return !Trees.breaksTies(rows) && !Trees.mayReject(rows);
+  }
+
+  private static Node withoutFailingFilters(Node tree) {
+    return switch (tree) {
+      case Node.Filter(var input, var conditions, var outputs) -> {
+        List<Expr> kept = conditions.stream().filter(each -> !Failures.mayReject(each)).toList();
+        yield Nodes.select(Nodes.filter(withoutFailingFilters(input), kept), outputs);
+      }
+      case Node.Project _ -> Nodes.mapInputs(tree, LeanCopies::withoutFailingFilters);
+      case Node.Join join when join.kind().mayCopyRight() ->
+          Nodes.withInputs(join, List.of(withoutFailingFilters(join.left()), join.right()));
+      case Node.Shared shared -> withoutFailingFilters(Trees.inlined(shared));
+      default -> tree;
+    };
+  }
+
+  /** The small part of the tree from which all the columns come unchanged. */
+  private static Optional<Node> origin(Node tree, List<Expr> columns, Context context) {
+    if (!columns.stream().allMatch(tree.outputs()::contains)) {
+      return Optional.empty();
+    }
+    if (size(tree) <= SMALL && standsAlone(tree)) {
+      return Optional.of(new Node.Project(tree, context.symbolsLike(columns), columns));
+    }
+    return switch (tree) {
+      case Node.Project n ->
+          origin(
+              n.input(),
+              Exprs.substitute(columns, n.outputs(), n.exprs()).stream()
+                  .map(Faults::quiet)
+                  .toList(),
+              context);
+      case Node.Shared n -> origin(Trees.inlined(n), columns, context);
+      case Node.Filter _, Node.Join _, Node.Sort _, Node.Window _ ->
+          Nodes.inputs(tree).stream()
+              .flatMap(input -> origin(input, columns, context).stream())
+              .findFirst();
+      default -> Optional.empty();
+    };
+  }
+
+  /** An outer join on the way may have padded them. */
+  private static Node withNulls(Node rows, List<Symbol> columns, Context context) {
+    List<Literal> nulls =
+        columns.stream().<Literal>map(each -> new Literal.Null(each.type())).toList();
+    return new Node.Union(
+        List.of(rows, new Node.Values(context.symbolsLike(columns), List.of(nulls))), columns);
+  }
+}
