@@ -2,7 +2,6 @@ package dev.daybreak.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.bench.faults.StoreRequest;
@@ -16,7 +15,6 @@ import dev.daybreak.storage.iceberg.CatalogSettings;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
-import dev.daybreak.testkit.KnownIssue;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
@@ -185,7 +183,7 @@ class CatalogFaultsTest {
   }
 
   @Test
-  void butThereALateNoteFindsNothing() throws Exception {
+  void andThereALateNoteNamesATableThatIsKnownToBeWithdrawn() throws Exception {
     try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
       CatalogIntent intent = rig.intent("CREATE TABLE lake.u (n INT)");
       rig.proxy.follow(
@@ -199,12 +197,8 @@ class CatalogFaultsTest {
       assertThatThrownBy(() -> CatalogChanges.apply(intent, "job", false, late))
           .hasMessageContaining("No reply");
 
-      KnownIssue.shows(
-          "late-note-is-unknown",
-          "may have changed lake.u",
-          () ->
-              assertThatCode(() -> CatalogChanges.apply(intent, "job", true, late))
-                  .doesNotThrowAnyException());
+      CatalogChanges.apply(intent, "job", true, late);
+      assertThat(namesInLake(rig)).containsExactly("u");
     }
   }
 
@@ -219,7 +213,9 @@ class CatalogFaultsTest {
                 if (notes.size() == 1) {
                   throw new StoreException(error, "No reply");
                 }
-                rig.stores.put(url, (byte[]) notes.getFirst()[1], Condition.IF_ABSENT);
+                if (url.equals(notes.getFirst()[0])) {
+                  rig.stores.put(url, (byte[]) notes.getFirst()[1], Condition.IF_ABSENT);
+                }
               }
             }));
   }

@@ -3,6 +3,7 @@ package dev.daybreak.bench;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.daybreak.bench.faults.StoreRequest;
 import dev.daybreak.plan.ErrorCode;
@@ -13,11 +14,11 @@ import dev.daybreak.storage.iceberg.Attempt;
 import dev.daybreak.storage.iceberg.TableCommit;
 import dev.daybreak.storage.iceberg.TableNeeds;
 import dev.daybreak.storage.iceberg.Targets;
-import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.apache.iceberg.catalog.Namespace;
@@ -265,15 +266,62 @@ class CatalogRacesTest {
     rig.refuses("ALTER VIEW lake.v RENAME TO Mixed", "already is a table");
   }
 
+  /**
+   * The rival is another pool's, and runs whole before the n-th change that the statement sends.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+"""
+CREATE TABLE lake.Both (n INT) | CREATE VIEW lake.both AS SELECT 1 AS n
+CREATE TABLE lake.Both (n INT) | CREATE TABLE lake.BOTH AS SELECT 1 AS n
+CREATE VIEW lake.both AS SELECT 1 AS n | ALTER TABLE lake.t RENAME TO Both
+ALTER TABLE lake.t RENAME TO Both | CREATE TABLE lake.both (n INT)
+ALTER TABLE lake.t RENAME TO Both | ALTER VIEW lake.v RENAME TO both
+""")
+  void norIfTheyAreMadeAtOnce(String statement, String rival) throws Exception {
+    start(ScriptRig.Kind.REST);
+    for (int n = 1; ; n++) {
+      String schema = "s" + n;
+      rig.run(
+          "CREATE SCHEMA lake; CREATE TABLE lake.t (n INT); CREATE VIEW lake.v AS SELECT 1 AS n"
+              .replace("lake", schema));
+      CatalogIntent intent = rig.intent(statement.replace("lake", schema));
+      var left = new AtomicInteger(n);
+      var rivalWon = new AtomicBoolean();
+      rig.proxy.follow(
+          request -> {
+            if (!request.method().equals("GET") && left.decrementAndGet() == 0) {
+              rivalWon.set(catchThrowable(() -> rig.run(rival.replace("lake", schema))) == null);
+            }
+            return request.pass();
+          });
+      ErrorCode end = endOf(intent, schema, false);
+      rig.proxy.heal();
+      assertThat(end).isNotEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+      assertThat(end == null).isNotEqualTo(rivalWon.get());
+      assertThat(rig.run("SHOW TABLES IN %s LIKE 'both'".formatted(schema))).hasSize(1);
+      if (left.get() > 0) {
+        return;
+      }
+    }
+  }
+
   @Test
-  void norIfTheyAreMadeAtOnce() throws Exception {
+  void aCreationThatARivalHasStoppedInVainGoesOn() throws Exception {
     start(ScriptRig.Kind.REST);
     CatalogIntent table = rig.intent("CREATE TABLE lake.Both (n INT)");
-    before(1, saying("destination"), "CREATE VIEW lake.both AS SELECT 1 AS n");
-    ErrorCode end = endOf(table, "job", false);
-    if (end == null) {
-      rig.refuses("SELECT * FROM lake.Both", "both a table and the view");
-    }
-    KnownIssue.shows("names-race-by-case", "not to be null", () -> assertThat(end).isNotNull());
+    CatalogIntent twin = rig.intent("CREATE TABLE lake.both (n INT)");
+    rig.proxy.follow(
+        request ->
+            new String(request.body(), UTF_8).matches("(?is).*destination.*both.*")
+                ? request.reply(504, "Lost")
+                : request.pass());
+    assertThat(endOf(table, "job", false)).isEqualTo(ErrorCode.STORE_UNAVAILABLE);
+    assertThat(endOf(twin, "rival", false)).isEqualTo(ErrorCode.STORE_UNAVAILABLE);
+    rig.proxy.heal();
+    assertThat(endOf(table, "job", true)).isNull();
+    assertThat(endOf(twin, "rival", true)).isEqualTo(ErrorCode.WRITE_CONFLICT);
   }
 }

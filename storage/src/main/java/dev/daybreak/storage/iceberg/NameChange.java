@@ -152,6 +152,11 @@ record NameChange(
     boolean actedBefore = attempt.mayHaveActed();
     boolean due = isDue.getAsBoolean();
     if (due && to != null) {
+      if (!NewEntry.stopTwins(client, to).stream().allMatch(from::equals)) {
+        var _ = own.close(null);
+        return new JobException(
+            ErrorCode.WRITE_CONFLICT, "Another writer has taken %s.".formatted(to));
+      }
       // If the new name is refused, the old one must still be free.
       NewEntry.withdrawAll(client, from);
     }

@@ -27,20 +27,27 @@ import org.jspecify.annotations.Nullable;
  * publishes it, or the one that withdraws it. A plain creation could be repeated, since one that
  * has been dropped looks like one that was never made.
  *
- * <p>A try's table stays until another has been noted, where the catalog allows that. Its note may
- * land late, and a noted table that is gone looks as if it had been published.
+ * <p>Invariant: none that has or may get a note is dropped before its withdrawal is recorded. A
+ * noted table that is gone would look as if it had been published. After a withdrawal the job may
+ * note another.
+ *
+ * <p>Invariant: a creator makes its table, withdraws those that wait for another spelling of its
+ * name, looks for such a twin, and only then publishes. So of two, one stops or sees the other.
  */
 final class NewEntry {
   private static final String PREFIX = "daybreak_new_";
 
   private static final String CREATED = ".created";
 
-  /** Follows the name of a note whose table has been seen where nothing can publish it. */
+  /**
+   * Follows the name of a table that has been seen where nothing can publish it. In 0.4.0 it
+   * followed its note's.
+   */
   private static final String WITHDRAWN = ".withdrawn";
 
   /**
-   * It has 10 digits for the wanted name, 11 for the job, 10 for the try, and then 1 if it is
-   * withdrawn.
+   * It has 5 digits for the wanted name in any case, 5 for its spelling, 11 for the job, 10 for the
+   * try, and then 1 if it is withdrawn.
    */
   private static final Pattern UNPUBLISHED = Pattern.compile(PREFIX + "\\p{XDigit}{32}");
 
@@ -61,18 +68,59 @@ final class NewEntry {
   }
 
   private static String prefixFor(TableIdentifier name) {
-    return PREFIX + RestNames.digitsOf(name.name()).substring(0, 10);
+    return prefixInAnyCase(name) + RestNames.digitsOf(name.name()).substring(5, 10);
+  }
+
+  private static String prefixInAnyCase(TableIdentifier name) {
+    return PREFIX + RestNames.digitsOf(NameCase.fold(name.name())).substring(0, 5);
+  }
+
+  /** In 0.4.0 the first digits too were of the spelling. */
+  private boolean isOwn(String table) {
+    int start = prefixInAnyCase(name).length();
+    return UNPUBLISHED.matcher(table).matches()
+        && table.startsWith(ownPrefix.substring(start), start);
   }
 
   /** Stops every job that is about to publish something under a name which is taken. */
   static void withdrawAll(CatalogClient client, TableIdentifier name) {
+    setAllAside(client, name, waiting -> waiting.startsWith(prefixFor(name)));
+  }
+
+  /** The same for the name's other spellings. Then gives those that have been published. */
+  static List<TableIdentifier> stopTwins(CatalogClient client, TableIdentifier name) {
+    setAllAside(
+        client,
+        name,
+        waiting ->
+            waiting.startsWith(prefixInAnyCase(name)) && !waiting.startsWith(prefixFor(name)));
+    return twinsOf(client, name);
+  }
+
+  private static void setAllAside(
+      CatalogClient client, TableIdentifier name, Predicate<String> test) {
     for (RestNames names : RestNames.allOf(client)) {
-      for (TableIdentifier waiting : names.in(name.namespace()).toList()) {
-        if (waiting.name().startsWith(prefixFor(name)) && !waiting.equals(withdrawn(waiting))) {
+      for (TableIdentifier waiting : beside(names, name, test).toList()) {
+        if (isUnpublished(waiting) && !waiting.equals(withdrawn(waiting))) {
           setAside(names, waiting);
         }
       }
     }
+  }
+
+  private static List<TableIdentifier> twinsOf(CatalogClient client, TableIdentifier name) {
+    return RestNames.allOf(client).stream()
+        .flatMap(names -> beside(names, name, NameCase.sameAs(name.name())))
+        .filter(other -> !other.equals(name))
+        .toList();
+  }
+
+  /** A pool that may only append need not be allowed to ask for other names. */
+  private static Stream<TableIdentifier> beside(
+      RestNames names, TableIdentifier name, Predicate<String> test) {
+    return Directory.ifAllowed(() -> names.in(name.namespace()).map(TableIdentifier::name).toList())
+        .filter(test)
+        .map(last -> TableIdentifier.of(name.namespace(), last));
   }
 
   private static void setAside(RestNames names, TableIdentifier waiting) {
@@ -94,8 +142,8 @@ final class NewEntry {
    * Makes it under a name of the job's own, unless one has been noted under this key.
    *
    * @return its UUID; empty if it was made before, and no longer has that name
-   * @throws JobException as {@code OUTPUT_EXISTS} if the job has withdrawn it, so no try can
-   *     publish it
+   * @throws JobException as {@code OUTPUT_EXISTS} if the name is taken and the job has withdrawn
+   *     it, so no try can publish it
    */
   Optional<String> create(
       Function<TableIdentifier, RestNames.Entry> creation, UUID key, Attempt attempt) {
@@ -113,25 +161,27 @@ final class NewEntry {
   private Optional<String> findOrMake(
       Function<TableIdentifier, RestNames.Entry> creation, UUID key, Attempt attempt) {
     StoreIo io = job.io();
-    String url =
-        io.urlOf(
-            NextVersion.manifestPrefix(job.root(), job.job())
-                + NextVersion.IN_CATALOG
-                + key
-                + CREATED);
-    if (noteAt(url).orElse(null) instanceof Note note) {
+    String url = fileNamed(key + CREATED);
+    for (int n = 1; noteAt(url).orElse(null) instanceof Note note; n++) {
       created = note;
       if (names.has(note.name, note.uuid)) {
         return Optional.of(note.uuid);
       }
-      if (isKeptBack(note)) {
+      if (!isKeptBack(note)) {
+        return Optional.empty();
+      }
+      withdraw(note);
+      url = fileNamed(key + "-" + n + CREATED);
+    }
+    if (created != null) {
+      boolean twin = !twinsOf(names.client(), name).isEmpty();
+      if (twin || isTaken()) {
         withdraw();
         throw new JobException(
-            hasTwin() ? ErrorCode.WRITE_CONFLICT : ErrorCode.OUTPUT_EXISTS,
+            twin ? ErrorCode.WRITE_CONFLICT : ErrorCode.OUTPUT_EXISTS,
             "Cannot create %s: another writer's table or view took the name first."
                 .formatted(name));
       }
-      return Optional.empty();
     }
     TableIdentifier own =
         TableIdentifier.of(
@@ -159,6 +209,15 @@ final class NewEntry {
     }
     created = new Note(url, uuid, own);
     return Optional.of(uuid);
+  }
+
+  private String fileNamed(String ending) {
+    return job.io()
+        .urlOf(NextVersion.manifestPrefix(job.root(), job.job()) + NextVersion.IN_CATALOG + ending);
+  }
+
+  private boolean isTaken() {
+    return RestNames.allOf(names.client()).stream().anyMatch(kind -> kind.load(name).isPresent());
   }
 
   /** Clears the way for the next try, and gives the cause to report. */
@@ -199,7 +258,10 @@ final class NewEntry {
     for (TableIdentifier own : ownNames()) {
       if (notes().noneMatch(note -> own.equals(note.name) || own.equals(withdrawn(note.name)))) {
         attempt.confirm();
-        any |= Races.refusalOf(() -> names.drop(own)) == null;
+        if (!own.equals(withdrawn(own))) {
+          setAside(names, own);
+        }
+        any |= names.load(withdrawn(own)).isPresent() && discard(withdrawn(own));
       }
     }
     return any;
@@ -213,19 +275,9 @@ final class NewEntry {
     names.client().newEntries.creating(name.toString(), this::rename);
   }
 
-  /** Whether a table or a view has the name in another letter case. */
-  private boolean hasTwin() {
-    return RestNames.allOf(names.client()).stream()
-        .flatMap(
-            kind ->
-                Directory.ifAllowed(
-                    () -> kind.in(name.namespace()).map(TableIdentifier::name).toList()))
-        .anyMatch(other -> NameCase.same(other, name.name()) && !other.equals(name.name()));
-  }
-
   private void rename() {
     Note note = requireNonNull(created);
-    if (hasTwin()) {
+    if (!stopTwins(names.client(), name).isEmpty()) {
       withdraw();
       throw new StoreException(
           StoreException.Kind.CONDITION_FAILED, "Another writer has taken %s.".formatted(name));
@@ -240,8 +292,7 @@ final class NewEntry {
         // This may have answered a proxy's second copy of a rename that worked.
         throw new StoreException(StoreException.Kind.GIVEN_UP, String.valueOf(e.getMessage()), e);
       }
-      if (names.has(note.name, note.uuid)
-          && RestNames.allOf(names.client()).stream().allMatch(kind -> kind.load(name).isEmpty())) {
+      if (names.has(note.name, note.uuid) && !isTaken()) {
         throw e;
       }
       withdraw();
@@ -279,7 +330,8 @@ final class NewEntry {
   private boolean isKeptBack(Note note) {
     return names.has(note.name, note.uuid)
         || names.has(withdrawn(note.name), note.uuid)
-        || job.io().files().get(note.url + WITHDRAWN).isPresent();
+        || Stream.of(fileNamed(withdrawn(note.name).name() + WITHDRAWN), note.url + WITHDRAWN)
+            .anyMatch(url -> job.io().files().get(url).isPresent());
   }
 
   /**
@@ -287,16 +339,25 @@ final class NewEntry {
    * publishes the table, and no look could tell which had won.
    */
   void withdraw() {
-    for (Note note : notes().toList()) {
-      TableIdentifier aside = withdrawn(note.name);
-      if (names.has(note.name, note.uuid)) {
-        setAside(names, note.name);
-      }
-      if (names.has(aside, note.uuid)) {
-        job.io().files().put(note.url + WITHDRAWN, new byte[0], Condition.ALWAYS);
-        tidy(aside);
-      }
+    notes().toList().forEach(this::withdraw);
+  }
+
+  private void withdraw(Note note) {
+    if (names.has(note.name, note.uuid)) {
+      setAside(names, note.name);
     }
+    if (names.has(withdrawn(note.name), note.uuid)) {
+      var _ = discard(withdrawn(note.name));
+    }
+  }
+
+  /**
+   * Takes a table that was seen under its withdrawn name, and returns whether the catalog dropped
+   * it.
+   */
+  private boolean discard(TableIdentifier aside) {
+    job.io().files().put(fileNamed(aside.name() + WITHDRAWN), new byte[0], Condition.ALWAYS);
+    return Races.refusalOf(() -> names.drop(aside)) == null;
   }
 
   /** Under any key, since a restore may have forgotten one. */
@@ -313,20 +374,12 @@ final class NewEntry {
         .get(url)
         .map(file -> new String(file.bytes(), UTF_8).split(" ", 2))
         // Whoever may write the folder must not get the pool to rename another's table.
-        .filter(words -> words.length == 2 && words[1].startsWith(ownPrefix))
+        .filter(words -> words.length == 2 && isOwn(words[1]))
         .map(words -> new Note(url, words[0], TableIdentifier.of(name.namespace(), words[1])));
   }
 
   private List<TableIdentifier> ownNames() {
-    try {
-      return names.in(name.namespace()).filter(each -> each.name().startsWith(ownPrefix)).toList();
-    } catch (StoreException e) {
-      // A pool that may only append need not be allowed to ask for other names.
-      if (e.kind() != StoreException.Kind.REFUSED) {
-        throw e;
-      }
-      return List.of();
-    }
+    return beside(names, name, this::isOwn).toList();
   }
 
   /** For a job that has ended: drops whatever still has a name of its own. The files stay. */

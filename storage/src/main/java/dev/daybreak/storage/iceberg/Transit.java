@@ -58,12 +58,17 @@ record Transit(CatalogClient client, Namespace namespace, NameChange change, boo
     return RestNames.digitsOf(String.valueOf(part)).substring(0, DIGITS);
   }
 
+  /** 0.4.0 took the name as it is spelt. */
+  private static String inAnyCase(@Nullable TableIdentifier name) {
+    return NameCase.fold(String.valueOf(name));
+  }
+
   /** It has yet to be opened. */
   static Transit forTry(CatalogClient client, NameChange change) {
     String name =
         PREFIX
-            + digitsOf(change.from())
-            + digitsOf(change.to())
+            + digitsOf(inAnyCase(change.from()))
+            + digitsOf(inAnyCase(change.to()))
             + digitsOf(UUID.randomUUID())
             + endingFor(change);
     return new Transit(client, Namespace.of(name), change, false);
@@ -81,7 +86,7 @@ record Transit(CatalogClient client, Namespace namespace, NameChange change, boo
     return new RestSchema(client, namespace);
   }
 
-  /** Those that lead from or to any of these names. */
+  /** Those that lead from or to any of these names, in any letter case. */
   static List<Transit> of(CatalogClient client, TableIdentifier... names) {
     try {
       return list(client, null, names);
@@ -104,7 +109,10 @@ record Transit(CatalogClient client, Namespace namespace, NameChange change, boo
     for (Namespace namespace : client.namespaces(Namespace.empty()).orElse(List.of())) {
       String name = namespace.toString();
       if (is(namespace)
-          && Stream.of(names).map(Transit::digitsOf).anyMatch(name::contains)
+          && Stream.of(names)
+              .flatMap(each -> Stream.of(inAnyCase(each), each.toString()))
+              .map(Transit::digitsOf)
+              .anyMatch(name::contains)
           && new RestSchema(client, namespace).get().orElse(null)
               instanceof Map<String, String> properties) {
         NameChange.of(properties)
