@@ -30,7 +30,8 @@ class CatalogKnownIssuesTest {
   @ParameterizedTest
   @ValueSource(
       strings = {"DROP SCHEMA lake", "ALTER SCHEMA lake SET DBPROPERTIES ('a' = 'pricing')"})
-  void aLostRequestToChangeASchemaIsSentAgain(String statement) throws Exception {
+  void aLostRequestToChangeASchemaIsSentAgainWhereKeysAreIgnored(String statement)
+      throws Exception {
     try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
       CatalogIntent change = rig.intent(statement);
       rig.proxy.follow(
@@ -40,14 +41,14 @@ class CatalogKnownIssuesTest {
                   ? request.reply(502, "Lost")
                   : request.pass());
       assertThatThrownBy(() -> rig.apply(change, "job", false)).hasMessageContaining("502");
-      rig.proxy.heal();
+      rig.proxy.follow(ScriptRig::passWithoutKey);
       KnownIssue.shows(
           "lost-schema-request-is-unknown", "got no reply", () -> rig.apply(change, "job", true));
     }
   }
 
   @Test
-  void aDroppedSchemaStaysDropped() throws Exception {
+  void aDroppedSchemaStaysDroppedWhereKeysAreIgnored() throws Exception {
     try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
       List<StoreRequest> held = new CopyOnWriteArrayList<>();
       CatalogIntent creation = rig.intent("CREATE SCHEMA staging");
@@ -60,7 +61,7 @@ class CatalogKnownIssuesTest {
       rig.proxy.heal();
       rig.apply(creation, "job", true);
       rig.run("DROP SCHEMA staging");
-      var _ = held.getFirst().pass();
+      var _ = ScriptRig.passWithoutKey(held.getFirst());
       KnownIssue.shows(
           "late-request-revives-schema",
           "not to contain",

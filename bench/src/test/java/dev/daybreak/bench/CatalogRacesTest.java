@@ -202,17 +202,34 @@ class CatalogRacesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"DROP SCHEMA s", "ALTER SCHEMA s SET DBPROPERTIES (a = 'older')"})
-  void aSchemasRequestThatMayYetComeIsNotSentAgain(String statement) throws Exception {
+  void aSchemasRequestThatIsSentAgainActsOnce(String statement) throws Exception {
     start(ScriptRig.Kind.REST);
     rig.run("CREATE SCHEMA s");
     CatalogIntent intent = rig.intent(statement);
     List<StoreRequest> held =
         hold(saying("older").or(request -> request.method().equals("DELETE")));
     assertThat(endOf(intent, "job", true)).isEqualTo(ErrorCode.STORE_UNAVAILABLE);
+    rig.proxy.follow(ScriptRig::passWithoutKey);
     assertThat(endOf(intent, "job", true)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
-
-    var _ = held.getFirst().pass();
+    rig.proxy.heal();
     assertThat(endOf(intent, "job", true)).isNull();
+
+    rig.run("CREATE SCHEMA IF NOT EXISTS s; ALTER SCHEMA s SET DBPROPERTIES (a = 'newer')");
+    var _ = held.getFirst().pass();
+    assertThat(rig.run("DESCRIBE SCHEMA EXTENDED s")).anyMatch(row -> row.contains("newer"));
+  }
+
+  @Test
+  void soDoesItsCreation() throws Exception {
+    start(ScriptRig.Kind.REST);
+    CatalogIntent creation = rig.intent("CREATE SCHEMA brief");
+    List<StoreRequest> held = hold(saying("brief"));
+    assertThat(endOf(creation, "job", false)).isEqualTo(ErrorCode.STORE_UNAVAILABLE);
+    rig.proxy.heal();
+    assertThat(endOf(creation, "job", true)).isNull();
+    rig.run("DROP SCHEMA brief");
+    var _ = held.getFirst().pass();
+    assertThat(rig.run("SHOW SCHEMAS")).doesNotContain("brief");
   }
 
   @ParameterizedTest

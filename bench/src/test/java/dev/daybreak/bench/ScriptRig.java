@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.bench.cluster.EmbeddedCatalog;
 import dev.daybreak.bench.faults.StoreProxy;
+import dev.daybreak.bench.faults.StoreRequest;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.OutputFormat;
@@ -139,6 +140,12 @@ final class ScriptRig implements AutoCloseable {
         .as(script)
         .isInstanceOf(JobException.class)
         .hasMessageContaining(cause);
+  }
+
+  /** As a gateway that strips the Idempotency-Key. */
+  static byte[] passWithoutKey(StoreRequest request) throws IOException {
+    String head = request.head().replaceFirst("(?i)Idempotency-Key:.*\r\n", "");
+    return new StoreRequest(request.store(), head, request.body()).pass();
   }
 
   /** The names of the files in a table's folder. */

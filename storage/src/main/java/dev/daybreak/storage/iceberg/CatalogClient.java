@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -50,6 +51,7 @@ import org.apache.iceberg.rest.responses.ListNamespacesResponse;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.apache.iceberg.rest.responses.LoadViewResponse;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.UUIDUtil;
 import org.apache.iceberg.view.ViewMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +87,11 @@ final class CatalogClient {
       ResourcePaths paths,
       Map<String, String> config,
       boolean hasViews,
-      long renewalNanos) {}
+      long renewalNanos) {
+    Map<String, String> headersWith(UUID key) {
+      return RESTUtil.merge(headers, Map.of(RESTUtil.IDEMPOTENCY_KEY_HEADER, key.toString()));
+    }
+  }
 
   /** A reply that is no success. */
   @SuppressWarnings("serial")
@@ -299,20 +305,20 @@ final class CatalogClient {
   /** Like a commit, it is sent once. Its key lets a catalog ignore a proxy's later copies. */
   <T extends RESTResponse> T post(
       Function<ResourcePaths, String> path, RESTRequest request, Class<T> reply) {
+    return post(path, request, reply, UUIDUtil.generateUuidV7());
+  }
+
+  /** A catalog that heeds keys carries out only one of the requests that have this one. */
+  <T extends RESTResponse> T post(
+      Function<ResourcePaths, String> path, RESTRequest request, Class<T> reply, UUID key) {
     return call(
         Kind.DOUBTFUL,
-        own ->
-            http.post(
-                path.apply(own.paths),
-                request,
-                reply,
-                RESTUtil.merge(own.headers, RESTUtil.idempotencyHeaders()),
-                BY_STATUS));
+        own -> http.post(path.apply(own.paths), request, reply, own.headersWith(key), BY_STATUS));
   }
 
   /** Like a commit, it is sent once. Only a look can tell whether it has worked. */
-  void delete(Function<ResourcePaths, String> path, Map<String, String> query) {
-    var _ = call(Kind.DOUBTFUL, deleting(path, query));
+  void delete(Function<ResourcePaths, String> path, Map<String, String> query, UUID key) {
+    var _ = call(Kind.DOUBTFUL, deleting(path, query, key));
   }
 
   /**
@@ -349,7 +355,7 @@ final class CatalogClient {
   }
 
   private Function<Session, Optional<CatalogHttp.NoContent>> deleting(
-      Function<ResourcePaths, String> path, Map<String, String> query) {
+      Function<ResourcePaths, String> path, Map<String, String> query, UUID key) {
     return own ->
         unlessAbsent(
             () ->
@@ -357,7 +363,7 @@ final class CatalogClient {
                     path.apply(own.paths),
                     query,
                     CatalogHttp.NoContent.class,
-                    own.headers,
+                    own.headersWith(key),
                     BY_STATUS));
   }
 

@@ -16,6 +16,7 @@ import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.responses.ListTablesResponse;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.apache.iceberg.rest.responses.LoadViewResponse;
+import org.apache.iceberg.util.UUIDUtil;
 import org.apache.iceberg.view.ViewMetadata;
 import org.apache.iceberg.view.ViewVersion;
 
@@ -105,7 +106,8 @@ record RestNames(CatalogClient client, Kind kind) {
   void drop(TableIdentifier name, boolean purge) {
     client.delete(
         pathOf(name),
-        kind == Kind.TABLE ? Map.of("purgeRequested", String.valueOf(purge)) : Map.of());
+        kind == Kind.TABLE ? Map.of("purgeRequested", String.valueOf(purge)) : Map.of(),
+        UUIDUtil.generateUuidV7());
     client.awaitSight(() -> load(name).isEmpty());
   }
 

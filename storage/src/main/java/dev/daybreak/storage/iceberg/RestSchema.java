@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.rest.ResourcePaths;
 import org.apache.iceberg.rest.requests.CreateNamespaceRequest;
@@ -15,21 +16,30 @@ import org.apache.iceberg.rest.requests.UpdateNamespacePropertiesRequest;
 import org.apache.iceberg.rest.responses.CreateNamespaceResponse;
 import org.apache.iceberg.rest.responses.GetNamespaceResponse;
 import org.apache.iceberg.rest.responses.UpdateNamespacePropertiesResponse;
+import org.apache.iceberg.util.UUIDUtil;
 
 /**
  * A namespace of a REST catalog, whose properties hold its receipts. Only its creation is
  * conditional.
  *
- * <p>Invariant: a statement sends its drop, or its change of properties, at most once. If it sent a
- * second and succeeded, the first could still come, and undo what a later statement has done.
+ * <p>Invariant: a statement sends its drop, or its change of properties, a second time only under
+ * the same key, to a catalog that was seen to heed keys. Otherwise the first could still come, and
+ * undo what a later statement has done.
  */
 final class RestSchema implements Slot<Map<String, String>> {
-  /** With a job's id, the property that says that its one request may be under way. */
+  /** With a job's id, the property that has the key of a request that may be under way. */
   private static final String SENT = "daybreak.sent.";
+
+  /** 0.4.0 noted a UUID of version 4, which was no key. */
+  private static final Pattern KEY =
+      Pattern.compile(
+          "\\p{XDigit}{8}-\\p{XDigit}{4}-7\\p{XDigit}{3}-\\p{XDigit}{4}-\\p{XDigit}{12}");
 
   private final CatalogClient client;
   private final Namespace name;
   private Optional<Map<String, String>> seen = Optional.empty();
+
+  private boolean creationSent;
 
   RestSchema(CatalogClient client, Namespace name) {
     this.client = client;
@@ -49,40 +59,61 @@ final class RestSchema implements Slot<Map<String, String>> {
   public void send(Content<Map<String, String>> next, Attempt attempt) {
     if (next.value().isEmpty()) {
       List<Runnable> strays = dropsOfUnpublished();
-      announce(attempt);
+      UUID key = announce(attempt);
       strays.forEach(Runnable::run);
-      drop();
+      drop(key);
       return;
     }
     Map<String, String> properties = new HashMap<>(next.value().get());
     properties.put(Receipts.KEY, next.receipts().text());
     if (seen.isEmpty()) {
       attempt.confirm();
-      create(properties);
+      // The statement's own key is spent once it has been answered.
+      UUID key = creationSent ? UUIDUtil.generateUuidV7() : keyOf(attempt.job() + " " + name);
+      creationSent = true;
+      create(properties, key);
       return;
     }
     var request = UpdateNamespacePropertiesRequest.builder();
     Map<String, String> old = seen.get();
     old.keySet().stream().filter(key -> !properties.containsKey(key)).forEach(request::remove);
     properties.entrySet().removeAll(old.entrySet());
-    announce(attempt);
-    update(request.updateAll(properties).remove(SENT + attempt.job()));
+    var _ = update(request.updateAll(properties).remove(SENT + attempt.job()), announce(attempt));
     client.awaitSight(() -> look().receipts().has(attempt.job()) || !has(SENT + attempt.job()));
   }
 
+  /** A key must have the form of version 7. */
+  private static UUID keyOf(String text) {
+    UUID digest = NextVersion.uuidOf(text);
+    return new UUID(
+        (digest.getMostSignificantBits() & ~0xf000L) | 0x7000L, digest.getLeastSignificantBits());
+  }
+
   void create(Map<String, String> properties) {
+    create(properties, UUIDUtil.generateUuidV7());
+  }
+
+  private void create(Map<String, String> properties, UUID key) {
     var request = CreateNamespaceRequest.builder().withNamespace(name).setProperties(properties);
-    var _ = client.post(ResourcePaths::namespaces, request.build(), CreateNamespaceResponse.class);
+    var _ =
+        client.post(ResourcePaths::namespaces, request.build(), CreateNamespaceResponse.class, key);
     client.awaitSight(() -> get().isPresent());
   }
 
   void set(String key, String value) {
-    update(UpdateNamespacePropertiesRequest.builder().update(key, value));
+    var _ =
+        update(
+            UpdateNamespacePropertiesRequest.builder().update(key, value),
+            UUIDUtil.generateUuidV7());
     client.awaitSight(() -> get().isEmpty() || has(key));
   }
 
   void delete() {
-    client.delete(paths -> paths.namespace(name), Map.of());
+    delete(UUIDUtil.generateUuidV7());
+  }
+
+  private void delete(UUID key) {
+    client.delete(paths -> paths.namespace(name), Map.of(), key);
     Optional<Map<String, String>> before = seen;
     client.awaitSight(() -> get().isEmpty() || (before.isPresent() && !before.equals(seen)));
   }
@@ -104,15 +135,20 @@ final class RestSchema implements Slot<Map<String, String>> {
         .toList();
   }
 
-  private void announce(Attempt attempt) {
-    if (has(SENT + attempt.job())) {
+  /** Gives the key under which the statement's request may be sent. */
+  private UUID announce(Attempt attempt) {
+    if (seen.orElse(Map.of()).get(SENT + attempt.job()) instanceof String earlier) {
+      if (KEY.matcher(earlier).matches() && heedsKeys()) {
+        attempt.confirm();
+        return UUID.fromString(earlier);
+      }
       throw new JobException(
           ErrorCode.OUTCOME_UNKNOWN,
           "A request to change the schema %s got no reply, and may still take effect. Look at it before running the statement again."
               .formatted(name));
     }
     String key = SENT + attempt.job();
-    String thisTry = UUID.randomUUID().toString();
+    String thisTry = UUIDUtil.generateUuidV7().toString();
     try {
       set(key, thisTry);
     } catch (StoreException e) {
@@ -122,15 +158,32 @@ final class RestSchema implements Slot<Map<String, String>> {
       }
     }
     attempt.confirm();
+    return UUID.fromString(thisTry);
   }
 
-  private void update(UpdateNamespacePropertiesRequest.Builder request) {
+  /** Tries it, since a catalog may heed them without saying so, and a gateway may strip them. */
+  private boolean heedsKeys() {
+    UUID key = UUIDUtil.generateUuidV7();
+    return !setsNothing(key) && setsNothing(key);
+  }
+
+  private boolean setsNothing(UUID key) {
+    String trial = SENT + key;
+    var _ = update(UpdateNamespacePropertiesRequest.builder().update(trial, "trial"), key);
+    return update(
+            UpdateNamespacePropertiesRequest.builder().remove(trial), UUIDUtil.generateUuidV7())
+        .missing()
+        .contains(trial);
+  }
+
+  private UpdateNamespacePropertiesResponse update(
+      UpdateNamespacePropertiesRequest.Builder request, UUID key) {
     try {
-      var _ =
-          client.post(
-              paths -> paths.namespaceProperties(name),
-              request.build(),
-              UpdateNamespacePropertiesResponse.class);
+      return client.post(
+          paths -> paths.namespaceProperties(name),
+          request.build(),
+          UpdateNamespacePropertiesResponse.class,
+          key);
     } catch (StoreException e) {
       // A namespace that has gone is a lost race, and no refusal.
       throw e.kind() == StoreException.Kind.REFUSED && get().isEmpty()
@@ -140,9 +193,9 @@ final class RestSchema implements Slot<Map<String, String>> {
     }
   }
 
-  private void drop() {
+  private void drop(UUID key) {
     try {
-      delete();
+      delete(key);
     } catch (StoreException e) {
       if (e.kind() != StoreException.Kind.CONDITION_FAILED) {
         throw e;
