@@ -87,19 +87,6 @@ SELECT * FROM lake.t""";
   }
 
   @Test
-  void aDropSparesTheFilesThatAJobHasPinned() throws Exception {
-    try (var rig = new ScriptRig(ScriptRig.Kind.WAREHOUSE, scratch)) {
-      rig.run("CREATE TABLE lake.t AS SELECT 1 AS n");
-      var reader = (Bound.Rows) rig.bind("SELECT * FROM lake.t");
-      rig.apply(rig.intent("DROP TABLE lake.t"), "job", false, reader.query());
-      KnownIssue.shows(
-          "drop-fails-reader",
-          "any element",
-          () -> assertThat(rig.files("t")).anyMatch(name -> name.endsWith(".parquet")));
-    }
-  }
-
-  @Test
   void aHardLinkLeavesAPinnedFileAsItWas() throws Exception {
     try (var rig = new ScriptRig(ScriptRig.Kind.WAREHOUSE, scratch)) {
       Path file = Files.writeString(scratch.resolve("input.csv"), "n\n1\n");

@@ -9,6 +9,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.script.CatalogChanges;
 import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.script.Resources;
+import dev.daybreak.storage.iceberg.TableNeeds;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -149,7 +150,10 @@ REST | CREATE TABLE IF NOT EXISTS lake.Twin (n INT) | SHOW TABLES IN lake
     try (var rig = new ScriptRig(ScriptRig.Kind.WAREHOUSE, scratch)) {
       rig.run("CREATE TABLE lake.t AS SELECT 1 AS n");
       CatalogIntent drop = rig.intent("DROP TABLE lake.t");
-      Runnable sweep = () -> CatalogChanges.sweep(drop, "job", rig.resourcesOver(rig.stores));
+      Runnable sweep =
+          () ->
+              CatalogChanges.sweep(
+                  drop, "job", rig.resourcesOver(rig.stores), _ -> TableNeeds.NONE);
       sweep.run();
       assertThat(rig.run("SELECT * FROM lake.t")).containsExactly("1");
       Path tombstone = Path.of(rig.folder, "lake/t/metadata/v2.metadata.json");

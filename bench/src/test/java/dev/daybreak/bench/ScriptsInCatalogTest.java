@@ -174,10 +174,8 @@ class ScriptsInCatalogTest {
     var _ = held.getFirst().pass();
     up();
     succeeds(submit("INSERT INTO other.t VALUES (1)"));
-    KnownIssue.shows(
-        "failover-forgets-late-creation",
-        "daybreak_new",
-        () -> assertThat(catalog.tables().listTables(Namespace.of("other"))).hasSize(1));
+    Waiting.until(() -> catalog.tables().listTables(Namespace.of("other")).size() == 1);
+    assertThat(catalog.tables().tableExists(TableIdentifier.of("other", "t"))).isTrue();
   }
 
   private static List<StoreRequest> holdFirstCreation() {

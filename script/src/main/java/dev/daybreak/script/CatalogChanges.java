@@ -68,28 +68,52 @@ public final class CatalogChanges {
     apply(intent, new Attempt(job, again), resources, _ -> TableNeeds.NONE);
   }
 
-  /** For a statement that has ended: see {@link CatalogSweep}. */
-  public static void sweep(CatalogIntent intent, String job, Resources resources) {
+  /**
+   * For a statement that has ended: see {@link CatalogSweep}.
+   *
+   * @return whether some of the work must wait for the end of other jobs
+   */
+  public static boolean sweep(
+      CatalogIntent intent, String job, Resources resources, Function<String, TableNeeds> use) {
     var sweep =
         new CatalogSweep(resources.catalog(), resources.store(), resources::checkWrite, job);
+    boolean waits = false;
     switch (intent) {
       case CatalogIntent.CreateTable table -> sweep.afterCreation(null, table.name(), table.url());
       case CatalogIntent.CreateStored stored ->
           sweep.afterCreation(stored.kind(), stored.name(), stored.folder());
+      case CatalogIntent.AlterTable table -> sweep.afterCommit(table.url());
+      case CatalogIntent.ExpireSnapshots expiry -> sweep.afterCommit(expiry.url());
       case CatalogIntent.DropTable table ->
-          sweep.afterDrop(null, table.name(), table.url(), table.uuid());
+          waits =
+              sweep.afterDrop(
+                  null,
+                  table.name(),
+                  table.url(),
+                  table.uuid(),
+                  () -> use.apply(IcebergUrl.place(table.url())));
       case CatalogIntent.DropStored stored ->
-          sweep.afterDrop(stored.kind(), stored.name(), stored.folder(), stored.uuid());
+          waits =
+              sweep.afterDrop(
+                  stored.kind(),
+                  stored.name(),
+                  stored.folder(),
+                  stored.uuid(),
+                  () -> TableNeeds.NONE);
       case CatalogIntent.RenameTable table ->
           sweep.afterRename(null, table.name(), table.to(), table.uuid());
       case CatalogIntent.RenameView view ->
           sweep.afterRename(StoredSql.Kind.VIEW, view.name(), view.to(), view.uuid());
-      case CatalogIntent.DropSchema schema ->
-          schema.drops().forEach(drop -> sweep(drop, job, resources));
+      case CatalogIntent.DropSchema schema -> {
+        for (CatalogIntent drop : schema.drops()) {
+          waits |= sweep(drop, job, resources, use);
+        }
+      }
       default -> {
         // The others take one request, and so leave nothing half done.
       }
     }
+    return waits;
   }
 
   private JobException judged(JobException failure, CatalogIntent intent) {
@@ -114,7 +138,7 @@ public final class CatalogChanges {
               var edits) ->
           writer.alterTable(url, uuid, receipt, replaces, edits);
       case CatalogIntent.DropTable(var name, var url, var uuid, var purge) ->
-          writer.dropTable(name, url, uuid, purge);
+          writer.dropTable(name, url, uuid, purge, () -> use.apply(IcebergUrl.place(url)));
       case CatalogIntent.RenameTable(var name, var uuid, var receipt, var to) ->
           writer.renameTable(name, to, uuid, receipt);
       case CatalogIntent.ExpireSnapshots(var _, var url, var uuid, var snapshots) ->

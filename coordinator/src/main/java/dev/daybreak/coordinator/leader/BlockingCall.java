@@ -238,7 +238,8 @@ public sealed interface BlockingCall {
       implements BlockingCall {}
 
   /** Clears what these changes of a script that has ended may have left in the catalog. */
-  record SweepCatalog(String job, String team, List<Blob> intents) implements BlockingCall {}
+  record SweepCatalog(String job, String team, List<Blob> intents, LoggedPlans others)
+      implements BlockingCall {}
 
   /** What came of a call. */
   sealed interface Result {}
@@ -272,7 +273,8 @@ public sealed interface BlockingCall {
   /** No table shows a statement from that one on. */
   record NoneForgotten() implements OfScript {}
 
-  record CatalogChanged() implements OfScript {}
+  /** Of a change or a sweep, which may have left work for a later sweep. */
+  record CatalogChanged(boolean needsSweep) implements OfScript {}
 
   record Pinned(Blob query, InputDigest input) implements Result {}
 

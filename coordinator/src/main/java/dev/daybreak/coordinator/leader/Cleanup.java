@@ -3,6 +3,7 @@ package dev.daybreak.coordinator.leader;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.JobState;
+import dev.daybreak.coordinator.leader.BlockingCall.Doubt;
 import dev.daybreak.coordinator.log.Action;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.LoggedJob;
@@ -33,6 +34,7 @@ final class Cleanup {
 
   private long sweptMicros;
   private int failures;
+  private boolean commitUnanswered;
   private final boolean inherited;
   private final boolean mayBeRestored;
 
@@ -61,6 +63,11 @@ final class Cleanup {
     }
   }
 
+  void publishReturned(BlockingCall.Result result) {
+    commitUnanswered |=
+        result instanceof BlockingCall.Unsettled unsettled && unsettled.call() == Doubt.LIVE;
+  }
+
   void openLogged() {
     unloggedOpens--;
   }
@@ -74,7 +81,7 @@ final class Cleanup {
     // Nothing in the store stops a late worker or an earlier leader from adding files to a table.
     if (ended.action() instanceof Action.WriteTable
         && !ended.steps().isEmpty()
-        && (inherited || ended.state() != JobState.SUCCEEDED)) {
+        && (inherited || commitUnanswered || ended.state() != JobState.SUCCEEDED)) {
       doubtMicros = leader.now().micros();
     }
     sweepAfter(firstPauseMicros(ended, plan), call(ended));

@@ -241,6 +241,8 @@ final class QueryRun extends JobRun implements Commit.Context {
     calls.returned(result);
     if (call instanceof BlockingCall.Open) {
       cleanup.openReturned(result);
+    } else if (call instanceof BlockingCall.Publish) {
+      cleanup.publishReturned(result);
     }
     LoggedJob job = logged();
     if (call instanceof BlockingCall.Clean sweep) {

@@ -298,22 +298,30 @@ public final class ScriptCalls {
 
   BlockingCall.CatalogChanged change(BlockingCall.ChangeCatalog call, BooleanSupplier stillLeads) {
     Intent intent = call.intent().decode(Intent.class);
+    var attempt = new Attempt(intent.id(), call.again(), stillLeads);
     planning.change(
         call.team(),
         intent.change(),
-        new Attempt(intent.id(), call.again(), stillLeads),
+        attempt,
         intent.grants(),
         folder -> call.others().needsOf(folder, plans));
-    return new BlockingCall.CatalogChanged();
+    return new BlockingCall.CatalogChanged(attempt.needsSweep());
   }
 
   /** The last change comes first, since only that can have been given up. */
   BlockingCall.CatalogChanged sweep(BlockingCall.SweepCatalog call) {
+    boolean waits = false;
     for (Blob each : call.intents().reversed()) {
       Intent intent = each.decode(Intent.class);
-      planning.sweep(call.team(), intent.change(), intent.id(), intent.grants());
+      waits |=
+          planning.sweep(
+              call.team(),
+              intent.change(),
+              intent.id(),
+              intent.grants(),
+              folder -> call.others().needsOf(folder, plans));
     }
-    return new BlockingCall.CatalogChanged();
+    return new BlockingCall.CatalogChanged(waits);
   }
 
   /** The jobs of one turn. */

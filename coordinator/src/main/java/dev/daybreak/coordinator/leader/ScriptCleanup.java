@@ -8,33 +8,51 @@ import dev.daybreak.plan.ErrorCode;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Sweeps the catalog after a script, for each change that had a call with no reply, until no such
- * call can still land. A change that was given up stays in the log, so every leader finishes it.
+ * call can still land. And for each drop that spared files, until no job needs them. The log keeps
+ * those changes, so every leader does this.
  */
 final class ScriptCleanup {
   private static final long SECOND_SWEEP_MICROS = 5_000_000;
+  private static final long LONGEST_WAIT_FOR_JOBS_MICROS = 60_000_000;
 
   private final JobCalls calls;
+  private final JobRun.Context leader;
   private final Set<Blob> doubted = new LinkedHashSet<>();
   private long waitedMicros;
   private long pauseMicros;
   private int failures;
 
-  ScriptCleanup(LoggedJob script, JobCalls calls) {
+  ScriptCleanup(LoggedJob script, JobCalls calls, JobRun.Context leader) {
     this.calls = calls;
-    if (script.cursor() instanceof Cursor cursor
-        && cursor.turn() instanceof Turn turn
-        && turn.intent() instanceof Blob inherited) {
-      doubted.add(inherited);
+    this.leader = leader;
+    if (script.cursor() instanceof Cursor cursor) {
+      cursor.turns().stream()
+          .flatMap(turn -> Stream.ofNullable(turn.intent()))
+          .forEach(doubted::add);
     }
   }
 
-  void failed(Blob intent, ErrorCode code) {
-    if (code.fault() != ErrorCode.Fault.USER || code == ErrorCode.OUTCOME_UNKNOWN) {
+  void changed(Blob intent, BlockingCall.Result result) {
+    if (result instanceof BlockingCall.Failed failed
+        ? failed.code().fault() != ErrorCode.Fault.USER
+            || failed.code() == ErrorCode.OUTCOME_UNKNOWN
+        : needsSweep(result)) {
       doubted.add(intent);
     }
+  }
+
+  private static boolean needsSweep(BlockingCall.Result result) {
+    return result instanceof BlockingCall.CatalogChanged changed && changed.needsSweep();
+  }
+
+  boolean coversLastTurn(LoggedJob script) {
+    return script.cursor() instanceof Cursor cursor
+        && cursor.turn() instanceof Turn turn
+        && doubted.contains(turn.intent());
   }
 
   /** Starts the next sweep. False if none is left. */
@@ -44,7 +62,11 @@ final class ScriptCleanup {
     }
     calls.runAfter(
         failures == 0 ? pauseMicros : Cleanup.pauseMicrosAfter(failures),
-        new BlockingCall.SweepCatalog(ended.id(), ended.team(), List.copyOf(doubted)));
+        new BlockingCall.SweepCatalog(
+            ended.id(),
+            ended.team(),
+            List.copyOf(doubted),
+            LoggedPlans.in(leader.log(), leader.now().wall())));
     return true;
   }
 
@@ -59,7 +81,9 @@ final class ScriptCleanup {
     pauseMicros =
         Math.min(
             Math.max(waitedMicros, SECOND_SWEEP_MICROS), Commit.LATE_CALL_MICROS - waitedMicros);
-    if (pauseMicros <= 0) {
+    if (needsSweep(result)) {
+      pauseMicros = Math.clamp(waitedMicros, SECOND_SWEEP_MICROS, LONGEST_WAIT_FOR_JOBS_MICROS);
+    } else if (pauseMicros <= 0) {
       doubted.clear();
     }
   }

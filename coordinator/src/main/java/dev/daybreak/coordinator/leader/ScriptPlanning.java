@@ -93,7 +93,14 @@ public interface ScriptPlanning {
   int lastShown(Job job, String script, SessionState start, int done, ScriptTraces.Pins pins);
 
   /** As {@link dev.daybreak.script.CatalogChanges#sweep}. */
-  default void sweep(String team, CatalogIntent intent, String job, @Nullable Grants grants) {}
+  default boolean sweep(
+      String team,
+      CatalogIntent intent,
+      String job,
+      @Nullable Grants grants,
+      Function<String, TableNeeds> use) {
+    return false;
+  }
 
   /** Where a statement's job writes its rows. */
   String resultOf(String job, OutputFormat format);

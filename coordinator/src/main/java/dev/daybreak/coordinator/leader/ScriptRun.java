@@ -73,7 +73,7 @@ final class ScriptRun extends JobRun {
                 && last > restoredUpTo);
     inDoubt = inherited;
     place = leader.reruns().placeFor(id);
-    cleanup = new ScriptCleanup(job, calls);
+    cleanup = new ScriptCleanup(job, calls, leader);
   }
 
   @Override
@@ -243,9 +243,8 @@ final class ScriptRun extends JobRun {
     calls.returned(result);
     if (call instanceof BlockingCall.SweepCatalog) {
       cleanup.swept(result);
-    } else if (call instanceof BlockingCall.ChangeCatalog change
-        && result instanceof BlockingCall.Failed failed) {
-      cleanup.failed(change.intent(), failed.code());
+    } else if (call instanceof BlockingCall.ChangeCatalog change) {
+      cleanup.changed(change.intent(), result);
     }
     if (logged().ending() != null || proposing) {
       return;
@@ -412,7 +411,12 @@ final class ScriptRun extends JobRun {
   }
 
   private Change turned(@Nullable Blob session, Turn turn) {
-    return new Change.Turned(id, requireNonNull(logged().cursor()).turns().size(), session, turn);
+    return new Change.Turned(
+        id,
+        requireNonNull(logged().cursor()).turns().size(),
+        session,
+        turn,
+        cleanup.coversLastTurn(logged()));
   }
 
   private void propose(Change first, List<Change> more, Precondition precondition) {

@@ -127,8 +127,20 @@ public sealed interface Change {
    * A script's next turn, counting from 0. The jobs that it names are submitted right after it.
    *
    * @param session null if it has not changed
+   * @param unswept whether the change of the catalog in the turn before needs sweeping
    */
-  record Turned(String job, int number, @Nullable Blob session, Turn turn) implements OfJob {}
+  record Turned(
+      String job,
+      int number,
+      @Nullable Blob session,
+      Turn turn,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          boolean unswept)
+      implements OfJob {
+    public Turned(String job, int number, @Nullable Blob session, Turn turn) {
+      this(job, number, session, turn, false);
+    }
+  }
 
   /** A script is to begin no further statement. It ends once the current one has. */
   record Stopped(String job, String reason) implements OfJob {}

@@ -1,6 +1,7 @@
 package dev.daybreak.coordinator.log;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.Streams;
 import dev.daybreak.api.JobState;
 import dev.daybreak.plan.ErrorCode;
 import java.util.List;
@@ -44,17 +45,17 @@ public record Cursor(
       return null;
     }
     Stream<Turn> past =
-        turns.stream()
-            .map(
-                turn ->
-                    new Turn(
-                        turn.statement(),
-                        turn.jobs(),
-                        turn.assignment(),
-                        null,
-                        turn.at(),
-                        null,
-                        turn.cascades()));
+        Streams.mapWithIndex(
+            turns.stream(),
+            (turn, n) ->
+                new Turn(
+                    turn.statement(),
+                    turn.jobs(),
+                    turn.assignment(),
+                    n < turns.size() - 1 || change.unswept() ? turn.intent() : null,
+                    turn.at(),
+                    null,
+                    turn.cascades()));
     return new Cursor(
         change.session() == null ? session : change.session(),
         Stream.concat(past, Stream.of(change.turn())).toList(),

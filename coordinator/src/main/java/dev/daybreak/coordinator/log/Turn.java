@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param statement from 0; the number of statements once all have succeeded
  * @param jobs those that the statement is run as, each after the one before
  * @param assignment the variable that takes its job's value
- * @param intent the change that it makes to the catalog. Only the last turn keeps it
- * @param inserts how far an insert into several tables had got before these jobs. Likewise
+ * @param intent the change that it makes to the catalog. An earlier turn than the last keeps it
+ *     only for sweeps
+ * @param inserts how far an insert into several tables had got before these jobs. Only the last
+ *     turn keeps it
  * @param cascades whether its change has several parts, of which a failure may leave some done
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)

@@ -59,7 +59,9 @@ final class RecentPlans implements UnloggedPlans {
         Thread.currentThread().interrupt();
       }
       throw new JobException(
-          ErrorCode.STORE_UNAVAILABLE, "The expiry waits for jobs that are being planned.", e);
+          ErrorCode.STORE_UNAVAILABLE,
+          "No file is deleted yet, for the sake of jobs that are being planned.",
+          e);
     }
     // In the order in which a plan passes through them.
     return new Seen(List.copyOf(made.asMap().keySet()), Map.copyOf(kept.asMap()));

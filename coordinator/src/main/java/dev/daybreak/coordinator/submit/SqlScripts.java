@@ -149,11 +149,17 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
   }
 
   @Override
-  public void sweep(String team, CatalogIntent intent, String job, @Nullable Grants grants) {
-    CatalogChanges.sweep(
+  public boolean sweep(
+      String team,
+      CatalogIntent intent,
+      String job,
+      @Nullable Grants grants,
+      Function<String, TableNeeds> use) {
+    return CatalogChanges.sweep(
         intent,
         job,
-        new TeamResources(store, planning, places, team, grants, Map.of(), job, Map.of()));
+        new TeamResources(store, planning, places, team, grants, Map.of(), job, Map.of()),
+        use);
   }
 
   @Override

@@ -13,6 +13,7 @@ public final class Attempt {
   private final String job;
   private final BooleanSupplier stillLeads;
   private boolean mayHaveActed;
+  private boolean needsSweep;
 
   /** For a caller that has no successor. Takes whether an earlier try may have had an effect. */
   public Attempt(String job, boolean again) {
@@ -49,6 +50,15 @@ public final class Attempt {
 
   public boolean mayHaveActed() {
     return mayHaveActed;
+  }
+
+  /** Whether it has left work for a {@link CatalogSweep}, though every request was answered. */
+  public boolean needsSweep() {
+    return needsSweep;
+  }
+
+  void askForSweep() {
+    needsSweep = true;
   }
 
   /** Notes a request that was not declined. */

@@ -3,6 +3,7 @@ package dev.daybreak.storage.iceberg;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.storage.store.ObjectStore;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +22,25 @@ public record CatalogSweep(Catalog catalog, ObjectStore store, Consumer<String> 
               nameOf(kind, name),
               new JobTrace(new StoreIo(store, check), folderOf(url), job))
           .drop();
+    } else if (kind == null) {
+      afterCommit(url);
     }
   }
 
-  /** Drops what has already left its name. */
-  public void afterDrop(StoredSql.@Nullable Kind kind, String name, String url, String uuid) {
+  /** Deletes a version that has come late, after its table was dropped. */
+  public void afterCommit(String url) {
+    if (!IcebergUrl.isInCatalog(url)) {
+      new TableSweep(store, catalog, url, job, check).dropStrays();
+    }
+  }
+
+  /** Drops what has already left its name. Returns whether files are left that a job needs. */
+  public boolean afterDrop(
+      StoredSql.@Nullable Kind kind,
+      String name,
+      String url,
+      String uuid,
+      Supplier<TableNeeds> use) {
     if (catalog.directory(name) instanceof RestDirectory(var client)) {
       String note = DropNote.urlInCatalog(folderOf(url), uuid);
       new NameChange(kindOf(kind), nameOf(kind, name), null, uuid, job)
@@ -33,8 +48,11 @@ public record CatalogSweep(Catalog catalog, ObjectStore store, Consumer<String> 
               client.get(), last -> new DropNote(job, last).write(new StoreIo(store, check), note));
     } else if (kind == null) {
       String root = folderOf(url);
-      new FolderDrop(StoreIo.below(root, store, check), root, uuid).finish();
+      StoreIo io = StoreIo.below(root, store, check);
+      new FolderDrop(io, root, uuid, use).finish();
+      return Races.steady(root, () -> io.briefly(root, () -> new SparedFiles(io, root).sweep(use)));
     }
+    return false;
   }
 
   /** Gives a name to what has neither. */

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.iceberg.view.ViewMetadata;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +50,10 @@ public record CatalogWriter(
                     : TableEdits.apply(edits, base, io));
   }
 
-  public void dropTable(String name, String url, String uuid, boolean purge) {
-    catalog.directory(name).drop(url, uuid, purge, below(url), attempt);
+  /** Takes what unfinished jobs need of the table. */
+  public void dropTable(
+      String name, String url, String uuid, boolean purge, Supplier<TableNeeds> use) {
+    catalog.directory(name).drop(url, uuid, purge, use, below(url), attempt);
   }
 
   public void renameTable(String from, String to, String uuid, @Nullable String receipt) {

@@ -1,5 +1,6 @@
 package dev.daybreak.storage.iceberg;
 
+import com.google.common.collect.Sets;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.util.Collection;
@@ -32,13 +33,21 @@ import org.jspecify.annotations.Nullable;
  */
 record DeadFiles(StoreIo io, String root, TableMetadata table) {
   void delete(List<Snapshot> gone, List<Snapshot> kept) {
+    delete(gone, kept, () -> TableNeeds.NONE);
+  }
+
+  /** Those that jobs need become {@link SparedFiles}. */
+  void delete(List<Snapshot> gone, List<Snapshot> kept, Supplier<TableNeeds> use) {
     if (gone.isEmpty() || !table.propertyAsBoolean(TableProperties.GC_ENABLED, true)) {
       return;
     }
     Map<String, ManifestFile> live = liveManifests(kept);
     Map<String, ManifestFile> dead = byUrl(manifestsOf(gone));
     dead.keySet().removeAll(live.keySet());
-    deleteAll(deadFiles(dead, live, _ -> true));
+    Set<String> files = deadFiles(dead, live, _ -> true);
+    Set<String> pinned = files.isEmpty() ? Set.of() : use.get().files();
+    new SparedFiles(io, root).note(Sets.intersection(files, pinned));
+    deleteAll(Sets.difference(files, pinned));
     deleteAll(dead.keySet());
     Set<String> lists = listsOf(gone);
     lists.removeAll(listsOf(kept));
@@ -85,6 +94,16 @@ record DeadFiles(StoreIo io, String root, TableMetadata table) {
         .filter(i -> lists.get(i).stream().anyMatch(each -> holders.contains(each.path())))
         .mapToObj(gone::get)
         .toList();
+  }
+
+  /** Those of these files that any snapshot has. */
+  Set<String> liveAmong(Set<String> urls) {
+    Set<String> live = ConcurrentHashMap.newKeySet();
+    var _ =
+        SideBySide.map(
+            liveManifests(table.snapshots()).values(),
+            each -> live.addAll(Sets.intersection(filesOf(each), urls)));
+    return live;
   }
 
   private Map<String, ManifestFile> liveManifests(List<Snapshot> kept) {
@@ -142,14 +161,6 @@ record DeadFiles(StoreIo io, String root, TableMetadata table) {
   }
 
   private void deleteAll(Set<String> urls) {
-    var _ =
-        SideBySide.map(
-            urls.stream()
-                .filter(url -> url.startsWith(root + "/") && !url.contains("/../"))
-                .toList(),
-            url -> {
-              io.deleteWithChecksum(url);
-              return url;
-            });
+    io.deleteAllBelow(root, urls);
   }
 }

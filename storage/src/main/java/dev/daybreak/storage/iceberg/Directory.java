@@ -92,7 +92,13 @@ sealed interface Directory permits Warehouse, RestDirectory {
   Slot<ViewMetadata> stored(StoredSql.Kind kind, String name, StoreIo io);
 
   /** Returns once the table of this UUID no longer has the name. */
-  void drop(String url, String uuid, boolean purge, StoreIo io, Attempt attempt);
+  void drop(
+      String url,
+      String uuid,
+      boolean purge,
+      Supplier<TableNeeds> use,
+      StoreIo io,
+      Attempt attempt);
 
   /** The same for a view or a function. */
   void drop(

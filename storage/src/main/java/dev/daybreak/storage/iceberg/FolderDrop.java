@@ -2,8 +2,10 @@ package dev.daybreak.storage.iceberg;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.daybreak.storage.store.ObjectInfo;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
@@ -13,12 +15,23 @@ import org.apache.iceberg.TableMetadata;
  *
  * <p>A last version, the tombstone, drops the table, as a commit that races with its writers. It is
  * deleted last, so whoever finds it can finish the work. See {@link DropMarks} for late requests.
+ *
+ * @param use asked once the table is gone, so that no job can pin it any more
  */
-record FolderDrop(StoreIo io, String root, String uuid) {
+record FolderDrop(StoreIo io, String root, String uuid, Supplier<TableNeeds> use) {
+  private FolderDrop(StoreIo io, String root, String uuid) {
+    this(io, root, uuid, () -> TableNeeds.NONE);
+  }
+
   void run(Attempt attempt) {
     Races.until(root, () -> io.briefly(root, () -> isGone(attempt)));
+
+    List<ObjectInfo> left = io.metadataFiles(root);
+    if (left.stream().anyMatch(new SparedFiles(io, root)::isNote)) {
+      attempt.askForSweep();
+    }
     // The mark decides, since a refusal may have answered a second copy of the tombstone.
-    DropMarks marks = DropMarks.among(io.metadataFiles(root));
+    DropMarks marks = DropMarks.among(left);
     if (marks.numbers().get(uuid) instanceof Integer number
         && DropNote.at(io, root + "/metadata/" + DropMarks.nameFor(number, uuid)).orElse(null)
             instanceof DropNote note
@@ -101,7 +114,7 @@ record FolderDrop(StoreIo io, String root, String uuid) {
       home.deleteVersions(tombstone, false);
       TableMetadata table = tombstone.metadata();
       var files = new DeadFiles(io, root, table);
-      files.delete(table.snapshots(), List.of());
+      files.delete(table.snapshots(), List.of(), use);
       files.deleteStatistics(null);
       home.deleteVersions(tombstone, true);
       home.deleteStaleHint();

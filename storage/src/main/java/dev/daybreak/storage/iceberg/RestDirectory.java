@@ -176,7 +176,13 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
   }
 
   @Override
-  public void drop(String url, String uuid, boolean purge, StoreIo io, Attempt attempt) {
+  public void drop(
+      String url,
+      String uuid,
+      boolean purge,
+      Supplier<TableNeeds> use,
+      StoreIo io,
+      Attempt attempt) {
     var name = TableIdentifier.parse(requireNonNull(IcebergUrl.catalogName(url)));
     drop(RestNames.Kind.TABLE, name, IcebergUrl.place(url), uuid, purge, io, attempt);
   }

@@ -21,6 +21,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -284,10 +285,20 @@ final class StoreIo implements FileIO {
     files.delete(urlOf(location));
   }
 
-  /** Also deletes the checksum that Hadoop keeps beside a local file. */
-  void deleteWithChecksum(String url) {
-    deleteFile(url);
-    deleteChecksum(url);
+  /**
+   * Deletes those that lie in this folder, and the checksum that Hadoop keeps beside a local one.
+   */
+  void deleteAllBelow(String root, Set<String> urls) {
+    var _ =
+        SideBySide.map(
+            urls.stream()
+                .filter(url -> url.startsWith(root + "/") && !url.contains("/../"))
+                .toList(),
+            url -> {
+              deleteFile(url);
+              deleteChecksum(url);
+              return url;
+            });
   }
 
   /** The same for a name that another writer may use again, as far as the store heeds the ETag. */

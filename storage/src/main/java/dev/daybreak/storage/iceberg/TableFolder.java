@@ -57,15 +57,18 @@ final class TableFolder implements TableHome {
 
   private record Name(int number, ObjectInfo file) {}
 
-  /** Its job is the one that made its snapshot, if any did and it is no tombstone. */
-  private record Stray(Name name, String uuid, @Nullable String job) {
+  /**
+   * Its job is the one that made its snapshot, and its receipt the newest. A tombstone has neither.
+   */
+  private record Stray(Name name, String uuid, @Nullable String job, @Nullable String receipt) {
     Stray(Name name, TableMetadata table) {
       this(
           name,
           String.valueOf(table.uuid()),
           table.currentSnapshot() == null || DropMarks.isTombstone(table)
               ? null
-              : NextVersion.jobOf(table.currentSnapshot()));
+              : NextVersion.jobOf(table.currentSnapshot()),
+          DropMarks.isTombstone(table) ? null : Receipts.of(table).newest());
     }
   }
 
@@ -557,7 +560,7 @@ final class TableFolder implements TableHome {
       boolean usedUp =
           stray.name.number <= marks.floor()
               && numbered.filter(live -> live.number() <= marks.floor()).isEmpty();
-      if (job.equals(stray.job)
+      if ((job.equals(stray.job) || job.equals(stray.receipt))
           && (usedUp
               || io.files().deletesOnCondition(NextVersion.manifestPrefix(root, job) + "trial"))) {
         io.deleteIfStill(stray.name.file.url(), stray.name.file.etag());

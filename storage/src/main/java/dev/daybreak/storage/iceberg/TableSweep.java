@@ -59,14 +59,15 @@ public final class TableSweep {
 
   /** For a job that has committed: deletes the manifests of its lost tries. */
   public void tidy() {
-    List<String> written = metadataFiles();
+    List<ObjectInfo> all = io.metadataFiles(root);
+    List<String> written = ownAmong(all);
     List<String> manifests = withoutList(written);
     if (!areOfOneTry(manifests)) {
       io.briefly(root, () -> unused(manifests)).forEach(io::deleteFile);
     }
     written.stream().filter(sentCommits.url()::equals).forEach(io::deleteFile);
     dropTemporaryNames();
-    if (inCatalog) {
+    if (inCatalog || !DropMarks.among(all).uuids().isEmpty()) {
       dropStrays();
     }
   }
@@ -118,7 +119,7 @@ public final class TableSweep {
   public void discard(boolean mayBeRestored) {
     dropStrays();
     List<String> data = dataFiles();
-    List<String> written = metadataFiles();
+    List<String> written = ownAmong(io.metadataFiles(root));
     List<String> manifests = withoutList(written);
     if (written.contains(trace.keepUrl())) {
       return;
@@ -192,8 +193,8 @@ public final class TableSweep {
     return files.stream().filter(url -> !url.equals(sentCommits.url())).toList();
   }
 
-  private List<String> metadataFiles() {
-    return io.metadataFiles(root).stream().map(ObjectInfo::url).filter(trace::isManifest).toList();
+  private List<String> ownAmong(List<ObjectInfo> files) {
+    return files.stream().map(ObjectInfo::url).filter(trace::isManifest).toList();
   }
 
   private List<String> dataFiles() {

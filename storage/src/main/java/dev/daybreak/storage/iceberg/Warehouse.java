@@ -9,6 +9,7 @@ import dev.daybreak.storage.store.ObjectStores;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.util.JsonUtil;
@@ -176,8 +177,14 @@ record Warehouse(ObjectStore store, String url) implements Directory {
   }
 
   @Override
-  public void drop(String url, String uuid, boolean purge, StoreIo io, Attempt attempt) {
-    new FolderDrop(io, IcebergUrl.place(url), uuid).run(attempt);
+  public void drop(
+      String url,
+      String uuid,
+      boolean purge,
+      Supplier<TableNeeds> use,
+      StoreIo io,
+      Attempt attempt) {
+    new FolderDrop(io, IcebergUrl.place(url), uuid, use).run(attempt);
     if (!attempt.mayHaveActed()) {
       throw attempt.overtaken(IcebergUrl.place(url));
     }

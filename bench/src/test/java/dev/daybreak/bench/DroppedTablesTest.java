@@ -1,0 +1,113 @@
+package dev.daybreak.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.plan.Query;
+import dev.daybreak.script.Bound;
+import dev.daybreak.script.CatalogChanges;
+import dev.daybreak.script.CatalogIntent;
+import dev.daybreak.storage.iceberg.TableNeeds;
+import dev.daybreak.storage.iceberg.TableSweep;
+import dev.daybreak.storage.iceberg.Targets;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What stays in the folder of a warehouse's table after its drop, and until when. */
+class DroppedTablesTest {
+  private ScriptRig rig;
+  private Path metadata;
+
+  @BeforeEach
+  void start(@TempDir Path scratch) throws Exception {
+    rig = new ScriptRig(ScriptRig.Kind.WAREHOUSE, scratch);
+    rig.run("CREATE TABLE lake.t AS SELECT 1 AS n");
+    metadata = Path.of(rig.folder, "lake/t/metadata");
+  }
+
+  @AfterEach
+  void stop() {
+    rig.close();
+  }
+
+  private Query reader() {
+    return ((Bound.Rows) rig.bind("SELECT * FROM lake.t")).query();
+  }
+
+  private static Path fileOf(Query reader) {
+    return Path.of(reader.tables().values().iterator().next().files().getFirst().url());
+  }
+
+  private boolean sweep(CatalogIntent intent, Query... running) {
+    return CatalogChanges.sweep(
+        intent,
+        "job",
+        rig.resourcesOver(rig.stores),
+        folder -> TableNeeds.of(Stream.of(running), folder));
+  }
+
+  private void requireOnlyTheMark() {
+    assertThat(rig.files("t")).singleElement().asString().startsWith("dropped-");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE lake.t", "DROP SCHEMA lake CASCADE"})
+  void aPinnedFileStaysUntilItsReaderHasEnded(String statement) {
+    Query reader = reader();
+    rig.run("INSERT INTO lake.t VALUES (2)");
+    CatalogIntent drop = rig.intent(statement);
+    rig.apply(drop, "job", false, reader);
+    assertThat(sweep(drop, reader)).isTrue();
+    assertThat(fileOf(reader)).exists();
+    assertThat(rig.files("t")).hasSize(3);
+    rig.refuses("SELECT * FROM lake.t", "no table");
+
+    assertThat(sweep(drop)).isFalse();
+    requireOnlyTheMark();
+  }
+
+  @Test
+  void aListOfSparedFilesTakesNoneOfANewerTableOrOfAnotherFolder() throws IOException {
+    CatalogIntent drop = rig.intent("DROP TABLE lake.t");
+    rig.apply(drop, "job", false);
+    rig.run("CREATE TABLE lake.t AS SELECT 7 AS n");
+    Path other = Files.writeString(Path.of(rig.folder, "other"), "kept");
+    Files.writeString(metadata.resolve("spared-0"), fileOf(reader()) + "\n" + other);
+    assertThat(sweep(drop)).isFalse();
+    assertThat(rig.run("SELECT * FROM lake.t")).containsExactly("7");
+    assertThat(other).exists();
+  }
+
+  private void dropAndRepeatLastCommit() throws IOException {
+    Path version = metadata.resolve("v2.metadata.json");
+    byte[] late = Files.readAllBytes(version);
+    rig.run("DROP TABLE lake.t");
+    Files.write(version, late);
+  }
+
+  @Test
+  void aLateCopyOfAJobsCommitIsSwept() throws IOException {
+    rig.run("INSERT INTO lake.t VALUES (2)");
+    String url = rig.catalog.locate("lake.t");
+    String job = Targets.historyAt(rig.stores, rig.catalog, url, _ -> {}).receipts().getFirst();
+    dropAndRepeatLastCommit();
+    new TableSweep(rig.stores, rig.catalog, url, job, _ -> {}).tidy();
+    requireOnlyTheMark();
+  }
+
+  @Test
+  void soIsOneOfAChangeOfColumns() throws IOException {
+    CatalogIntent change = rig.intent("ALTER TABLE lake.t ADD COLUMN m INT");
+    rig.apply(change, "job", false);
+    dropAndRepeatLastCommit();
+    assertThat(sweep(change)).isFalse();
+    requireOnlyTheMark();
+  }
+}
