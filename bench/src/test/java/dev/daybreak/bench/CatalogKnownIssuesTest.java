@@ -70,23 +70,6 @@ class CatalogKnownIssuesTest {
   }
 
   @Test
-  void aDynamicOverwriteRewritesFilesOfAnOlderPartitioning() throws Exception {
-    try (var rig = new ScriptRig(ScriptRig.Kind.WAREHOUSE, scratch)) {
-      rig.run(
-          "CREATE TABLE lake.t AS SELECT * FROM VALUES (1, 0), (2, 1) AS v(k, p); ALTER TABLE lake.t ADD PARTITION FIELD p");
-      String script =
-"""
-SET spark.sql.sources.partitionOverwriteMode = dynamic;
-INSERT OVERWRITE lake.t VALUES (3, 0);
-SELECT * FROM lake.t""";
-      KnownIssue.shows(
-          "dynamic-overwrite-after-new-partitioning",
-          "Rewrite them first",
-          () -> assertThat(rig.run(script)).containsExactly("2,1", "3,0"));
-    }
-  }
-
-  @Test
   void aHardLinkLeavesAPinnedFileAsItWas() throws Exception {
     try (var rig = new ScriptRig(ScriptRig.Kind.WAREHOUSE, scratch)) {
       Path file = Files.writeString(scratch.resolve("input.csv"), "n\n1\n");

@@ -74,7 +74,13 @@ public record TableStatement(
     Select optimized = Optimizer.optimize(fit.select(), tables);
     List<Node.Scan> reads =
         Nodes.find(optimized.root(), Node.Scan.class).stream()
-            .filter(scan -> own.contains(scan.table()) || scan.table().equals(RowEdit.ROWS))
+            // An overwrite of partitions depends only on the rows in those, which its commit
+            // checks.
+            .filter(
+                scan ->
+                    own.contains(scan.table())
+                        || (scan.table().equals(RowEdit.ROWS)
+                            && mode != TableWrite.Mode.OVERWRITE_PARTITIONS))
             .toList();
     reads.forEach(scan -> dependsOn.add(Exprs.connect(Function.AND, scan.filters())));
     var edit =

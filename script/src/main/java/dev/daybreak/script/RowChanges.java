@@ -3,6 +3,7 @@ package dev.daybreak.script;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
@@ -11,10 +12,12 @@ import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.DeclaredFormat;
 import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.RowEdit;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TableRead;
+import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.plan.table.Transform;
 import dev.daybreak.planner.TableCreation;
@@ -53,7 +56,11 @@ record RowChanges(Binding binding) {
    * @param url by which it is written
    */
   private record Target(
-      String name, String url, TargetTable table, Map<String, String> properties) {}
+      String name,
+      String url,
+      TargetTable table,
+      Map<String, String> properties,
+      boolean repartitioned) {}
 
   Bound bind(RowChange statement) {
     List<Target> targets = lookAtAll(statement.changes());
@@ -114,7 +121,11 @@ record RowChanges(Binding binding) {
               .formatted(given == null ? binding.tableName(name) : "at " + url));
     }
     return new Target(
-        given == null ? binding.tableName(name) : given, url, found.table(), found.properties());
+        given == null ? binding.tableName(name) : given,
+        url,
+        found.table(),
+        found.properties(),
+        found.repartitioned());
   }
 
   private String locate(String given) {
@@ -139,7 +150,11 @@ record RowChanges(Binding binding) {
             : WidenedTable.look(
                 resources.store(), resources.catalog(), target.url, added, resources::checkWrite);
     TargetTable table = wider == null ? target.table : wider.target();
-    var changed = new Query.Changed(matched(change, target), table, settingsFor(change, target));
+    var changed =
+        new Query.Changed(matched(change, target), table, settingsFor(change, target), false);
+    PinnedTable older =
+        changed.mode() == TableWrite.Mode.OVERWRITE_PARTITIONS ? olderFiles(target) : null;
+    changed = older == null ? changed : changed.withOlderFiles();
     Script script = binding.scriptOf(statement.queryOf(changed));
     Map<String, PinnedTable> tables = binding.pin(script);
     String folder = IcebergUrl.place(target.url) + "/";
@@ -155,7 +170,7 @@ record RowChanges(Binding binding) {
                             || isTarget(each.getValue(), table, folder))
                 .keySet());
     if (changed.readsRows()) {
-      PinnedTable rows = requireNonNull(binding.pin(Set.of(target.name)).get(target.name));
+      PinnedTable rows = older == null ? rowsOf(target) : older;
       target.table.requireSameColumns(rows);
       tables.put(RowEdit.ROWS, EditedFiles.numbered(wider == null ? rows : wider.over(rows)));
     } else if (tables.get(target.name) instanceof PinnedTable input
@@ -177,6 +192,39 @@ record RowChanges(Binding binding) {
             query.tables(),
             query.format(),
             output.with(requireNonNull(output.edit()).partOf(inserts.id()))));
+  }
+
+  private PinnedTable rowsOf(Target target) {
+    return requireNonNull(binding.pin(Set.of(target.name)).get(target.name));
+  }
+
+  /**
+   * The files that may have rows of several of today's partitions. Null if there are none, or if
+   * they cannot be rewritten. The commit then refuses only a statement that needs that.
+   */
+  private @Nullable PinnedTable olderFiles(Target target) {
+    Resources resources = binding.resources();
+    if (!target.repartitioned
+        || target.table.columns().stream().anyMatch(column -> column.type() == null)) {
+      return null;
+    }
+    try {
+      Set<String> exact =
+          DescribedTarget.filesWithinPartitions(
+              resources.store(), resources.catalog(), target.url, resources::checkWrite);
+      if (exact == null) {
+        return null;
+      }
+      PinnedTable rows = rowsOf(target);
+      return EditedFiles.only(
+          rows,
+          Sets.difference(Set.copyOf(rows.files().stream().map(PinnedFile::url).toList()), exact));
+    } catch (JobException e) {
+      if (e.code() != ErrorCode.NOT_SUPPORTED && e.code() != ErrorCode.ACCESS_DENIED) {
+        throw e;
+      }
+      return null;
+    }
   }
 
   /**

@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JoinKind;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
@@ -18,10 +19,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Binds a change of a table as a query of the rows to write and to remove. See {@link RowEdit}. */
-record ChangeBinder(Context context, ChangedTable target, Scope scope) {
+record ChangeBinder(Context context, ChangedTable target, Scope scope, boolean dynamic) {
   static Table bind(Query.Changed changed, Scope scope, Context context) {
     var target = new ChangedTable(context, changed);
-    var binder = new ChangeBinder(context, target, scope);
+    var binder = new ChangeBinder(context, target, scope, changed.settings().dynamic());
     return switch (changed.change()) {
       case Change.Insert insert -> binder.insert(insert, changed.readsRows());
       case Change.Update update -> binder.update(update);
@@ -43,9 +44,7 @@ record ChangeBinder(Context context, ChangedTable target, Scope scope) {
       ChangedTable.Rows old = target.scan(null);
       Node removed =
           context.project(
-              insert.replaced() == null
-                  ? Nodes.filter(old.node(), List.of(target.has(old, constants)))
-                  : where(old, insert.replaced()).node(),
+              replaced(old, insert, constants),
               Nodes.concat(
                   target.removing(old.number()),
                   sortedBy.stream().map(key -> new Literal.Null(key.type())).toList()));
@@ -55,6 +54,33 @@ record ChangeBinder(Context context, ChangedTable target, Scope scope) {
         all.outputs().subList(all.outputs().size() - sortedBy.size(), all.outputs().size());
     return target.result(
         all, replaces, Streams.zip(added.order().stream(), keys.stream(), SortKey::on).toList());
+  }
+
+  private Node replaced(
+      ChangedTable.Rows old, Change.Insert insert, Map<TargetTable.Column, Literal> constants) {
+    if (insert.replaced() != null) {
+      return where(old, insert.replaced()).node();
+    }
+    Node named = Nodes.filter(old.node(), List.of(target.has(old, constants)));
+    if (!dynamic) {
+      return named;
+    }
+    // Only the rows of the partitions that get new ones.
+    Table added = new InsertedRows(context, target, scope, insert, constants).bind();
+    Relation left = new Relation(context, named);
+    Relation right = new Relation(context, added.node());
+    List<Node.Join.Key> keys =
+        Streams.zip(
+                target
+                    .partitionOf(
+                        left,
+                        target.columns.stream().map(column -> target.valueOf(column, old)).toList())
+                    .stream(),
+                target.partitionOf(right, added.values()).stream(),
+                (was, is) -> new Node.Join.Key(was, is, true))
+            .toList();
+    return new Node.Join(
+        JoinKind.SEMI, left.node(), right.node(), keys, List.of(), List.of(old.number()));
   }
 
   private Table update(Change.Update update) {

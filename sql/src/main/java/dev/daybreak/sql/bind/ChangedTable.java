@@ -195,6 +195,23 @@ final class ChangedTable {
     return Literals.constant(declared(given, column), "A partition's value");
   }
 
+  /** Adds to the rows the values of their partition, given one for each of {@link #columns}. */
+  List<Symbol> partitionOf(Relation rows, List<? extends Expr> values) {
+    List<Symbol> computed = rows.compute(values);
+    List<Integer> ids = columns.stream().map(TargetTable.Column::id).toList();
+    return rows.compute(
+        table.partition().stream()
+            .filter(field -> field.transform().kind() != Transform.Kind.VOID)
+            .map(
+                field -> {
+                  Symbol source = computed.get(ids.indexOf(field.source()));
+                  return field.transform().equals(Transform.IDENTITY)
+                      ? source
+                      : field.valueOf(source);
+                })
+            .toList());
+  }
+
   /** Whether a row has these values. */
   Expr has(Rows rows, Map<TargetTable.Column, Literal> values) {
     List<Expr> tests = new ArrayList<>();

@@ -64,8 +64,18 @@ public sealed interface Query extends Statement {
   record With(Position at, boolean recursive, List<Definition> definitions, Query body)
       implements Query {}
 
-  /** The rows that a change writes to its table, and those that it removes. */
-  record Changed(Change change, TargetTable table, WriteSettings settings) implements Query {
+  /**
+   * The rows that a change writes to its table, and those that it removes.
+   *
+   * @param olderFiles whether it overwrites partitions, whose rows may also lie in files of an
+   *     earlier partitioning. Only those files are then its {@link RowEdit#ROWS}
+   */
+  record Changed(Change change, TargetTable table, WriteSettings settings, boolean olderFiles)
+      implements Query {
+    public Changed withOlderFiles() {
+      return new Changed(change, table, settings, true);
+    }
+
     @Override
     public Position at() {
       return change.table().at();
@@ -88,10 +98,11 @@ public sealed interface Query extends Statement {
 
     /** Whether it needs the table as {@link RowEdit#ROWS}. */
     public boolean readsRows() {
-      return mode() == TableWrite.Mode.APPEND
-          && !(change instanceof Change.Insert insert
-              && !insert.overwrite()
-              && insert.replaced() == null);
+      return olderFiles
+          || (mode() == TableWrite.Mode.APPEND
+              && !(change instanceof Change.Insert insert
+                  && !insert.overwrite()
+                  && insert.replaced() == null));
     }
   }
 

@@ -19,6 +19,7 @@ import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.plan.table.Transform;
 import dev.daybreak.storage.parquet.FileReport;
+import dev.daybreak.storage.parquet.SplitFiles;
 import dev.daybreak.storage.store.ObjectStores;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -33,6 +34,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
@@ -160,8 +162,13 @@ final class NextVersion {
         && removed.values().stream().anyMatch(file -> file.firstRowId() != null)) {
       throw changed("the ids of its rows");
     }
-    List<DataFile> files = dataFiles(draft.current(), location, removed);
-    snapshotsSeen().forEach(seen -> requireSameRows(base, files, seen));
+    List<DataFile> files = dataFiles(written.bySplit(), draft.current(), location, removed);
+    ReplacedRows partitions = overwritten(files, typed, location);
+    snapshotsSeen().forEach(seen -> requireSameRows(base, partitions, seen));
+    if (partitions != null && typed.specs().size() > 1) {
+      // The library would replace only those of the current partitioning.
+      removed.putAll(filesIn(partitions, typed));
+    }
     try {
       SnapshotUpdate<?> update = update(draft.table(), files, removed.values());
       update.scanManifestsWith(io.visit().threads);
@@ -184,6 +191,35 @@ final class NextVersion {
             .setBranchSnapshot(draft.current().currentSnapshot(), SnapshotRef.MAIN_BRANCH)
             .setProperties(receipts)
             .build());
+  }
+
+  /** The partitions that the job replaces, if any. A file that succeeds another names none. */
+  private @Nullable ReplacedRows overwritten(
+      List<DataFile> files, TableMetadata table, String location) {
+    if (output.mode() != TableWrite.Mode.OVERWRITE_PARTITIONS) {
+      return null;
+    }
+    List<DataFile> fresh =
+        output.removesRows()
+            ? dataFiles(
+                written.bySplit().filter(split -> split.removed().isEmpty()),
+                table,
+                location,
+                Map.of())
+            : files;
+    return fresh.isEmpty() ? null : ReplacedRows.inPartitionsOf(fresh, io, table);
+  }
+
+  /**
+   * The files that lie wholly in those partitions. It fails if others may have rows there, and the
+   * job has not taken those out.
+   */
+  private Map<String, DataFile> filesIn(ReplacedRows partitions, TableMetadata table) {
+    Predicate<PartitionSpec> exact = spec -> WrittenPartitions.isExactFor(table.spec(), spec);
+    if (!output.removesRows() && !partitions.dataFiles(exact.negate()).isEmpty()) {
+      throw Targets.olderPartitions(root);
+    }
+    return Manifests.dataFilesAt(partitions.dataFiles(exact), table, io);
   }
 
   /**
@@ -223,14 +259,13 @@ final class NextVersion {
                 planned));
   }
 
-  private void requireSameRows(TableMetadata base, List<DataFile> files, @Nullable Long planned) {
+  private void requireSameRows(
+      TableMetadata base, @Nullable ReplacedRows partitions, @Nullable Long planned) {
     if (output.mode() == TableWrite.Mode.OVERWRITE
         && !areAsIn(ReplacedRows.all(io, base), planned)) {
       throw changed("its rows");
     }
-    if (output.mode() == TableWrite.Mode.OVERWRITE_PARTITIONS
-        && !files.isEmpty()
-        && !areAsIn(ReplacedRows.inPartitionsOf(files, io, base), planned)) {
+    if (partitions != null && !areAsIn(partitions, planned)) {
       throw changed(REPLACED);
     }
     if (output.edit() instanceof RowEdit edit && !edit.dependsOn().equals(Exprs.FALSE)) {
@@ -442,11 +477,13 @@ final class NextVersion {
 
   /** A file that succeeds another keeps its partition, even one of an earlier partitioning. */
   private List<DataFile> dataFiles(
-      TableMetadata table, String location, Map<String, DataFile> removed) {
+      Stream<SplitFiles> splits,
+      TableMetadata table,
+      String location,
+      Map<String, DataFile> removed) {
     var metrics = new FileMetrics(table, output);
     PartitionSpec spec = earlierSpec(table).orElse(table.spec());
-    return written
-        .bySplit()
+    return splits
         .flatMap(
             split ->
                 written

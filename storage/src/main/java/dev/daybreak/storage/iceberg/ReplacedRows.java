@@ -51,16 +51,9 @@ record ReplacedRows(
     return new ReplacedRows(io, table, file -> bounds.mayConcern(file, condition, ids), _ -> true);
   }
 
-  /** It fails if some lie in files of an older partitioning, which the job would not replace. */
+  /** Takes files of the table's current partitioning. */
   static ReplacedRows inPartitionsOf(List<DataFile> written, StoreIo io, TableMetadata table) {
     var partitions = new WrittenPartitions(written, table);
-    for (ManifestFile manifest : Manifests.of(table, table.currentSnapshot(), io)) {
-      if (manifest.content() == ManifestContent.DATA
-          && manifest.partitionSpecId() != table.defaultSpecId()
-          && !Manifests.liveFiles(manifest, table, io, partitions).isEmpty()) {
-        throw Targets.olderPartitions(StoreIo.folderOf(table));
-      }
-    }
     List<Pair<Integer, StructLike>> values =
         written.stream().map(file -> Pair.of(file.specId(), file.partition())).toList();
     // Only the bounds that a job wrote are trusted.
@@ -72,6 +65,18 @@ record ReplacedRows(
                     && NextVersion.jobOf(writer) != null)
                 || ManifestFileUtil.canContainAny(manifest, values, table.specsById());
     return new ReplacedRows(io, table, partitions, mayList);
+  }
+
+  /** The URLs of the live data files that may hold some, among those of these partitionings. */
+  Set<String> dataFiles(Predicate<PartitionSpec> partitioning) {
+    List<ManifestFile> manifests =
+        Manifests.of(table, table.currentSnapshot(), io).stream()
+            .filter(
+                each ->
+                    each.content() == ManifestContent.DATA
+                        && partitioning.test(table.spec(each.partitionSpecId())))
+            .toList();
+    return filesOf(manifests, List.of()).stream().map(StoreIo::plain).collect(Collectors.toSet());
   }
 
   /**

@@ -36,6 +36,13 @@ final class WrittenPartitions implements Predicate<ContentFile<?>> {
     return fieldsOf(older).stream().anyMatch(fieldsOf(current)::contains);
   }
 
+  /** Whether each file of the other partitioning lies in one partition of the current. */
+  static boolean isExactFor(PartitionSpec current, PartitionSpec other) {
+    return fieldsOf(other)
+        .containsAll(
+            fieldsOf(current).stream().filter(field -> !field.startsWith("void ")).toList());
+  }
+
   @Override
   public boolean test(ContentFile<?> file) {
     return bySpec.getOrDefault(file.specId(), _ -> true).test(file);
