@@ -223,4 +223,24 @@ CREATE VIEW lake.twin AS SELECT 1 AS n | CREATE TABLE lake.Twin (n INT)
       assertThat(rig.run("SHOW TABLES IN lake")).hasSize(1);
     }
   }
+
+  @ParameterizedTest
+  @CsvSource({"Sales,sales,_spelling", "Sales,sales,_schema", "sales,SALES,_schema"})
+  void soDoesOneOfTwoPoolsSchemas(String slow, String rival, String file) throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.WAREHOUSE, scratch)) {
+      assertThatThrownBy(
+              () ->
+                  Interrupted.run(
+                      rig,
+                      "CREATE SCHEMA " + slow,
+                      "put .*/" + file + ".*",
+                      Interrupted.after(rig, "CREATE SCHEMA " + rival)))
+          .hasMessageContaining("already");
+      assertThat(rig.run("SHOW SCHEMAS LIKE 's*'")).containsExactly(rival);
+      assertThat(
+              rig.run(
+                  "DROP SCHEMA sales; CREATE SCHEMA %s; SHOW SCHEMAS LIKE 's*'".formatted(slow)))
+          .containsExactly(slow);
+    }
+  }
 }

@@ -10,6 +10,7 @@ import dev.daybreak.bench.cluster.EmbeddedCatalog;
 import dev.daybreak.bench.cluster.RealCluster;
 import dev.daybreak.bench.faults.StoreProxy;
 import dev.daybreak.bench.faults.StoreRequest;
+import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.AfterAll;
@@ -164,6 +166,42 @@ class ScriptsInCatalogTest {
         "slow-cancel-called-too-late",
         "(?i)but was: running",
         () -> assertThat(said).isEqualTo(JobState.CANCELLED));
+  }
+
+  @Test
+  void appendsThatRaceToCreateATableInSeveralCasesAllSucceed() {
+    var go = new AtomicBoolean();
+    proxy.follow(
+        request -> {
+          Waiting.until(() -> go.get() || !request.target().endsWith("/rename"));
+          return request.pass();
+        });
+    List<JobStatus> jobs =
+        Stream.of("lake.Days", "lake.days", "lake.DAYS")
+            .map(
+                name ->
+                    cluster
+                        .client()
+                        .submit(
+                            new Submission(
+                                "SELECT 1 AS n",
+                                Map.of(),
+                                Map.of(),
+                                name,
+                                false,
+                                null,
+                                null,
+                                null,
+                                null,
+                                List.of(),
+                                new TableWrite(TableWrite.Mode.APPEND, List.of()),
+                                null)))
+            .toList();
+    go.set(true);
+    jobs.forEach(ScriptsInCatalogTest::succeeds);
+    assertThat(tables()).filteredOn("days"::equalsIgnoreCase).containsExactly("Days");
+    assertThat(catalog.tables().loadTable(TableIdentifier.of("lake", "Days")).snapshots())
+        .hasSize(3);
   }
 
   @Test

@@ -33,9 +33,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /** Checks and pins a job that is one query with an output. */
-record QueryIntake(ObjectStore store, Planning planning, BlockingCalls calls, Places places) {
+record QueryIntake(
+    ObjectStore store, Planning planning, BlockingCalls calls, Places places, NewTables newTables) {
+  QueryIntake(ObjectStore store, Planning planning, BlockingCalls calls, Places places) {
+    this(store, planning, calls, places, new NewTables());
+  }
+
   /** The job, and its pinned query unless it waits for others. */
   Change[] prepare(
       Leadership leader,
@@ -44,7 +50,7 @@ record QueryIntake(ObjectStore store, Planning planning, BlockingCalls calls, Pl
       Submission request,
       String fingerprint,
       Instant now) {
-    String output = locate(request, sender);
+    String output = locate(request, sender, url -> newTables.agreeOn(url, job, leader));
     var _ = OutputFormat.of(output);
     boolean table = TableWrite.of(output, request.overwrite(), request.write()) != null;
     Map<String, TableDefinition> tables = tablesUsed(leader, sender, request.toExplain());
@@ -90,12 +96,18 @@ record QueryIntake(ObjectStore store, Planning planning, BlockingCalls calls, Pl
     return new Change[] {submitted, new Change.Pinned(job, calls.plans().keep(job, query), input)};
   }
 
-  private String locate(Submission request, Sender sender) {
+  private String locate(Submission request, Sender sender, UnaryOperator<String> ifNew) {
     String name = IcebergUrl.catalogName(request.output());
-    String located =
-        planning.catalog().locate(name == null ? request.output() : IcebergUrl.inCatalog(name));
+    UnaryOperator<String> judged =
+        url -> Catalog.checkFolder(url, "write", () -> places.writable(url, sender.grants()));
     String output =
-        Catalog.checkFolder(located, "write", () -> places.writable(located, sender.grants()));
+        judged.apply(
+            planning
+                .catalog()
+                .locate(
+                    name == null ? request.output() : IcebergUrl.inCatalog(name),
+                    null,
+                    url -> ifNew.apply(judged.apply(url))));
     // A folder after a table's name is refused, but never stands in for the one that is judged.
     var _ = IcebergUrl.bareName(request.output());
     return output;

@@ -11,6 +11,7 @@ import dev.daybreak.storage.store.StoreException;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +75,11 @@ public final class Catalog {
 
   /** The same, with the folder that a new table is asked to have. */
   public String locate(String output, @Nullable String location) {
+    return locate(output, location, url -> url);
+  }
+
+  /** The same, with what gives the URL of a table that would be created. */
+  public String locate(String output, @Nullable String location, UnaryOperator<String> ifNew) {
     String url = IcebergUrl.ofOutput(output);
     if (IcebergUrl.is(url) && AsOf.in(url) != null) {
       throw new JobException(
@@ -95,7 +101,7 @@ public final class Catalog {
           () ->
               urlOf(name).orElse(null) instanceof String found
                   ? found
-                  : directory(name).newUrl(spelt(name), location));
+                  : ifNew.apply(directory(name).newUrl(spelt(name), location)));
     } catch (StoreException e) {
       throw e.asJobException();
     }

@@ -52,8 +52,29 @@ final class FolderSchema implements Slot<Map<String, String>> {
               .contains(false)) {
         throw overtaken();
       }
+    } else if (seen.value().isEmpty()) {
+      claimSpelling();
     }
     file.send(next, attempt);
+  }
+
+  /**
+   * Of a name's spellings, only the one that was claimed last can be created: a creator first
+   * spoils the condition of the last claimant.
+   */
+  private void claimSpelling() {
+    SlotFile<String> claim = warehouse.spellingOf(name);
+    Content<String> last = claim.look();
+    if (last.value().orElse(name) instanceof String other
+        && !other.equals(name)
+        && NameCase.same(other, name)) {
+      FolderSchema twin = warehouse.schema(other, warehouse.unchecked());
+      if (twin.get().isPresent()) {
+        throw Attempt.conflict(name);
+      }
+      twin.file.fence(twin.seen);
+    }
+    claim.fence(new Content<>(Optional.of(name), last.receipts()));
   }
 
   /** For a table or a view that is about to be created in this folder, with these grants. */

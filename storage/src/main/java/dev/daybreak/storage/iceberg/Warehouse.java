@@ -25,8 +25,8 @@ record Warehouse(ObjectStore store, String url) implements Directory {
   private static final String DEFAULT = "default";
   private static final String SCHEMA_FILE = "/_schema.json";
 
-  /** Only for finding out whether something exists, which no grant hides. */
-  private StoreIo unchecked() {
+  /** Only for finding out whether something exists, which no grant hides, and for fences. */
+  StoreIo unchecked() {
     return new StoreIo(store, _ -> {});
   }
 
@@ -153,6 +153,16 @@ record Warehouse(ObjectStore store, String url) implements Directory {
                         || (!name.contains(".") && store.hasFolder(StoreIo.plain(folderOf(name))))
                     ? Optional.of(Map.of())
                     : Optional.empty()));
+  }
+
+  /** The letter case in which a schema of this name was last about to be created. */
+  SlotFile<String> spellingOf(String schema) {
+    return new SlotFile<>(
+        unchecked(),
+        "%s/_spelling-%s.json".formatted(url, NameCase.fold(schema)),
+        JsonNode::asText,
+        name -> JsonUtil.mapper().valueToTree(name).toString(),
+        Optional::empty);
   }
 
   /** Null unless a name has this folder. No grant is needed to keep a schema from being dropped. */
