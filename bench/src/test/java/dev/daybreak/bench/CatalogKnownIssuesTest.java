@@ -54,7 +54,7 @@ class CatalogKnownIssuesTest {
       CatalogIntent creation = rig.intent("CREATE SCHEMA staging");
       rig.proxy.follow(
           request ->
-              request.method().equals("POST") && held.add(request)
+              new String(request.body(), UTF_8).contains("[\"staging\"]") && held.add(request)
                   ? request.reply(504, "Late")
                   : request.pass());
       assertThatThrownBy(() -> rig.apply(creation, "job", false)).hasMessageContaining("504");

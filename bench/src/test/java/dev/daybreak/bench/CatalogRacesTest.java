@@ -223,7 +223,7 @@ class CatalogRacesTest {
   void soDoesItsCreation() throws Exception {
     start(ScriptRig.Kind.REST);
     CatalogIntent creation = rig.intent("CREATE SCHEMA brief");
-    List<StoreRequest> held = hold(saying("brief"));
+    List<StoreRequest> held = hold(saying("[\"brief\"]"));
     assertThat(endOf(creation, "job", false)).isEqualTo(ErrorCode.STORE_UNAVAILABLE);
     rig.proxy.heal();
     assertThat(endOf(creation, "job", true)).isNull();
@@ -340,5 +340,15 @@ ALTER TABLE lake.t RENAME TO Both | ALTER VIEW lake.v RENAME TO both
     rig.proxy.heal();
     assertThat(endOf(table, "job", true)).isNull();
     assertThat(endOf(twin, "rival", true)).isEqualTo(ErrorCode.WRITE_CONFLICT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void twoPoolsMakeOneSchemaOfTwoSpellings(int nth) throws Exception {
+    start(ScriptRig.Kind.REST);
+    CatalogIntent creation = rig.intent("CREATE SCHEMA Sales");
+    before(nth, saying("Sales"), "CREATE SCHEMA sales");
+    assertThat(endOf(creation, "job" + nth, false)).isEqualTo(ErrorCode.OUTPUT_EXISTS);
+    assertThat(rig.server.tables().listNamespaces()).hasSize(2);
   }
 }

@@ -82,6 +82,7 @@ public final class CatalogChanges {
       case CatalogIntent.CreateTable table -> sweep.afterCreation(null, table.name(), table.url());
       case CatalogIntent.CreateStored stored ->
           sweep.afterCreation(stored.kind(), stored.name(), stored.folder());
+      case CatalogIntent.CreateSchema schema -> sweep.afterSchemaCreation(schema.name());
       case CatalogIntent.AlterTable table -> sweep.afterCommit(table.url());
       case CatalogIntent.ExpireSnapshots expiry -> sweep.afterCommit(expiry.url());
       case CatalogIntent.DropTable table ->

@@ -27,6 +27,13 @@ public record CatalogSweep(Catalog catalog, ObjectStore store, Consumer<String> 
     }
   }
 
+  /** Drops its claim of a spelling. */
+  public void afterSchemaCreation(String name) {
+    if (catalog.directory(name + ".any") instanceof RestDirectory(var client)) {
+      new SchemaSpelling(client.get(), name).release();
+    }
+  }
+
   /** Deletes a version that has come late, after its table was dropped. */
   public void afterCommit(String url) {
     if (!IcebergUrl.isInCatalog(url)) {

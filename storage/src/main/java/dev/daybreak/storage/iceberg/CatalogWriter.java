@@ -135,8 +135,20 @@ public record CatalogWriter(
     return catalog.directory(name).stored(kind, name, new StoreIo(store, check));
   }
 
-  /** As {@link #changeSchema}, but it is a conflict if the schema exists in another letter case. */
+  /** As {@link #changeSchema}, but it never makes a second spelling of a name. */
   public void createSchema(String name, UnaryOperator<Optional<Map<String, String>>> edit) {
+    if (catalog.directory(name + ".any") instanceof RestDirectory rest) {
+      var spelling = new SchemaSpelling(rest.client().get(), name);
+      String agreed = spelling.agree();
+      try {
+        changeSchema(rest.speltSchema(name).orElse(agreed), null, edit);
+      } catch (JobException taken) {
+        spelling.release();
+        throw taken;
+      }
+      spelling.release();
+      return;
+    }
     catalog.newSchemas.creating(
         name,
         () -> {

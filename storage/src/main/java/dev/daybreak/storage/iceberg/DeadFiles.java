@@ -1,6 +1,5 @@
 package dev.daybreak.storage.iceberg;
 
-import com.google.common.collect.Sets;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.util.Collection;
@@ -46,8 +45,10 @@ record DeadFiles(StoreIo io, String root, TableMetadata table) {
     dead.keySet().removeAll(live.keySet());
     Set<String> files = deadFiles(dead, live, _ -> true);
     Set<String> pinned = files.isEmpty() ? Set.of() : use.get().files();
-    new SparedFiles(io, root).note(Sets.intersection(files, pinned));
-    deleteAll(Sets.difference(files, pinned));
+    new SparedFiles(io, root)
+        .note(files.stream().filter(pinned::contains).collect(Collectors.toSet()));
+    files.removeAll(pinned);
+    deleteAll(files);
     deleteAll(dead.keySet());
     Set<String> lists = listsOf(gone);
     lists.removeAll(listsOf(kept));
@@ -102,7 +103,7 @@ record DeadFiles(StoreIo io, String root, TableMetadata table) {
     var _ =
         SideBySide.map(
             liveManifests(table.snapshots()).values(),
-            each -> live.addAll(Sets.intersection(filesOf(each), urls)));
+            each -> live.addAll(filesOf(each).stream().filter(urls::contains).toList()));
     return live;
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.storage.store.StoreException;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +53,11 @@ record Transit(CatalogClient client, Namespace namespace, NameChange change, boo
 
   static boolean is(Namespace namespace) {
     return NAME.matcher(namespace.toString()).matches();
+  }
+
+  /** One that is hidden as a transit is, but has this one name for a text, and moves nothing. */
+  static Namespace hiddenFor(String text) {
+    return Namespace.of(PREFIX + "0000" + RestNames.digitsOf(text));
   }
 
   private static String digitsOf(@Nullable Object part) {

@@ -3,6 +3,7 @@ package dev.daybreak.storage.iceberg;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
