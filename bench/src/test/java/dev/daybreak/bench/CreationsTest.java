@@ -243,4 +243,17 @@ CREATE VIEW lake.twin AS SELECT 1 AS n | CREATE TABLE lake.Twin (n INT)
           .containsExactly(slow);
     }
   }
+
+  @Test
+  void aDamagedTableFailsNoList() throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.WAREHOUSE, scratch)) {
+      rig.run("CREATE TABLE lake.bad (n INT); CREATE TABLE lake.good (n INT)");
+      Files.writeString(Path.of(rig.folder, "lake/bad/metadata/v1.metadata.json"), "{");
+      assertThat(rig.run("SHOW TABLES IN lake"))
+          .containsExactly("lake,bad,false", "lake,good,false");
+      assertThat(rig.run("SHOW TABLE EXTENDED IN lake LIKE '*'"))
+          .contains("Table: bad", "Table: good");
+      rig.refuses("DROP SCHEMA lake CASCADE", "damaged");
+    }
+  }
 }

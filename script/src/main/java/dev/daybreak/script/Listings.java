@@ -137,7 +137,10 @@ final class Listings {
     CatalogLookup.Contents held = contents(schema);
     Stream<String> stored =
         Stream.concat(
-            withTables ? held.tables().stream().map(TableInfo::name) : Stream.empty(),
+            withTables
+                ? Stream.concat(
+                    held.tables().stream().map(TableInfo::name), held.damaged().stream())
+                : Stream.empty(),
             held.views().stream().map(CatalogLookup.Stored::name));
     Stream<String> temporary =
         Stream.concat(
@@ -197,6 +200,8 @@ final class Listings {
           "Type: MANAGED\nProvider: iceberg\nLocation: %s\n%s"
               .formatted(table.folder(), tree(table.columns())));
     }
+    held.damaged()
+        .forEach(name -> information.put(last(name), "Type: MANAGED\nProvider: iceberg\n"));
     for (CatalogLookup.Stored view : held.views()) {
       information.putIfAbsent(
           last(view.name()), "Type: VIEW\n" + tree(Descriptions.columnsOf(view, binding)));

@@ -10,7 +10,9 @@ import dev.daybreak.storage.store.ObjectStore;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -38,9 +40,14 @@ public final class CatalogLookup {
       @Nullable String receipt,
       Map<String, String> properties) {}
 
-  /** What a schema holds, in the order of the names. */
-  public record Contents(List<TableInfo> tables, List<Stored> views, List<Stored> functions) {
-    public static final Contents NONE = new Contents(List.of(), List.of(), List.of());
+  /**
+   * What a schema holds, in the order of the names.
+   *
+   * @param damaged the names of the tables whose metadata cannot be read
+   */
+  public record Contents(
+      List<TableInfo> tables, List<String> damaged, List<Stored> views, List<Stored> functions) {
+    public static final Contents NONE = new Contents(List.of(), List.of(), List.of(), List.of());
 
     public boolean isEmpty() {
       return equals(NONE);
@@ -227,7 +234,8 @@ public final class CatalogLookup {
   /**
    * All that a schema holds. It fails if any of it cannot be read, and so never gives a part.
    *
-   * @param hide whether to leave out what the caller has no right to, instead of failing
+   * @param hide whether to leave out what the caller has no right to, and only to name a damaged
+   *     table, instead of failing
    */
   public Contents contents(String schema, boolean hide) {
     List<String> names =
@@ -235,10 +243,29 @@ public final class CatalogLookup {
             .sorted()
             .map(last -> schema + "." + last)
             .toList();
+    Set<String> damaged = new ConcurrentSkipListSet<>();
+    List<TableInfo> tables =
+        each(names, hide, name -> hide ? unlessDamaged(name, damaged) : tableSpelt(name));
     return new Contents(
-        each(names, hide, this::tableSpelt),
+        tables,
+        List.copyOf(damaged),
         each(names, hide, name -> storedSpelt(StoredSql.Kind.VIEW, name)),
         each(names, hide, name -> storedSpelt(StoredSql.Kind.FUNCTION, name)));
+  }
+
+  private Optional<TableInfo> unlessDamaged(String name, Set<String> damaged) {
+    try {
+      return tableSpelt(name);
+    } catch (JobException e) {
+      // Only a warehouse knows the folder, and so the grants, of a table that cannot be read.
+      if (e.code() != ErrorCode.BAD_DATA
+          || !(catalog.directory(name) instanceof Warehouse warehouse)) {
+        throw e;
+      }
+      requireRight(name, StoreIo.plain(warehouse.folderOf(name)));
+      damaged.add(name);
+      return Optional.empty();
+    }
   }
 
   /** The last names of other engines' tables that the caller may see, and no statement can use. */

@@ -1,5 +1,6 @@
 package dev.daybreak.storage.iceberg;
 
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableEdit;
 import dev.daybreak.storage.store.ObjectStore;
