@@ -41,4 +41,4 @@ In the fault check (seed 862372, at `18000673`), a creation ended as `OUTCOME_UN
 the write of a try's note got an error, the try's table was dropped, and the note landed afterwards. A noted table that is gone looks as if it had been published and dropped.
 
 A try's table is now dropped only once another has been noted, since the note is written only if there is none. A catalog that allows one table in a folder declines the next try,
-so there the earlier table still goes first, and a late note still gives `OUTCOME_UNKNOWN`.
+so there the earlier table still goes first, after its withdrawal has been recorded (`bugs/late-note-is-unknown.md`).

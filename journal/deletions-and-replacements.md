@@ -15,7 +15,7 @@ The answers come from reading. "Mended" has a test and a file in `bugs`. A store
 | `TableSweep.tidy`, manifests of lost tries | The job's own snapshot is present, and does not name them. An old reply lacks it, so nothing goes | |
 | `TableSweep.dropTemporaryNames` | No manifest has a name that does not end in `.parquet` | |
 | `Expiry` and `DeadFiles` | A look that has the job's receipt. Every snapshot that stays is read, and any failure of that stops it | Mended: an old reply, and a tag that is made between the look and the commit |
-| `FolderDrop`, files and versions | A tombstone of that UUID is present. Numbers are never used again, and versions go on `If-Match` | Mended: a second copy's refusal, and a late tombstone. **Left:** Spark restarts at version 1, in a store that ignores `If-Match`; `drop-fails-reader` |
+| `FolderDrop`, files and versions | A tombstone of that UUID is present. Numbers are never used again, and versions go on `If-Match` | Mended: a second copy's refusal, and a late tombstone. **Left:** Spark restarts at version 1, in a store that ignores `If-Match` |
 | `TableFolder.deleteStraysOf` | Two equal looks, the job's own id, and a number that a drop has used up, or a store that was just seen to heed `If-Match` | **Left:** `failed-jobs-version-stays` |
 | `TableFolder.settled`, Hadoop's temporary file | Its writer then commits again, and a further version hides a slow copy | Mended: a wait stood for a fence |
 | `VersionHint` | `If-Match`, and it only rises. Readers list the folder without it | Mended: a hint that outlived its table |
@@ -32,8 +32,8 @@ The answers come from reading. "Mended" has a test and a file in `bugs`. A store
 | `Transit.enter` | The namespace is gone after the try, or spent. What comes in is judged by UUID | Mended: a table stranded with no properties, no list of namespaces, or a cancellation |
 | `Transit.forward`, the drop or rename | The name is used once, and was just seen to have that UUID | |
 | The drop of a transit | The catalog refuses one that is not empty | Mended: a refusal never ended |
-| `NewEntry`, unpublished tables | The name is the job's own. A noted one is first renamed aside, which a late publication cannot pass. No file is purged | **Left:** `late-note-is-unknown` |
-| `RestSchema`, a drop or a change | It is sent at most once, after a note. The catalog refuses to drop one that is not empty | **Left:** a proxy's late copy can drop an empty successor, or set a property again, as the protocol has no condition. `lost-schema-request-is-unknown` |
+| `NewEntry`, unpublished tables | The name is the job's own. A noted one is first renamed aside, which a late publication cannot pass. No file is purged | Mended: a table was dropped because its note was absent |
+| `RestSchema`, a drop or a change | It is sent after a note, and again only under a key that the catalog heeds. The catalog refuses to drop one that is not empty | **Left:** where keys are ignored, a proxy's late copy can drop an empty successor, or set a property again, as the protocol has no condition. `lost-schema-request-is-unknown` |
 | `RestView.replace` | The UUID, the version that was seen, and in a history the refusal to add a version twice | Mended: a replacement cut the history. **Left:** in a view that keeps one, a late copy of an `ALTER` sets its properties again |
 
 ## Outputs and the pool's own state

@@ -23,3 +23,10 @@ No client can prevent it. S3 conditions no write on another key, so a drop of th
 an outsider's drop too. A copy from a file inside the folder would narrow the window, but a drop lists and then deletes key by key. So `If-Match` on deletes
 is among the [assumptions of the store](../../docs/promises.md#what-they-assume-of-the-store). A second reader (a model) checked this argument.
 `aStoreThatDeletesOnNoConditionIsSentNoDeleteOfAVersion` shows that Daybreak's own answers stay right without it.
+
+## A late copy of a commit that succeeded
+Its version stayed too, since only failed jobs looked for strays. Now a job or a statement whose commit once got no reply sweeps for 15 minutes, and deletes a version whose number a drop has used up
+(`DroppedTablesTest.aLateCopyOfAJobsCommitIsSwept`). Nothing sweeps after a commit that was answered, so a proxy's own copy of one stays.
+
+Two more ways for `failed-jobs-version-stays` were worked through, and not built. A mark that uses up the stray's number would make a plain delete safe, but would also rule out a table that is being created at that moment.
+And a tombstone in the stray's place, written on condition, is an empty table to other engines.

@@ -76,7 +76,9 @@ class StoredCatalogTest {
     put(CREATED, uuid + " " + UNPUBLISHED);
     put(CREATED + ".withdrawn", "");
 
-    assertThatThrownBy(() -> rig.apply(creation, "j1", true)).hasMessageContaining("took the name");
+    rig.apply(creation, "j1", true);
+    assertThat(catalog.loadTable(TableIdentifier.parse("lake.u")).uuid().toString())
+        .isNotEqualTo(uuid);
   }
 
   @Test

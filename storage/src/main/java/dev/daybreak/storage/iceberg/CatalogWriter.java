@@ -1,6 +1,5 @@
 package dev.daybreak.storage.iceberg;
 
-import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableEdit;
 import dev.daybreak.storage.store.ObjectStore;
@@ -138,25 +137,29 @@ public record CatalogWriter(
 
   /** As {@link #changeSchema}, but it never makes a second spelling of a name. */
   public void createSchema(String name, UnaryOperator<Optional<Map<String, String>>> edit) {
-    if (catalog.directory(name + ".any") instanceof RestDirectory rest) {
-      var spelling = new SchemaSpelling(rest.client().get(), name);
-      String agreed = spelling.agree();
-      try {
-        changeSchema(rest.speltSchema(name).orElse(agreed), null, edit);
-      } catch (JobException taken) {
-        spelling.release();
-        throw taken;
-      }
-      spelling.release();
-      return;
-    }
+    Directory directory = catalog.directory(name + ".any");
+    Consumer<String> creation =
+        agreed -> {
+          String there = directory.speltSchema(name).orElse(null);
+          if (there != null
+              && !there.equals(name)
+              && !directory
+                  .schema(there, new StoreIo(store, _ -> {}))
+                  .look()
+                  .receipts()
+                  .has(attempt.job())) {
+            throw Attempt.conflict(name);
+          }
+          changeSchema(there == null ? agreed : there, null, edit);
+        };
     catalog.newSchemas.creating(
         name,
         () -> {
-          if (!catalog.directory(name + ".any").speltSchema(name).orElse(name).equals(name)) {
-            throw Attempt.conflict(name);
+          if (directory instanceof RestDirectory(var client)) {
+            new SchemaSpelling(client.get(), name).agreeing(creation, attempt);
+          } else {
+            creation.accept(name);
           }
-          changeSchema(name, null, edit);
         });
   }
 

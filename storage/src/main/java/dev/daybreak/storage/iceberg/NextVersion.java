@@ -129,7 +129,9 @@ final class NextVersion {
         var wider =
             new TableHome.Version(
                 widened(current.metadata()), current.number(), current.writable());
-        requireFit(Targets.describe(wider, root, output.mode(), io), current.metadata());
+        // One that removes single rows has taken them out of any older files.
+        TableWrite.Mode mode = output.removesRows() ? TableWrite.Mode.APPEND : output.mode();
+        requireFit(Targets.describe(wider, root, mode, io), current.metadata());
       } else if (output.base() == null) {
         throw changed("whether it exists");
       }

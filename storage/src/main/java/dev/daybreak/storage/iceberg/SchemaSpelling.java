@@ -1,7 +1,10 @@
 package dev.daybreak.storage.iceberg;
 
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
-import java.util.Map;
+import dev.daybreak.storage.store.StoreException;
+import java.util.Collections;
+import java.util.function.Consumer;
 
 /**
  * Makes all who create a REST catalog's schema at once agree on its letter case, so that the
@@ -14,9 +17,27 @@ record SchemaSpelling(CatalogClient client, String name) {
     return new RestSchema(client, Transit.hiddenFor(NameCase.fold(name)));
   }
 
-  /** The caller must then look for the schema, since a claim goes once that exists. */
-  String agree() {
-    if (Races.refusalOf(() -> claim().create(Map.of(KEY, name))) == null) {
+  /** The creation must look for the schema itself, since a claim goes once that exists. */
+  void agreeing(Consumer<String> creation, Attempt attempt) {
+    try {
+      creation.accept(agree());
+    } catch (JobException taken) {
+      release(attempt);
+      throw taken;
+    }
+    release(attempt);
+  }
+
+  private void release(Attempt attempt) {
+    try {
+      release();
+    } catch (StoreException _) {
+      attempt.askForSweep();
+    }
+  }
+
+  private String agree() {
+    if (Races.refusalOf(() -> claim().create(Collections.singletonMap(KEY, name))) == null) {
       return name;
     }
     return claim()
