@@ -291,11 +291,11 @@ class CatalogRacesTest {
       delimiter = '|',
       textBlock =
 """
-CREATE TABLE lake.Both (n INT) | CREATE VIEW lake.both AS SELECT 1 AS n
-CREATE TABLE lake.Both (n INT) | CREATE TABLE lake.BOTH AS SELECT 1 AS n
-CREATE VIEW lake.both AS SELECT 1 AS n | ALTER TABLE lake.t RENAME TO Both
-ALTER TABLE lake.t RENAME TO Both | CREATE TABLE lake.both (n INT)
-ALTER TABLE lake.t RENAME TO Both | ALTER VIEW lake.v RENAME TO both
+CREATE TABLE lake.Twin (n INT) | CREATE VIEW lake.twin AS SELECT 1 AS n
+CREATE TABLE lake.Twin (n INT) | CREATE TABLE lake.TWIN AS SELECT 1 AS n
+CREATE VIEW lake.twin AS SELECT 1 AS n | ALTER TABLE lake.t RENAME TO Twin
+ALTER TABLE lake.t RENAME TO Twin | CREATE TABLE lake.twin (n INT)
+ALTER TABLE lake.t RENAME TO Twin | ALTER VIEW lake.v RENAME TO twin
 """)
   void norIfTheyAreMadeAtOnce(String statement, String rival) throws Exception {
     start(ScriptRig.Kind.REST);
@@ -318,7 +318,7 @@ ALTER TABLE lake.t RENAME TO Both | ALTER VIEW lake.v RENAME TO both
       rig.proxy.heal();
       assertThat(end).isNotEqualTo(ErrorCode.OUTCOME_UNKNOWN);
       assertThat(end == null).isNotEqualTo(rivalWon.get());
-      assertThat(rig.run("SHOW TABLES IN %s LIKE 'both'".formatted(schema))).hasSize(1);
+      assertThat(rig.run("SHOW TABLES IN %s LIKE 'twin'".formatted(schema))).hasSize(1);
       if (left.get() > 0) {
         return;
       }
@@ -328,11 +328,11 @@ ALTER TABLE lake.t RENAME TO Both | ALTER VIEW lake.v RENAME TO both
   @Test
   void aCreationThatARivalHasStoppedInVainGoesOn() throws Exception {
     start(ScriptRig.Kind.REST);
-    CatalogIntent table = rig.intent("CREATE TABLE lake.Both (n INT)");
-    CatalogIntent twin = rig.intent("CREATE TABLE lake.both (n INT)");
+    CatalogIntent table = rig.intent("CREATE TABLE lake.Twin (n INT)");
+    CatalogIntent twin = rig.intent("CREATE TABLE lake.twin (n INT)");
     rig.proxy.follow(
         request ->
-            new String(request.body(), UTF_8).matches("(?is).*destination.*both.*")
+            new String(request.body(), UTF_8).matches("(?is).*destination.*twin.*")
                 ? request.reply(504, "Lost")
                 : request.pass());
     assertThat(endOf(table, "job", false)).isEqualTo(ErrorCode.STORE_UNAVAILABLE);
@@ -343,12 +343,12 @@ ALTER TABLE lake.t RENAME TO Both | ALTER VIEW lake.v RENAME TO both
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void twoPoolsMakeOneSchemaOfTwoSpellings(int nth) throws Exception {
+  @CsvSource({"1,WRITE_CONFLICT", "2,OUTPUT_EXISTS"})
+  void twoPoolsMakeOneSchemaOfTwoSpellings(int nth, ErrorCode end) throws Exception {
     start(ScriptRig.Kind.REST);
     CatalogIntent creation = rig.intent("CREATE SCHEMA Sales");
     before(nth, saying("Sales"), "CREATE SCHEMA sales");
-    assertThat(endOf(creation, "job" + nth, false)).isEqualTo(ErrorCode.OUTPUT_EXISTS);
+    assertThat(endOf(creation, "job" + nth, false)).isEqualTo(end);
     assertThat(rig.server.tables().listNamespaces()).hasSize(2);
   }
 }

@@ -273,4 +273,19 @@ SELECT * FROM lake.b"""))
       copy(beside, path + "/" + table.path("name").asText(), replica);
     }
   }
+
+  @Test
+  void aCatalogWithNoRenameRefusesCreationsAndDrops() {
+    rig.proxy.follow(
+        request ->
+            is(request, "POST .*/rename")
+                ? request.reply(
+                    404,
+                    "{\"error\":{\"message\":\"Path not found\",\"type\":\"NotFound\",\"code\":404}}")
+                : request.pass());
+    rig.refuses("CREATE TABLE lake.u (n INT)", "has no rename");
+    rig.refuses("CREATE TABLE lake.u AS SELECT 1 AS n", "has no rename");
+    rig.refuses("DROP TABLE lake.t", "has no rename");
+    assertThat(rig.run("SHOW TABLES IN lake")).containsExactly("lake,t,false");
+  }
 }

@@ -2,10 +2,13 @@ package dev.daybreak.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Query;
 import dev.daybreak.script.Bound;
 import dev.daybreak.script.CatalogChanges;
 import dev.daybreak.script.CatalogIntent;
+import dev.daybreak.storage.iceberg.Attempt;
 import dev.daybreak.storage.iceberg.TableNeeds;
 import dev.daybreak.storage.iceberg.TableSweep;
 import dev.daybreak.storage.iceberg.Targets;
@@ -69,6 +72,24 @@ class DroppedTablesTest {
     assertThat(rig.files("t")).hasSize(3);
     rig.refuses("SELECT * FROM lake.t", "no table");
 
+    assertThat(sweep(drop)).isFalse();
+    requireOnlyTheMark();
+  }
+
+  @Test
+  void aDropThatCannotTellWhatIsPinnedLeavesItsFilesToTheSweep() {
+    Path file = fileOf(reader());
+    CatalogIntent drop = rig.intent("DROP TABLE lake.t");
+    var attempt = new Attempt("job", false);
+    CatalogChanges.apply(
+        drop,
+        attempt,
+        rig.resourcesOver(rig.stores),
+        _ -> {
+          throw new JobException(ErrorCode.STORE_UNAVAILABLE, "A job is being planned");
+        });
+    assertThat(file).exists();
+    assertThat(attempt.needsSweep()).isTrue();
     assertThat(sweep(drop)).isFalse();
     requireOnlyTheMark();
   }

@@ -5,6 +5,7 @@ import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.plan.Query;
 import dev.daybreak.storage.iceberg.TableNeeds;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,8 +34,8 @@ public record LoggedPlans(Map<String, Blob> pinned, Set<String> ended) {
   }
 
   /** What these jobs, and all that have been planned since, need of the table in a folder. */
-  TableNeeds needsOf(String folder, StoredPlans plans) {
-    UnloggedPlans.Seen later = plans.unlogged().await();
+  TableNeeds needsOf(String folder, StoredPlans plans, Duration patience) {
+    UnloggedPlans.Seen later = plans.unlogged().await(patience);
     Map<String, Blob> blobs = new HashMap<>(later.kept());
     blobs.keySet().removeAll(ended);
     blobs.putAll(pinned);

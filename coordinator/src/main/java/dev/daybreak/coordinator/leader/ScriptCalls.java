@@ -304,7 +304,14 @@ public final class ScriptCalls {
         intent.change(),
         attempt,
         intent.grants(),
-        folder -> call.others().needsOf(folder, plans));
+        folder ->
+            call.others()
+                .needsOf(
+                    folder,
+                    plans,
+                    intent.change() instanceof CatalogIntent.ExpireSnapshots
+                        ? UnloggedPlans.LONGEST_WAIT
+                        : UnloggedPlans.BRIEF_WAIT));
     return new BlockingCall.CatalogChanged(attempt.needsSweep());
   }
 
@@ -319,7 +326,7 @@ public final class ScriptCalls {
               intent.change(),
               intent.id(),
               intent.grants(),
-              folder -> call.others().needsOf(folder, plans));
+              folder -> call.others().needsOf(folder, plans, UnloggedPlans.LONGEST_WAIT));
     }
     return new BlockingCall.CatalogChanged(waits);
   }

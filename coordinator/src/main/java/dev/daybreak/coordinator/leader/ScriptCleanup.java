@@ -19,6 +19,10 @@ final class ScriptCleanup {
   private static final long SECOND_SWEEP_MICROS = 5_000_000;
   private static final long LONGEST_WAIT_FOR_JOBS_MICROS = 60_000_000;
 
+  /** A catalog may refuse the last of several requests. */
+  private static final Set<ErrorCode> MAY_LEAVE_TRACES =
+      Set.of(ErrorCode.OUTCOME_UNKNOWN, ErrorCode.ACCESS_DENIED);
+
   private final JobCalls calls;
   private final JobRun.Context leader;
   private final Set<Blob> doubted = new LinkedHashSet<>();
@@ -38,8 +42,7 @@ final class ScriptCleanup {
 
   void changed(Blob intent, BlockingCall.Result result) {
     if (result instanceof BlockingCall.Failed failed
-        ? failed.code().fault() != ErrorCode.Fault.USER
-            || failed.code() == ErrorCode.OUTCOME_UNKNOWN
+        ? failed.code().fault() != ErrorCode.Fault.USER || MAY_LEAVE_TRACES.contains(failed.code())
         : needsSweep(result)) {
       doubted.add(intent);
     }

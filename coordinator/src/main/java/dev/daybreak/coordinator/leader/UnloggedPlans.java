@@ -15,6 +15,11 @@ public interface UnloggedPlans {
   /** Far longer than a plan takes from being kept to being logged. */
   Duration REMEMBERED = Duration.ofMinutes(5);
 
+  Duration LONGEST_WAIT = Duration.ofSeconds(30);
+
+  /** For a drop, which can leave its files to a sweep. */
+  Duration BRIEF_WAIT = Duration.ofSeconds(1);
+
   /** For planning that reads no real table. */
   UnloggedPlans NONE = new UnloggedPlans() {};
 
@@ -29,7 +34,7 @@ public interface UnloggedPlans {
   default void kept(String job, Query query, Blob blob) {}
 
   /** It first waits for the planning that has begun, which may have read any snapshot. */
-  default Seen await() {
+  default Seen await(Duration patience) {
     return new Seen(List.of(), Map.of());
   }
 }

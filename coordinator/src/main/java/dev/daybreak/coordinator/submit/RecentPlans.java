@@ -21,7 +21,6 @@ import java.util.function.Supplier;
 
 /** The plans that this process has begun or made of late. Thread-safe. */
 final class RecentPlans implements UnloggedPlans {
-  private static final Duration LONGEST_WAIT = Duration.ofSeconds(30);
 
   private final Set<CompletableFuture<Boolean>> underWay = ConcurrentHashMap.newKeySet();
   private final Cache<Query, Boolean> made =
@@ -50,10 +49,10 @@ final class RecentPlans implements UnloggedPlans {
   }
 
   @Override
-  public Seen await() {
+  public Seen await(Duration patience) {
     try {
       CompletableFuture.allOf(underWay.toArray(CompletableFuture<?>[]::new))
-          .get(LONGEST_WAIT.toSeconds(), TimeUnit.SECONDS);
+          .get(patience.toMillis(), TimeUnit.MILLISECONDS);
     } catch (InterruptedException | ExecutionException | TimeoutException e) {
       if (e instanceof InterruptedException) {
         Thread.currentThread().interrupt();

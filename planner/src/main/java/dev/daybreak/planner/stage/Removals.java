@@ -20,6 +20,7 @@ import dev.daybreak.plan.table.KeyBucket;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.RowEdit;
 import dev.daybreak.plan.table.TableOutput;
+import dev.daybreak.plan.table.TableWrite;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -122,7 +123,10 @@ final class Removals {
     if (removed == file.numbers().count()) {
       return Fate.EMPTIED;
     }
-    return file.numbers().count() - removed < SMALL_FILE_ROWS && file.size() < SMALL_FILE_BYTES
+    // Among the new rows, what is left would have its partitions overwritten.
+    return table.mode() != TableWrite.Mode.OVERWRITE_PARTITIONS
+            && file.numbers().count() - removed < SMALL_FILE_ROWS
+            && file.size() < SMALL_FILE_BYTES
         ? Fate.MERGED
         : Fate.COPIED;
   }

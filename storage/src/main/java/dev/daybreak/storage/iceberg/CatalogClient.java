@@ -316,6 +316,31 @@ final class CatalogClient {
         own -> http.post(path.apply(own.paths), request, reply, own.headersWith(key), BY_STATUS));
   }
 
+  /** As {@link #post}. A catalog's own 404 is a refusal here even if it names no table. */
+  void rename(Function<ResourcePaths, String> path, RESTRequest request) {
+    var _ =
+        call(
+            Kind.DOUBTFUL,
+            own -> {
+              try {
+                return http.post(
+                    path.apply(own.paths),
+                    request,
+                    CatalogHttp.NoContent.class,
+                    own.headersWith(UUIDUtil.generateUuidV7()),
+                    BY_STATUS);
+              } catch (Failure e) {
+                if (e.status != NOT_FOUND || e.type == null || e.saysAbsent()) {
+                  throw e;
+                }
+                throw new StoreException(
+                    Kind.REFUSED,
+                    "The catalog at %s has no rename, by which Daybreak creates and drops tables. Do that with another engine."
+                        .formatted(settings.uri()));
+              }
+            });
+  }
+
   /** Like a commit, it is sent once. Only a look can tell whether it has worked. */
   void delete(Function<ResourcePaths, String> path, Map<String, String> query, UUID key) {
     var _ = call(Kind.DOUBTFUL, deleting(path, query, key));

@@ -44,15 +44,23 @@ record DeadFiles(StoreIo io, String root, TableMetadata table) {
     Map<String, ManifestFile> dead = byUrl(manifestsOf(gone));
     dead.keySet().removeAll(live.keySet());
     Set<String> files = deadFiles(dead, live, _ -> true);
-    Set<String> pinned = files.isEmpty() ? Set.of() : use.get().files();
-    new SparedFiles(io, root)
-        .note(files.stream().filter(pinned::contains).collect(Collectors.toSet()));
+    Set<String> pinned = files.isEmpty() ? Set.of() : pinnedAmong(files, use);
+    new SparedFiles(io, root).note(pinned);
     files.removeAll(pinned);
     deleteAll(files);
     deleteAll(dead.keySet());
     Set<String> lists = listsOf(gone);
     lists.removeAll(listsOf(kept));
     deleteAll(lists);
+  }
+
+  /** All, if that cannot be told just now. */
+  private static Set<String> pinnedAmong(Set<String> files, Supplier<TableNeeds> use) {
+    try {
+      return files.stream().filter(use.get().files()::contains).collect(Collectors.toSet());
+    } catch (JobException _) {
+      return Set.copyOf(files);
+    }
   }
 
   /** Deletes this version's files of statistics, but for those that a later one has. */

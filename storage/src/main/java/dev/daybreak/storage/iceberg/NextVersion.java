@@ -129,8 +129,8 @@ final class NextVersion {
         var wider =
             new TableHome.Version(
                 widened(current.metadata()), current.number(), current.writable());
-        // One that removes single rows has taken them out of any older files.
-        TableWrite.Mode mode = output.removesRows() ? TableWrite.Mode.APPEND : output.mode();
+        // A statement may have taken its rows out of older files, which is judged below.
+        TableWrite.Mode mode = output.edit() == null ? output.mode() : TableWrite.Mode.APPEND;
         requireFit(Targets.describe(wider, root, mode, io), current.metadata());
       } else if (output.base() == null) {
         throw changed("whether it exists");

@@ -90,11 +90,9 @@ record RestNames(CatalogClient client, Kind kind) {
    * It is sent once. Its reply has no body, so a gateway may have sent that in the catalog's place.
    */
   void rename(TableIdentifier from, TableIdentifier to) {
-    var _ =
-        client.post(
-            kind == Kind.TABLE ? ResourcePaths::rename : ResourcePaths::renameView,
-            RenameTableRequest.builder().withSource(from).withDestination(to).build(),
-            CatalogHttp.NoContent.class);
+    client.rename(
+        kind == Kind.TABLE ? ResourcePaths::rename : ResourcePaths::renameView,
+        RenameTableRequest.builder().withSource(from).withDestination(to).build());
     client.awaitSight(() -> load(from).isEmpty() || load(to).isPresent());
   }
 

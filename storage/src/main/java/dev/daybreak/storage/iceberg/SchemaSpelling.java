@@ -19,6 +19,7 @@ record SchemaSpelling(CatalogClient client, String name) {
 
   /** The creation must look for the schema itself, since a claim goes once that exists. */
   void agreeing(Consumer<String> creation, Attempt attempt) {
+    attempt.confirm();
     try {
       creation.accept(agree());
     } catch (JobException taken) {
