@@ -1,5 +1,7 @@
 # No proof, no commit
 
+Since 0.5.0 this is the rule only for a job whose [trail](trails.md) cannot vouch for it.
+
 ## The problem
 
 A restore takes the pool back to a time when a job was unfinished, though it may have published since. Version 0.3.0 guessed twice.

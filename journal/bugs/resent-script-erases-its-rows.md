@@ -2,8 +2,11 @@
 
 - **Harm:** lost data
 - **Found by:** an independent tester (a model), checking the fixes to restores
-- **Test:** `bench/known_issues/cases/resent-script-erases-its-rows.py`
-- **Open:** no fix has been tried yet
+- **Test:** `bench/known_issues/cases/resent-script-erases-its-rows.py`, `ScriptRunTest.aForgottenScriptDoesNotRunAgainUnderItsKey`
 
-A key is recorded only by statements that write rows, and each asks only for its own. So `CREATE OR REPLACE TABLE t (…)` runs again, and the `INSERT` after it is refused.
-The next thing to try is to ask all of a script's tables for any of its keys, before its first statement.
+## Cause
+A key was recorded only by statements that write rows, and each asked only for its own. So `CREATE OR REPLACE TABLE t (…)` ran again, and the `INSERT` after it was refused.
+
+## Fix
+Runs under one key share the folder of their [trails](../trails.md). Before its first statement a script lists that, and ends as `OUTCOME_UNKNOWN` if another run has announced anything.
+Asking the script's tables was not built: a dropped table, a view and a schema keep no key. A first run under 0.4.0 has left no trail, and is not found.

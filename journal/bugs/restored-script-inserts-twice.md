@@ -13,7 +13,7 @@ A drop leaves no receipt to ask, so the look stays. It now takes `USE` from the 
 
 An independent tester (a model) then made it drop a newer table, through a variable whose type only running could tell and that was set to `'09'`. Such a name is now refused as unknown.
 
-**Left.** After two restores, the current statement is guarded only by a table's last 100 receipts (`second-restore-repeats-statement`). The next thing to try is to look before an inherited turn acts.
+**Left.** After two restores, the current statement was guarded only by a table's last 100 receipts, [until jobs had trails](second-restore-repeats-statement.md).
 0.4.0 still repeats a statement if its backup is restored after this version has run that, so the upgrade's steps warn of it.
 
 **Tests.** `ForgottenCommitsTest`, and `ForgottenStatementsTest.aNameIsForeseenAsItWillBeBound`.

@@ -3,7 +3,6 @@
 - **Harm:** misleads
 - **Found by:** the author of the fix of `restored-cancel-passes-failed-look`, by reasoning
 - **Test:** `RestoredJobTest.aJobThatNeverRanHasAKnownOutcome`
-- **Open:** the pool cannot tell lost disks from a restore
 
 ## How it showed
 
@@ -16,4 +15,6 @@ Any job that is older than such a generation may have published since a backup, 
 
 ## Fix
 
-None was tried. The earlier rule reported jobs that had published as cancelled or failed, which is worse. To wait for the look without limit would leave a job whose output is closed for good with no way to end.
+A job whose [trail](../trails.md) has no forgotten commit needs no look. It is still unknown if the trail is out of reach too, or lies beside a local `state` (`local-restart-doubts-job`).
+
+The rule of 0.3.0 reported jobs that had published as cancelled or failed, which is worse. To wait for the look without limit would leave a job whose output is closed for good with no way to end.

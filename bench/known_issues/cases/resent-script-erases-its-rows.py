@@ -5,8 +5,6 @@ import sys
 
 from trial import need, trial
 
-SHOWS = "has 0 rows"
-
 with trial(300) as pool:
 
     def run(*args: object) -> str:

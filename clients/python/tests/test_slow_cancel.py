@@ -27,7 +27,7 @@ def cancelled(tmp_path_factory: pytest.TempPathFactory, catalog: str) -> Iterato
     class Forward(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            if self.command == "POST":
+            if self.command == "POST" and b'"slow"' in body:
                 held.set()
                 released.wait()
             link = HTTPConnection(urlsplit(catalog).netloc)

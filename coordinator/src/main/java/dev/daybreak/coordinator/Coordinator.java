@@ -31,6 +31,9 @@ import dev.daybreak.coordinator.submit.Sessions;
 import dev.daybreak.coordinator.submit.SqlPlanning;
 import dev.daybreak.coordinator.submit.SqlScripts;
 import dev.daybreak.coordinator.submit.Submitter;
+import dev.daybreak.coordinator.trails.TrailPlaces;
+import dev.daybreak.coordinator.trails.TrailSweeper;
+import dev.daybreak.coordinator.trails.Trails;
 import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.coordinator.witness.Witness;
 import dev.daybreak.plan.ErrorCode;
@@ -49,11 +52,13 @@ import dev.daybreak.wire.Transport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneId;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -198,6 +203,11 @@ public final class Coordinator implements AutoCloseable {
     var calls =
         new BlockingCalls(store, state, planning, outputCheck.andThen(trial::requireFor), disks);
     var scripts = new SqlScripts(onDisks, planning, new Places(guard, disks), results);
+    var trailPlaces =
+        new TrailPlaces(
+            PathGuard.configured(config.state()),
+            planning.catalog(),
+            url -> disks.guarding(url, null, () -> guard.checkWrite(url, null)));
     var transport = new Transport(credentials, self.name(), NETWORK_THREADS);
     closers.push(transport::close);
     var links = new WorkerLinks(transport, footers);
@@ -211,7 +221,7 @@ public final class Coordinator implements AutoCloseable {
             disk,
             credentials,
             witness,
-            calls.with(scripts),
+            calls.with(scripts).with(new Trails(onDisks, trailPlaces)),
             results,
             crashes,
             links,
@@ -229,6 +239,14 @@ public final class Coordinator implements AutoCloseable {
     closers.push(api::close);
     supervisor.start();
     repeat("Expired results", new ResultSweeper(supervisor, results)::sweep);
+    var trails = new TrailSweeper(store, trailPlaces, ThreadLocalRandom.current().nextInt());
+    repeat(
+        "Old trails",
+        () -> {
+          Leadership leader = supervisor.leadership();
+          trails.sweep(
+              Instant.now(), job -> leader.ask(reports -> reports.log().find(job) != null));
+        });
     if (!ObjectStores.isLocal(config.state())) {
       var trials =
           new TrialSweeper(

@@ -27,7 +27,9 @@ import dev.daybreak.storage.store.StoreException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -54,14 +56,20 @@ public final class ScriptTraces {
    * @param name null if only running could tell
    */
   private record Use(int statement, Kind kind, @Nullable String name, Effect effect) {
+    /** Whether it is outside the catalog. */
+    boolean isOfUrl() {
+      return name != null && name.contains("/");
+    }
+
     String key() {
-      return kind + " " + (name == null || name.contains("/") ? name : NameCase.fold(name));
+      return kind + " " + (name == null || isOfUrl() ? name : NameCase.fold(name));
     }
   }
 
   private final Resources resources;
   private final CatalogLookup lookup;
   private final Map<String, List<Use>> uses = new TreeMap<>();
+  private Predicate<String> trusted = _ -> false;
 
   /** Takes the whole script, and the session that it starts in. */
   public ScriptTraces(
@@ -159,6 +167,15 @@ public final class ScriptTraces {
   }
 
   /**
+   * Takes what other evidence says that no forgotten statement has reached. Such a URL needs no
+   * proof, but is still looked at, since that evidence may have been restored with the catalog.
+   */
+  public void trust(boolean catalog, Predicate<String> urls) {
+    uses.values().removeIf(all -> catalog && !all.getFirst().isOfUrl());
+    trusted = urls;
+  }
+
+  /**
    * The number, from 1, of the script's last statement that shows under any name that it has yet to
    * act on; 0 if none does.
    *
@@ -174,7 +191,8 @@ public final class ScriptTraces {
       for (List<Use> all : uses.values()) {
         Use use = all.getLast();
         if (use.statement >= done) {
-          NameHistory now = historyOf(use);
+          boolean isTrusted = use.isOfUrl() && trusted.test(requireNonNull(use.name));
+          NameHistory now = isTrusted ? historyIfAllowed(use) : historyOf(use);
           List<String> left =
               now.uuid() == null
                       && use.kind != Kind.SCHEMA
@@ -190,7 +208,7 @@ public final class ScriptTraces {
                               .isEmpty())
                   .toList();
           last = numbersIn(forgotten, script).reduce(last, Math::max);
-          if (!isUnbroken(all, done, pins.byName.get(use.key()), now, script)) {
+          if (!isTrusted && !isUnbroken(all, done, pins.byName.get(use.key()), now, script)) {
             unproven = use;
           }
         }
@@ -238,6 +256,22 @@ public final class ScriptTraces {
         .map(id::matcher)
         .filter(Matcher::lookingAt)
         .mapToInt(found -> Integer.parseInt(requireNonNull(found.group(1))));
+  }
+
+  /** Its statement reports a refusal in its turn. */
+  private NameHistory historyIfAllowed(Use use) {
+    JobException failure;
+    try {
+      return historyOf(use);
+    } catch (StoreException e) {
+      failure = e.asJobException();
+    } catch (JobException e) {
+      failure = e;
+    }
+    if (failure.codeAtLeader().fault() == ErrorCode.Fault.ENVIRONMENT) {
+      throw failure;
+    }
+    return NameHistory.ofObject(Optional.empty());
   }
 
   private NameHistory historyOf(Use use) {

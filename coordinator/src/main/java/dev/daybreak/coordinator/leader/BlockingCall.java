@@ -8,8 +8,11 @@ import dev.daybreak.api.TableDefinition;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.InputDigest;
+import dev.daybreak.coordinator.log.Trail;
 import dev.daybreak.coordinator.log.Turn;
 import dev.daybreak.coordinator.log.Upload;
+import dev.daybreak.coordinator.trails.Announcement;
+import dev.daybreak.coordinator.trails.Trails;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Query;
@@ -145,14 +148,27 @@ public sealed interface BlockingCall {
    * @param query if it has one that was pinned before any such commit to its table
    * @param atSubmission otherwise, that table when the job was submitted, if there was one
    * @param rival as for {@link Publish}
+   * @param forgotten the commits in its trail that the log does not know
    */
   record Recall(
       String job,
       String url,
       @Nullable Blob query,
       TargetTable.@Nullable Version atSubmission,
-      @Nullable String rival)
+      @Nullable String rival,
+      List<Announcement> forgotten)
       implements BlockingCall {}
+
+  /** Adds a commit, or a change of the catalog, to the job's trail. */
+  record Announce(String job, Trail trail, Announcement commit) implements BlockingCall {}
+
+  /** Reads the trail of a job that is older than the last cold start. */
+  record ReadTrail(Change.Submitted submitted) implements BlockingCall {
+    @Override
+    public String job() {
+      return submitted.job();
+    }
+  }
 
   /**
    * Aborts an upload that is known not to have been published, then looks at the key.
@@ -208,6 +224,7 @@ public sealed interface BlockingCall {
    * @param assigned the turn before, if its job has left the value of a variable
    * @param begun null unless some of the statement's inserts have committed
    * @param look whether only to look for statements that a restore has forgotten
+   * @param cleared whether the script's trail is whole, and has nothing that the log lacks
    * @param mayBeRestored whether jobs that a restore has forgotten may have had the plain ids
    */
   record Bind(
@@ -220,6 +237,7 @@ public sealed interface BlockingCall {
       @Nullable Turn assigned,
       @Nullable Inserts begun,
       boolean look,
+      boolean cleared,
       boolean mayBeRestored,
       Instant now)
       implements BlockingCall {
@@ -275,6 +293,10 @@ public sealed interface BlockingCall {
 
   /** Of a change or a sweep, which may have left work for a later sweep. */
   record CatalogChanged(boolean needsSweep) implements OfScript {}
+
+  record Announced() implements Result {}
+
+  record TrailRead(Trails.Reading reading) implements Result {}
 
   record Pinned(Blob query, InputDigest input) implements Result {}
 

@@ -13,6 +13,10 @@ import dev.daybreak.coordinator.log.Action;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.InputDigest;
 import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.coordinator.log.Trail;
+import dev.daybreak.coordinator.trails.Announcement;
+import dev.daybreak.coordinator.trails.TrailPlaces;
+import dev.daybreak.coordinator.trails.Trails;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Query;
@@ -25,6 +29,7 @@ import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.script.ViewQueries;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.WrittenFiles;
 import dev.daybreak.storage.store.HeapBudget;
 import dev.daybreak.storage.store.ObjectStore;
@@ -56,6 +61,7 @@ public final class BlockingCalls {
   private final Consumer<String> outputCheck;
   private final SharedDisks disks;
   private @Nullable ScriptCalls scripts;
+  private Trails trails;
 
   /** Takes a check that throws {@link JobException} for an output that may no longer be written. */
   public BlockingCalls(
@@ -82,12 +88,23 @@ public final class BlockingCalls {
     this.objects = new ObjectPublisher(store, plans, outputCheck);
     this.state = state;
     this.planning = planning;
+    trails = new Trails(store, new TrailPlaces(state.url(), Catalog.NONE, url -> url));
   }
 
   /** Lets it run scripts. Call this before it is used. */
   public BlockingCalls with(ScriptPlanning scriptPlanning) {
-    scripts = new ScriptCalls(scriptPlanning, plans);
+    scripts = new ScriptCalls(scriptPlanning, plans, this::trails);
     return this;
+  }
+
+  /** Lets it keep trails elsewhere than beside the state. Call this before it is used. */
+  public BlockingCalls with(Trails others) {
+    trails = others;
+    return this;
+  }
+
+  public Trails trails() {
+    return trails;
   }
 
   public ScriptCalls scripts() {
@@ -120,6 +137,11 @@ public final class BlockingCalls {
             publishing(publish.url(), to -> to.publish(publish, stillLeads));
         case BlockingCall.Inquire inquiry -> publishing(inquiry.url(), to -> to.inquire(inquiry));
         case BlockingCall.Recall recall -> publishing(recall.url(), to -> to.recall(recall));
+        case BlockingCall.Announce(_, Trail trail, Announcement commit) -> {
+          trails.announce(trail, commit);
+          yield new BlockingCall.Announced();
+        }
+        case BlockingCall.ReadTrail(var job) -> new BlockingCall.TrailRead(trails.read(job));
         case BlockingCall.Abort abort -> onDisk(abort.url(), _ -> objects.abort(abort));
         case BlockingCall.Clean clean -> clean(clean, stillLeads);
       };

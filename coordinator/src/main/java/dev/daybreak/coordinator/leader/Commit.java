@@ -7,7 +7,9 @@ import dev.daybreak.coordinator.log.Action;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.LoggedJob;
+import dev.daybreak.coordinator.log.Trail;
 import dev.daybreak.coordinator.log.Upload;
+import dev.daybreak.coordinator.trails.Announcement;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableWrite;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Upload} alone, so a new leader carries on from wherever the last one stopped.
  *
  * <pre>
- * open -> log the id -> workers upload -> log the decision -> publish -> log success
+ * open -> log the id -> workers upload -> log the decision -> announce, publish -> log success
  *   ^                         | upload gone                      | any failure
  *   +---- log the drop <------+--- ask what became of the upload -+
  * </pre>
@@ -78,7 +80,8 @@ final class Commit {
   /** The log's version when it was first decided to commit; the greatest until then. */
   private long decisionVersion = Long.MAX_VALUE;
 
-  private final boolean mayBeRestored;
+  private final @Nullable Trail trail;
+  private boolean mayBeRestored;
 
   /** The job of this pool that won the race to create this one's table, once that is known. */
   private @Nullable String rival;
@@ -112,6 +115,7 @@ final class Commit {
     this.job = logged.id();
     this.url = logged.output();
     this.context = context;
+    this.trail = logged.submitted().trail();
     this.mayBeRestored = mayBeRestored;
     writesTable = logged.action() instanceof Action.WriteTable;
     uploadChanged(logged);
@@ -155,8 +159,32 @@ final class Commit {
           new BlockingCall.Open(job, url, upload.replaces() != null), upload.attempt());
     } else if (upload.publishable()) {
       handled = upload;
-      calls.run(publish(upload));
+      calls.run(
+          trail == null
+              ? publish(upload)
+              : new BlockingCall.Announce(job, trail, Announcement.of(job, upload)));
     }
+  }
+
+  void announced(Upload upload) {
+    calls.run(publish(upload));
+  }
+
+  /**
+   * Nothing was sent, so a refusal is as the store's own, unless an earlier leader may have sent
+   * it.
+   */
+  void notAnnounced(Upload upload, BlockingCall call, BlockingCall.Failed cause) {
+    if (cause.code().fault() == ErrorCode.Fault.ENVIRONMENT || doubt() != BlockingCall.Doubt.NONE) {
+      calls.retry(call, cause);
+    } else {
+      calls.run(new BlockingCall.Inquire(job, url, upload, cause, BlockingCall.Doubt.NONE));
+    }
+  }
+
+  /** Its trail shows that no restore has forgotten a commit. */
+  void cleared() {
+    mayBeRestored = false;
   }
 
   void opened(Upload upload, String uploadId, boolean afterDoubt) {
@@ -267,16 +295,19 @@ final class Commit {
   }
 
   /** The look that a job which may have been restored takes before it pins, commits or ends. */
-  BlockingCall recall(LoggedJob logged) {
+  BlockingCall recall(LoggedJob logged, List<Announcement> forgotten) {
     Blob query = logged.submission().after().isEmpty() ? logged.query() : null;
-    return new BlockingCall.Recall(job, url, query, logged.submitted().table(), rival);
+    return new BlockingCall.Recall(job, url, query, logged.submitted().table(), rival, forgotten);
   }
 
   /** Makes the call again, now that the table's first writer is known to have rebuilt nothing. */
   void lostRaceTo(String winner, LoggedJob logged, BlockingCall call) {
     rival = winner;
     note(call instanceof BlockingCall.Publish ? BlockingCall.Doubt.PAST : BlockingCall.Doubt.NONE);
-    calls.run(call instanceof BlockingCall.Recall ? recall(logged) : publish(logged.upload()));
+    calls.run(
+        call instanceof BlockingCall.Recall look
+            ? recall(logged, look.forgotten())
+            : publish(logged.upload()));
   }
 
   private BlockingCall publish(Upload upload) {

@@ -27,6 +27,8 @@ public final class GivenUp {
           BlockingCall.Publish _,
           BlockingCall.Inquire _,
           BlockingCall.Recall _,
+          BlockingCall.Announce _,
+          BlockingCall.ReadTrail _,
           BlockingCall.Abort _ ->
           IN_DOUBT;
       case BlockingCall.Pin _,

@@ -73,6 +73,7 @@ public final class LeaderCore {
   private final Host host = new Host();
   private final CallTurns sweeps = new CallTurns(this::start);
   private final CallTurns recalls = new CallTurns(this::start);
+  private final CallTurns trailReads = new CallTurns(this::start);
   private final CommitQueues commits = new CommitQueues(this::start, host::later);
   private final RerunQueues reruns;
 
@@ -278,7 +279,7 @@ public final class LeaderCore {
     if (run == null) {
       propose.run();
     } else {
-      recalls.hurry(run.logged().team(), run.id());
+      host.hurry(run);
       run.cancel(propose);
     }
   }
@@ -478,6 +479,7 @@ public final class LeaderCore {
     return switch (call) {
       case BlockingCall.Clean _, BlockingCall.SweepCatalog _ -> sweeps;
       case BlockingCall.Recall _ -> recalls;
+      case BlockingCall.ReadTrail _ -> trailReads;
       default -> null;
     };
   }
@@ -569,6 +571,12 @@ public final class LeaderCore {
     @Override
     public void propose(List<Change> changes, Precondition precondition) {
       outbox.add(new Outbox.Proposal(changes, null, precondition));
+    }
+
+    @Override
+    public void hurry(JobRun run) {
+      trailReads.hurry(run.logged().team(), run.id());
+      recalls.hurry(run.logged().team(), run.id());
     }
 
     @Override

@@ -200,9 +200,16 @@ final class ObjectPublisher implements Publisher {
 
   @Override
   public BlockingCall.Result recall(BlockingCall.Recall recall) {
-    return trace(recall.job(), recall.url()) instanceof BlockingCall.Published published
-        ? published
-        : new BlockingCall.NoneRecalled(false);
+    if (trace(recall.job(), recall.url()) instanceof BlockingCall.Published published) {
+      return published;
+    }
+    List<String> open = recall.forgotten().isEmpty() ? List.of() : store.listUploads(recall.url());
+    return recall.forgotten().stream()
+            .allMatch(
+                commit ->
+                    open.stream().anyMatch(id -> commit.isOfUpload(id) && isOpen(recall.url(), id)))
+        ? new BlockingCall.NoneRecalled(false)
+        : new BlockingCall.Vanished();
   }
 
   /** The call that made the name may have failed to make it durable. */

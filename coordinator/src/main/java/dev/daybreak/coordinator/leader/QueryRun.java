@@ -57,7 +57,7 @@ final class QueryRun extends JobRun implements Commit.Context {
     this.cleanup = new Cleanup(job.upload(), inherited, mayBeRestored, calls, leader);
     this.commit = new Commit(job, mayBeRestored, calls, this);
     this.readCheck = new ReadCheck(calls);
-    this.restoreCheck = new RestoreCheck(mayBeRestored);
+    this.restoreCheck = new RestoreCheck(mayBeRestored, job.submitted().trail() != null);
   }
 
   @Override
@@ -72,8 +72,13 @@ final class QueryRun extends JobRun implements Commit.Context {
           ErrorCode.ACCESS_DENIED,
           "The team's grant to write %s has been revoked.".formatted(job.output()));
     }
-    if (restoreCheck.begin(job.upload())) {
-      calls.run(commit.recall(job));
+    if (restoreCheck.beginTrail()) {
+      calls.run(new BlockingCall.ReadTrail(job.submitted()));
+    } else if (restoreCheck.begin(job.upload())) {
+      calls.run(commit.recall(job, restoreCheck.forgotten()));
+      if (held.hasCancel()) {
+        leader.hurry(this);
+      }
     }
     if (failure != null && !job.upload().publishable() && proposedEnd == null) {
       if (!awaitsLook()) {
@@ -108,6 +113,9 @@ final class QueryRun extends JobRun implements Commit.Context {
       }
       case Phase.Running(Execution execution) -> execution.drive(job, witnessed);
       case Phase.Loading _, Phase.Ended _, Phase.Cleaning _ -> {}
+    }
+    if (job.upload().publishable() && awaitsLook()) {
+      return;
     }
     if (witnessed) {
       commit.advance(job.upload());
@@ -157,7 +165,7 @@ final class QueryRun extends JobRun implements Commit.Context {
   @Override
   void cancel(Runnable propose) {
     LoggedJob job = logged();
-    if (job.ending() == null && awaitsLook()) {
+    if (job.ending() == null && awaitsLook() && !job.upload().publishable()) {
       held.hold(propose);
       long before = calls.successes();
       leader.later(
@@ -177,7 +185,7 @@ final class QueryRun extends JobRun implements Commit.Context {
   @Override
   Change cancellation(String reason) {
     boolean loses = logged().upload().committing() && !commit.isStuck();
-    if (awaitsLook() && !loses) {
+    if (awaitsLook() && !restoreCheck.isCleared() && !loses) {
       return new Change.Ended(
           id, leader.ending(this, JobState.FAILED, ErrorCode.OUTCOME_UNKNOWN, withoutLook(reason)));
     }
@@ -285,6 +293,15 @@ final class QueryRun extends JobRun implements Commit.Context {
           commit.opened(job.upload(), uploadId, cleanup.inDoubt());
       case BlockingCall.FilesListed list -> commit.listed(list);
       case BlockingCall.Published() -> end(JobState.SUCCEEDED, null, null);
+      case BlockingCall.Announced() -> commit.announced(job.upload());
+      case BlockingCall.TrailRead(var reading) ->
+          restoreCheck.trailRead(reading, job, leader.log());
+      case BlockingCall.NoneRecalled _, BlockingCall.Vanished _, BlockingCall.BegunBy _
+          when call instanceof BlockingCall.Recall && restoreCheck.isCleared() ->
+          goOnAsAfterRestart();
+      case BlockingCall.NoneRecalled _
+          when restoreCheck.forgotten().stream().anyMatch(other -> !other.job().equals(id)) ->
+          failInDoubt(ScriptCalls.goneOnTo(restoreCheck.forgotten()).message());
       case BlockingCall.NoneRecalled(boolean provisional) ->
           restoreCheck.foundNone(provisional && !held.hasDecision());
       case BlockingCall.Unpublished unpublished -> unpublished(job.upload(), unpublished);
@@ -301,6 +318,11 @@ final class QueryRun extends JobRun implements Commit.Context {
       case BlockingCall.Failed failed -> callFailed(job, call, failed);
       case BlockingCall.Cleaned() -> throw new IllegalStateException("Only an ended job is swept.");
     }
+  }
+
+  private void goOnAsAfterRestart() {
+    restoreCheck.foundNone(false);
+    commit.cleared();
   }
 
   private void unpublished(Upload upload, BlockingCall.Unpublished result) {
@@ -349,7 +371,13 @@ final class QueryRun extends JobRun implements Commit.Context {
     }
     if (failed.equals(GivenUp.IN_DOUBT)) {
       failInDoubt(failed.message());
-    } else if (call instanceof BlockingCall.Recall && !passing) {
+    } else if (call instanceof BlockingCall.Announce) {
+      commit.notAnnounced(job.upload(), call, failed);
+    } else if (call instanceof BlockingCall.Recall && !passing && restoreCheck.isCleared()) {
+      goOnAsAfterRestart();
+      held.releaseAll();
+    } else if ((call instanceof BlockingCall.Recall || call instanceof BlockingCall.ReadTrail)
+        && !passing) {
       lookRefused(call, failed);
     } else if (call instanceof BlockingCall.Publish) {
       // The output may be in place, or may yet appear.
@@ -369,7 +397,10 @@ final class QueryRun extends JobRun implements Commit.Context {
     calls.heldUpBy(refusal.message());
     int refusals = restoreCheck.refused();
     boolean holdsJobUp =
-        failure != null || held.hasDecision() || (isAdmitted() && phase instanceof Phase.Waiting);
+        failure != null
+            || held.hasDecision()
+            || logged().upload().publishable()
+            || (isAdmitted() && phase instanceof Phase.Waiting);
     if (restoreCheck.isHopeless() && holdsJobUp) {
       failInDoubt(withoutLook(failure == null ? "" : failure.message()));
     } else {

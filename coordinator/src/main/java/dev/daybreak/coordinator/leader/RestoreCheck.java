@@ -1,12 +1,20 @@
 package dev.daybreak.coordinator.leader;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.coordinator.log.JobLog;
+import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.log.Upload;
+import dev.daybreak.coordinator.trails.Announcement;
+import dev.daybreak.coordinator.trails.Trails;
+import java.util.List;
 
 /**
- * Tracks a job's look for an output that it may have published after a backup.
+ * Tracks a job's look for an output that it may have published after a backup: first in its trail,
+ * if it has one, and then at the output.
  *
- * <p>Invariant: until the look has shown none, the job does not pin, decide to commit, or end in
- * any way that says that it published nothing.
+ * <p>Invariant: until the look has shown none, the job does not pin, commit, or end in any way that
+ * says that it published nothing.
  */
 final class RestoreCheck {
   /**
@@ -19,6 +27,8 @@ final class RestoreCheck {
   private static final int MAX_REFUSALS = 11;
 
   private enum State {
+    TRAIL_DUE,
+    READING_TRAIL,
     DUE,
     UNDER_WAY,
     /** There was no table, but one may yet be rebuilt from the job's rows. */
@@ -29,18 +39,54 @@ final class RestoreCheck {
   private State state;
   private int refusals;
 
-  RestoreCheck(boolean mayBeRestored) {
-    state = mayBeRestored ? State.DUE : State.PASSED;
+  private List<Announcement> forgotten = List.of();
+  private boolean cleared;
+
+  RestoreCheck(boolean mayBeRestored, boolean hasTrail) {
+    State first = hasTrail ? State.TRAIL_DUE : State.DUE;
+    state = mayBeRestored ? first : State.PASSED;
   }
 
-  /** A job that is committing needs no look, since its commit finds the same out. */
+  /** Says whether the caller is to read the trail now. */
+  boolean beginTrail() {
+    boolean due = state == State.TRAIL_DUE;
+    state = due ? State.READING_TRAIL : state;
+    return due;
+  }
+
+  void trailRead(Trails.Reading reading, LoggedJob job, JobLog log) {
+    forgotten = Announcement.forgotten(reading.announced(), job, log);
+    cleared =
+        forgotten.isEmpty()
+            && reading.whole()
+            && requireNonNull(job.submitted().trail()).vouchesFor(job.output());
+    state = State.DUE;
+  }
+
+  List<Announcement> forgotten() {
+    return forgotten;
+  }
+
+  /**
+   * Whether the trail has shown that nothing was forgotten, so that the output need prove nothing.
+   * It is still looked at, in case the trail was restored with the catalog that holds it.
+   */
+  boolean isCleared() {
+    return cleared;
+  }
+
   boolean holdsBack(Upload upload) {
-    return (state == State.DUE || state == State.UNDER_WAY) && !upload.publishable();
+    return switch (state) {
+      case TRAIL_DUE, READING_TRAIL -> true;
+      // A commit finds out for itself what became of its own upload.
+      case DUE, UNDER_WAY -> !upload.publishable() || !forgotten.isEmpty();
+      case DUE_BEFORE_COMMIT, PASSED -> false;
+    };
   }
 
   /** Says whether the caller is to start the look now. */
   boolean begin(Upload upload) {
-    if (state != State.DUE || upload.publishable()) {
+    if (state != State.DUE || !holdsBack(upload)) {
       return false;
     }
     state = State.UNDER_WAY;

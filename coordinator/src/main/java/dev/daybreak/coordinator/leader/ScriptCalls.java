@@ -12,6 +12,8 @@ import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.InputDigest;
 import dev.daybreak.coordinator.log.TableDigest;
 import dev.daybreak.coordinator.log.Turn;
+import dev.daybreak.coordinator.trails.Announcement;
+import dev.daybreak.coordinator.trails.Trails;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
@@ -33,6 +35,7 @@ import dev.daybreak.script.SessionState;
 import dev.daybreak.script.Variables;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.storage.iceberg.Attempt;
+import dev.daybreak.storage.iceberg.StatementId;
 import dev.daybreak.storage.store.HeapBudget;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -42,6 +45,7 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the blocking calls of scripts: binds their statements to jobs, and changes the catalog. */
@@ -70,8 +74,10 @@ public final class ScriptCalls {
 
   private final ScriptPlanning planning;
   private final StoredPlans plans;
+  private final Supplier<Trails> trails;
 
-  ScriptCalls(ScriptPlanning planning, StoredPlans plans) {
+  ScriptCalls(ScriptPlanning planning, StoredPlans plans, Supplier<Trails> trails) {
+    this.trails = trails;
     this.planning = planning;
     this.plans = plans;
   }
@@ -171,6 +177,13 @@ public final class ScriptCalls {
           ? new BlockingCall.Unbound(call.statement(), doubt)
           : new BlockingCall.NoneForgotten();
     }
+    if (isRepeatOfForgotten(call)) {
+      return new BlockingCall.Unbound(
+          0,
+          new BlockingCall.Failed(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "A job which the pool has forgotten, as in a restore, has run some or all of this script under the same key. This one has changed nothing. Look at its tables, and submit what is left under a new key."));
+    }
     return HeapBudget.OF_PROCESS.keeping(
         job.team(),
         () -> {
@@ -185,6 +198,16 @@ public final class ScriptCalls {
           }
           return turnOf(call, job, next, statements, session);
         });
+  }
+
+  /** It is asked before the first turn, so whatever has been announced is another run's. */
+  private boolean isRepeatOfForgotten(BlockingCall.Bind call) {
+    Change.Submitted script = call.script();
+    return call.statement() == 0
+        && call.attempt() == 1
+        && script.submission().key() != null
+        && script.trail() != null
+        && !trails.get().underKeyOf(script).isEmpty();
   }
 
   private Next afterAssignment(
@@ -220,7 +243,8 @@ public final class ScriptCalls {
               call.statement(),
               start.pins() instanceof Blob pins
                   ? pins.decode(ScriptTraces.Pins.class)
-                  : ScriptTraces.Pins.NONE);
+                  : ScriptTraces.Pins.NONE,
+              call.cleared() ? call.script().trail() : null);
     } catch (JobException e) {
       if (e.codeAtLeader().fault() == ErrorCode.Fault.ENVIRONMENT) {
         throw e;
@@ -230,12 +254,24 @@ public final class ScriptCalls {
           "The pool may have been restored from a backup, and could not tell whether the script had gone on since. "
               + e.getMessage());
     }
-    return last <= call.statement()
-        ? null
-        : new BlockingCall.Failed(
-            ErrorCode.OUTCOME_UNKNOWN,
-            "The pool was restored from a backup, after which the script had gone on to statement %d at least. Look at its tables, and submit what is left."
-                .formatted(last));
+    return last <= call.statement() ? null : goneOnTo(last);
+  }
+
+  static BlockingCall.Failed goneOnTo(List<Announcement> forgotten) {
+    return goneOnTo(
+        forgotten.stream()
+            .flatMap(commit -> StatementId.of(commit.job()).stream())
+            .mapToInt(StatementId::statement)
+            .max()
+            .orElse(1));
+  }
+
+  /** Takes a statement's number, from 1. */
+  private static BlockingCall.Failed goneOnTo(int last) {
+    return new BlockingCall.Failed(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "The pool was restored from a backup, after which the script had gone on to statement %d at least. Look at its tables, and submit what is left."
+            .formatted(last));
   }
 
   private BlockingCall.Bound turnOf(
@@ -422,7 +458,8 @@ public final class ScriptCalls {
               table == null ? null : table.base(),
               result,
               null,
-              new Change.Submitted.Part(call.job(), request)));
+              new Change.Submitted.Part(call.job(), request),
+              result == null ? script.trail() : null));
       changes.add(
           new Change.Pinned(
               id, plans.keep(id, query), InputDigest.of(submission, output, query).with(listed)));

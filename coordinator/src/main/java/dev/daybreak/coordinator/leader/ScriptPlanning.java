@@ -6,6 +6,7 @@ import dev.daybreak.api.Grants;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.coordinator.log.TableDigest;
+import dev.daybreak.coordinator.log.Trail;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.OutputFormat;
@@ -89,8 +90,14 @@ public interface ScriptPlanning {
       @Nullable Grants grants,
       Function<String, TableNeeds> use);
 
-  /** As {@link ScriptTraces#lastShown}. */
-  int lastShown(Job job, String script, SessionState start, int done, ScriptTraces.Pins pins);
+  /** As {@link ScriptTraces#lastShown}. It takes the script's trail, if that has cleared it. */
+  int lastShown(
+      Job job,
+      String script,
+      SessionState start,
+      int done,
+      ScriptTraces.Pins pins,
+      @Nullable Trail clear);
 
   /** As {@link dev.daybreak.script.CatalogChanges#sweep}. */
   default boolean sweep(

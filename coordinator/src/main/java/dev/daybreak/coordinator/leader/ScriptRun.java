@@ -10,7 +10,10 @@ import dev.daybreak.coordinator.log.Cursor;
 import dev.daybreak.coordinator.log.Ending;
 import dev.daybreak.coordinator.log.InputDigest;
 import dev.daybreak.coordinator.log.LoggedJob;
+import dev.daybreak.coordinator.log.Trail;
 import dev.daybreak.coordinator.log.Turn;
+import dev.daybreak.coordinator.trails.Announcement;
+import dev.daybreak.coordinator.trails.Trails;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.script.Failed;
@@ -43,6 +46,18 @@ final class ScriptRun extends JobRun {
   /** Whether the script is known to have done nothing that the log has forgotten. */
   private boolean accountedFor;
 
+  /** Whether its trail has yet to be read, before which it makes no move. */
+  private boolean trailDue;
+
+  /** Whether its trail is whole, and has nothing that the log lacks. */
+  private boolean cleared;
+
+  /** Why its trail forbids it to go on, if it does. */
+  private BlockingCall.@Nullable Failed forgotten;
+
+  /** Whether this leader has added the turn's change to the trail. */
+  private boolean announced;
+
   /** Whether a change is on its way to the log, before which the next move cannot be chosen. */
   private boolean proposing;
 
@@ -71,6 +86,7 @@ final class ScriptRun extends JobRun {
         !mayBeRestored
             || (requireNonNull(job.cursor()).turnedAt() instanceof Long last
                 && last > restoredUpTo);
+    trailDue = !accountedFor && job.submitted().trail() != null;
     inDoubt = inherited;
     place = leader.reruns().placeFor(id);
     cleanup = new ScriptCleanup(job, calls, leader);
@@ -90,7 +106,9 @@ final class ScriptRun extends JobRun {
     if (!calls.areOver() && !(binding && cancelled())) {
       return;
     }
-    if (!(cursor.turn() instanceof Turn turn)) {
+    if (trailDue) {
+      calls.run(new BlockingCall.ReadTrail(job.submitted()));
+    } else if (!(cursor.turn() instanceof Turn turn)) {
       goOn(0, 1, null);
     } else if (turn.intent() instanceof Blob intent) {
       followChange(turn, intent);
@@ -109,8 +127,13 @@ final class ScriptRun extends JobRun {
       failedIn(turn, cause.code(), cause.message());
     } else if (changed != null) {
       goOn(turn.statement() + 1, 1, null);
+    } else if (forgotten instanceof BlockingCall.Failed doubt) {
+      failAt(turn.statement(), doubt.code(), doubt.message());
     } else if (turnVersion > leader.witnessed()) {
       leader.awaitWitness(this);
+    } else if (!announced && logged().submitted().trail() instanceof Trail trail) {
+      calls.runAfterFailures(
+          new BlockingCall.Announce(id, trail, Announcement.of(id, turn)), failedChanges);
     } else {
       calls.runAfterFailures(
           new BlockingCall.ChangeCatalog(
@@ -218,6 +241,10 @@ final class ScriptRun extends JobRun {
   }
 
   private void bindOrLook(int statement, int attempt, @Nullable Turn assigned) {
+    if (forgotten instanceof BlockingCall.Failed doubt) {
+      failAt(statement, doubt.code(), doubt.message());
+      return;
+    }
     LoggedJob job = logged();
     Cursor cursor = requireNonNull(job.cursor());
     binding = accountedFor;
@@ -234,6 +261,7 @@ final class ScriptRun extends JobRun {
             assigned,
             begun(),
             !accountedFor,
+            cleared,
             mayBeRestored,
             leader.now().wall()));
   }
@@ -252,6 +280,13 @@ final class ScriptRun extends JobRun {
     if (call instanceof BlockingCall.Bind bind) {
       bound(bind, result);
       binding &= !calls.areOver();
+    } else if (call instanceof BlockingCall.ReadTrail) {
+      trailRead(call, result);
+    } else if (result instanceof BlockingCall.Announced) {
+      announced = true;
+      failedChanges = 0;
+    } else if (call instanceof BlockingCall.Announce) {
+      notAnnounced((BlockingCall.Failed) result);
     } else if (result instanceof BlockingCall.Failed failed
         && failed.code().fault() != ErrorCode.Fault.USER) {
       changeFailed(failed);
@@ -260,16 +295,59 @@ final class ScriptRun extends JobRun {
     }
   }
 
+  private void trailRead(BlockingCall call, BlockingCall.Result result) {
+    if (result instanceof BlockingCall.TrailRead(Trails.Reading reading)) {
+      List<Announcement> unknown =
+          Announcement.forgotten(reading.announced(), logged(), leader.log());
+      forgotten = unknown.isEmpty() ? null : ScriptCalls.goneOnTo(unknown);
+      cleared = unknown.isEmpty() && reading.whole();
+      failedChanges = 0;
+    } else if (result instanceof BlockingCall.Failed cause && givesUpTrail(cause)) {
+      forgotten =
+          new BlockingCall.Failed(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "The pool may have been restored from a backup, and could not read whether the script had gone on since. "
+                  + cause.message());
+    } else {
+      calls.retry(call, (BlockingCall.Failed) result);
+      return;
+    }
+    trailDue = false;
+  }
+
+  private void notAnnounced(BlockingCall.Failed cause) {
+    calls.heldUpBy(cause.message());
+    if (!givesUpTrail(cause)) {
+      return;
+    }
+    if (inDoubt) {
+      changed = givenUp(cause);
+    } else {
+      changed =
+          requireNonNull(logged().cursor()).cancelled() instanceof String reason
+              ? new BlockingCall.Failed(ErrorCode.CANCELLED, reason)
+              : cause;
+    }
+  }
+
+  /** Counts a failure. One that may pass is waited for, unless the script is cancelled. */
+  private boolean givesUpTrail(BlockingCall.Failed cause) {
+    return ++failedChanges >= TRIES_AFTER_CANCEL
+        && (cancelled() || cause.code().fault() != ErrorCode.Fault.ENVIRONMENT);
+  }
+
+  private static BlockingCall.Failed givenUp(BlockingCall.Failed cause) {
+    return new BlockingCall.Failed(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "Its change of the catalog was given up, and may have been made. " + cause.message());
+  }
+
   private void changeFailed(BlockingCall.Failed failed) {
     inDoubt = true;
     calls.heldUpBy(failed.message());
     boolean mayGiveUp = cancelled() || failed.code().fault() == ErrorCode.Fault.INTERNAL;
     if (++failedChanges >= TRIES_AFTER_CANCEL && mayGiveUp) {
-      changed =
-          new BlockingCall.Failed(
-              ErrorCode.OUTCOME_UNKNOWN,
-              "Its change of the catalog was given up, and may have been made. "
-                  + failed.message());
+      changed = givenUp(failed);
     }
   }
 
@@ -310,6 +388,7 @@ final class ScriptRun extends JobRun {
       case BlockingCall.Failed cause when cause.code().fault() != ErrorCode.Fault.ENVIRONMENT ->
           failAt(bind.statement(), cause.code(), cause.message());
       case BlockingCall.Failed cause when !cancelled() -> calls.retry(bind, cause);
+      case BlockingCall.Failed _ when isVouchedFor() -> accountedFor = true;
       case BlockingCall.Failed cause when !accountedFor ->
           failAt(
               bind.statement(),
@@ -318,6 +397,11 @@ final class ScriptRun extends JobRun {
                   + cause.message());
       default -> {}
     }
+  }
+
+  /** Whether its trail alone shows that nothing was forgotten, whatever its outputs are. */
+  private boolean isVouchedFor() {
+    return cleared && !requireNonNull(logged().submitted().trail()).imagedWithState();
   }
 
   /** Of the inserts that are left. The binder has seen to it, unless 0.4.0 logged the last turn. */
@@ -374,7 +458,7 @@ final class ScriptRun extends JobRun {
   }
 
   private boolean mayHaveActedBefore(int statement) {
-    return mayBeRestored
+    return !accountedFor
         || requireNonNull(logged().cursor()).turns().stream()
             .anyMatch(turn -> turn.statement() < statement && !onlyReads(turn));
   }
@@ -434,6 +518,7 @@ final class ScriptRun extends JobRun {
     proposing = false;
     if (accepted && change instanceof Change.Turned) {
       turnVersion = logged().version();
+      announced = false;
       inDoubt = false;
       failedChanges = 0;
       changed = null;

@@ -6,6 +6,7 @@ import dev.daybreak.coordinator.leader.BlockingCall.Doubt;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Query;
+import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.storage.iceberg.Catalog;
@@ -87,10 +88,20 @@ final class TablePublisher implements Publisher {
             .vouchingFor(recall.rival());
     return switch (commit.recall(base)) {
       case TableCommit.Committed() -> new BlockingCall.Published();
+      case TableCommit.Uncommitted(boolean noTable) when noTable && mayHaveBeenDeleted(recall) ->
+          new BlockingCall.Vanished();
       case TableCommit.Uncommitted(boolean provisional) ->
           new BlockingCall.NoneRecalled(provisional);
       case TableCommit.Untraceable lack -> untraceable(lack);
     };
+  }
+
+  /** A commit that did not land leaves its manifests. The deletion of a folder takes them. */
+  private boolean mayHaveBeenDeleted(BlockingCall.Recall recall) {
+    String folder = IcebergUrl.place(recall.url()) + "/metadata/";
+    return !recall.forgotten().isEmpty()
+        && store.list(folder, Integer.MAX_VALUE).stream()
+            .noneMatch(file -> file.url().startsWith(folder + recall.job() + "-"));
   }
 
   /** Only an upload that has not been decided is asked about: its workers could write no file. */

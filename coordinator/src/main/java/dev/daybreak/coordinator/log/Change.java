@@ -50,6 +50,7 @@ public sealed interface Change {
    * @param result the columns of its result, if it returns one
    * @param script null unless it is one
    * @param part null unless it is one of a script's statements
+   * @param trail null if it changes nothing, no place took one, or a release up to 0.4.0 logged it
    */
   record Submitted(
       String job,
@@ -61,7 +62,8 @@ public sealed interface Change {
       @JsonInclude(JsonInclude.Include.NON_NULL) TargetTable.@Nullable Version table,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Rows.Column> result,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Script script,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Part part)
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Part part,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Trail trail)
       implements Change {
     /**
      * What a script starts with.
@@ -84,6 +86,26 @@ public sealed interface Change {
      * @param request the same for this statement of any script that has the same team, key and text
      */
     public record Part(String script, @Nullable String request) {}
+
+    /** For one whose trail has not begun. */
+    public Submitted(
+        String job,
+        Submission submission,
+        String fingerprint,
+        @Nullable String replaces,
+        Instant at,
+        boolean confined,
+        TargetTable.@Nullable Version table,
+        @Nullable List<Rows.Column> result,
+        @Nullable Script script,
+        @Nullable Part part) {
+      this(job, submission, fingerprint, replaces, at, confined, table, result, script, part, null);
+    }
+
+    public Submitted with(@Nullable Trail begun) {
+      return new Submitted(
+          job, submission, fingerprint, replaces, at, confined, table, result, script, part, begun);
+    }
 
     /** For a query that is a job of its own. */
     public Submitted(

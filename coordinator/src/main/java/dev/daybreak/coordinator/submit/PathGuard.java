@@ -3,6 +3,7 @@ package dev.daybreak.coordinator.submit;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.Grants;
+import dev.daybreak.coordinator.trails.Trails;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
@@ -40,7 +41,8 @@ public final class PathGuard {
     return allowed;
   }
 
-  private static String configured(String url) {
+  /** The one name of a place that the pool's file names. */
+  public static String configured(String url) {
     String whole = ObjectStores.isLocal(url) ? resolve(Path.of(url).toAbsolutePath()) : url;
     return withoutLastSlash(canonical(whole));
   }
@@ -176,6 +178,7 @@ public final class PathGuard {
     }
     // An entry such as "hr-[2026]" may be a name or a glob, so it closes both.
     if (Grants.anyHolds(denied, place)
+        || (place + "/").contains("/" + Trails.FOLDER + "/")
         || deniedGlobs.stream().anyMatch(entry -> Glob.covers(entry, place))) {
       throw new JobException(
           ErrorCode.ACCESS_DENIED,

@@ -86,9 +86,14 @@ record QueryIntake(
                 url -> places.guard().checkWrite(url, sender.grants()))
             : null;
     Query query = planned == null ? null : Async.join(planned);
-    var submitted =
+    var bare =
         new Change.Submitted(
             job, submission, fingerprint, replaces, now, sender.grants() != null, version, null);
+    var submitted =
+        bare.with(
+            calls
+                .trails()
+                .begin(bare, IcebergUrl.isInCatalog(IcebergUrl.ofOutput(request.output()))));
     if (query == null) {
       return new Change[] {submitted};
     }

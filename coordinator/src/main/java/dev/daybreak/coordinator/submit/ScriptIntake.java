@@ -13,6 +13,7 @@ import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.InputDigest;
 import dev.daybreak.coordinator.log.TableDigest;
+import dev.daybreak.coordinator.log.Trail;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Query;
@@ -91,7 +92,8 @@ record ScriptIntake(SqlScripts scripts, BlockingCalls calls, Sessions sessions) 
     boolean atOnce = !script.output().isEmpty() && script.after().isEmpty() && !checked.writes();
     Optional<Prepared> bound =
         atOnce ? bind(whole, job, statements, session, terms) : Optional.empty();
-    return bound.orElse(new Prepared.Job(List.of(whole)));
+    Trail trail = checked.writes() ? calls.trails().begin(whole, true) : null;
+    return bound.orElse(new Prepared.Job(List.of(whole.with(trail))));
   }
 
   /** Empty if it takes more than one query. */

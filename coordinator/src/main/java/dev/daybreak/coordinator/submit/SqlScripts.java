@@ -8,6 +8,7 @@ import dev.daybreak.coordinator.leader.Planning;
 import dev.daybreak.coordinator.leader.ScriptCalls;
 import dev.daybreak.coordinator.leader.ScriptPlanning;
 import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.coordinator.log.Trail;
 import dev.daybreak.coordinator.results.Results;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
@@ -138,9 +139,17 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
 
   @Override
   public int lastShown(
-      Job job, String script, SessionState start, int done, ScriptTraces.Pins pins) {
-    return tracesOf(job, statements(job), start)
-        .lastShown(script, done, job.begun() == null ? 0 : job.begun().done(), pins);
+      Job job,
+      String script,
+      SessionState start,
+      int done,
+      ScriptTraces.Pins pins,
+      @Nullable Trail clear) {
+    ScriptTraces traces = tracesOf(job, statements(job), start);
+    if (clear != null) {
+      traces.trust(clear.vouchesForCatalog(), clear::vouchesFor);
+    }
+    return traces.lastShown(script, done, job.begun() == null ? 0 : job.begun().done(), pins);
   }
 
   ScriptTraces tracesOf(Job job, List<StatementText> statements, SessionState start) {

@@ -7,7 +7,6 @@ import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.storage.iceberg.TableCommit;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,21 +43,6 @@ class ForgottenCommitsTest {
     assertThat(FakeTable.append(store, table, second, null))
         .isInstanceOf(commits ? TableCommit.Committed.class : TableCommit.Rejected.class);
     assertThat(FakeTable.jobsIn(store, table)).hasSize(commits ? 2 : 1);
-  }
-
-  @Test
-  void aStatementIsNotRepeatedAfterItsReceiptHasBeenPushedOut() {
-    String table = IcebergUrl.of(root + "/t");
-    FakeTable.append(store, table, "s-2_m1x");
-    for (int n = 0; n < 100; n++) {
-      FakeTable.append(store, table, "other" + n);
-    }
-    KnownIssue.shows(
-        "second-restore-repeats-statement",
-        "Committed",
-        () ->
-            assertThat(FakeTable.append(store, table, "s-2", null))
-                .isInstanceOf(TableCommit.Rejected.class));
   }
 
   @Test

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.Submission;
+import dev.daybreak.coordinator.FakePlanning;
 import dev.daybreak.coordinator.FakeTable;
 import dev.daybreak.coordinator.FaultyStore;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Snapshot;
+import dev.daybreak.coordinator.log.Trail;
+import dev.daybreak.coordinator.trails.TrailPlaces;
+import dev.daybreak.coordinator.trails.Trails;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableWrite;
@@ -269,7 +273,7 @@ class RestoredJobTest {
   @EnumSource(names = {"TRY_AGAIN", "REFUSED"})
   void aJobThatNeverRanHasAKnownOutcome(StoreException.Kind fault) {
     var faulty = new AtomicBoolean(true);
-    var world = new World(failing(faulty, fault), store, root.resolve("state"));
+    var world = withTrails(failing(faulty, fault));
     world.workerIsUp(false);
     world.submit("first", job("first", false), null);
     world.submit(JOB, job(JOB, false, "first"), null);
@@ -280,24 +284,184 @@ class RestoredJobTest {
     faulty.set(false);
     world.runUntil(() -> world.status(JOB).state().ended());
     assertThat(world.logged(JOB).query()).isNull();
-    KnownIssue.shows(
-        "unrun-job-is-unknown",
-        "OUTCOME_UNKNOWN",
-        () -> assertThat(world.status(JOB).errorCode()).isNotEqualTo("OUTCOME_UNKNOWN"));
+    assertThat(world.status(JOB).errorCode()).isNotEqualTo("OUTCOME_UNKNOWN");
   }
 
   @Test
   void anOutputThatWasTakenIsNotPublishedAgainAfterARestore() throws IOException {
     Path output = root.resolve("taken.csv");
-    var world = new World(store, store, root.resolve("state"));
+    var world = withTrails(store);
     world.submit(JOB, World.job(output), null);
     var backup = world.backUp();
     world.settle();
     Files.delete(output);
+    world.reported.clear();
+    world.restore(backup);
+    world.settle();
+    assertThat(output).doesNotExist();
+    assertThat(world.status(JOB).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+  }
+
+  @Test
+  void norIfItsTrailWasPutBackWithTheState() throws IOException {
+    Path output = root.resolve("taken.csv");
+    var world = new World(store, store, root.resolve("state"));
+    world.keepsTrails = true;
+    world.submit(JOB, World.job(output), null);
+    Snapshot backup = world.backUp();
+    world.settle();
+    Files.delete(output);
+    store.delete(store.list(root + "/" + Trails.FOLDER, 2).getLast().url());
     world.restore(backup);
     world.settle();
     KnownIssue.shows(
-        "restored-job-publishes-twice", "not to exist", () -> assertThat(output).doesNotExist());
+        "restored-trail-publishes-twice", "not to exist", () -> assertThat(output).doesNotExist());
+  }
+
+  @Test
+  void norIsATableWhoseFolderWasDeleted() throws IOException {
+    var world = withTrails(store);
+    world.submit(JOB, job(JOB, true), null);
+    Snapshot backup = world.backUp();
+    world.settle();
+    FileUtils.deleteFully(root.resolve(JOB));
+    world.reported.clear();
+    world.restore(backup);
+    world.settle();
+    assertThat(world.status(JOB).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+    assertThat(root.resolve("job/metadata/v1.metadata.json")).doesNotExist();
+  }
+
+  @Test
+  void aForgottenCommitWhoseUploadIsStillOpenIsMadeAgain() {
+    var world = withTrails(store);
+    world.submit(JOB, job(JOB, false), null);
+    Snapshot backup = world.backUp();
+    world.runUntil(() -> world.next() instanceof Effect.Run(BlockingCall.Publish _));
+    world.restore(backup);
+    world.settle();
+    assertThat(world.status(JOB).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void aDecisionInANewerBackupDoesNotRepeatWhatAnOlderOneHasLedTo() throws IOException {
+    Path output = root.resolve("taken.csv");
+    var world = withTrails(store);
+    world.submit(JOB, World.job(output), null);
+    Snapshot older = world.backUp();
+    world.runUntil(() -> world.next() instanceof Effect.Run(BlockingCall.Publish _));
+    Snapshot newer = world.backUp();
+    world.restore(older);
+    world.settle();
+    Files.delete(output);
+    world.reported.clear();
+    world.restore(newer);
+    world.settle();
+    assertThat(output).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void aRestartAtAnyStepFailsNoJob(boolean table) {
+    var world = withTrails(store);
+    for (int moves = 0; moves < 60; moves++) {
+      String id = JOB + moves;
+      world.submit(id, job(id, table), null);
+      world.run(moves);
+      world.crash(true);
+      world.runUntil(() -> world.status(id).state().ended());
+      assertThat(world.status(id).state()).isEqualTo(JobState.SUCCEEDED);
+    }
+  }
+
+  @Test
+  void anAppendToATableThatWasMadeMeanwhileOutlivesARestart() {
+    assertThat(endOfAppendToYoungerTable(withTrails(store))).isNull();
+  }
+
+  @Test
+  void alsoIfItsTrailLiesBesideALocalState() {
+    var world = new World(store, store, root.resolve("state"));
+    world.keepsTrails = true;
+    String code = endOfAppendToYoungerTable(world);
+    KnownIssue.shows(
+        "local-restart-doubts-job", "OUTCOME_UNKNOWN", () -> assertThat(code).isNull());
+  }
+
+  private String endOfAppendToYoungerTable(World world) {
+    world.workerIsUp(false);
+    world.submit(JOB, job(JOB, true), null);
+    world.runUntil(() -> world.logged(JOB).query() != null);
+    FakeTable.append(store, job(JOB, true).output(), "outsider");
+    world.crash(true);
+    world.workerIsUp(true);
+    world.settle();
+    return world.status(JOB).errorCode();
+  }
+
+  @Test
+  void aStatementIsNotRepeatedAfterItsReceiptHasBeenPushedOut() {
+    Submission insert = job("t", true);
+    FakeTable.append(store, insert.output(), "old");
+    var bare =
+        new Change.Submitted(
+            "s-2",
+            insert,
+            "",
+            null,
+            Instant.EPOCH,
+            false,
+            Targets.versionAt(store, Catalog.NONE, insert.output(), _ -> {}),
+            null);
+    Trail trail = trailsIn(store).begin(bare, true);
+    var world = withTrails(store);
+    Snapshot older = world.backUp();
+    world.propose(bare.with(trail));
+    Snapshot newer = world.backUp();
+    world.restore(older);
+    world.propose(Change.Submitted.of("s-2_m1x", insert, null, Instant.EPOCH).with(trail));
+    world.settle();
+    for (int n = 0; n < 100; n++) {
+      FakeTable.append(store, insert.output(), "other" + n);
+    }
+    world.restore(newer);
+    world.settle();
+    assertThat(FakeTable.jobsIn(store, insert.output())).contains("s-2_m1x").doesNotContain("s-2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void aCommitThatMayNotBeAnnouncedFailsUnsent(boolean table) {
+    var refusing = new AtomicBoolean();
+    var world =
+        withTrails(
+            FaultyStore.of(
+                store,
+                (_, url, real) -> {
+                  if (refusing.get() && url.contains(Trails.FOLDER)) {
+                    throw new StoreException(StoreException.Kind.REFUSED, "Denied.");
+                  }
+                  return real.get();
+                }));
+    world.submit(JOB, job(JOB, table), null);
+    refusing.set(true);
+    world.settle();
+    assertThat(world.status(JOB).errorCode()).isEqualTo("ACCESS_DENIED");
+    assertThat(root.resolve(table ? "job/metadata/v1.metadata.json" : "job.csv")).doesNotExist();
+  }
+
+  private Trails trailsIn(ObjectStore leaders) {
+    return new Trails(
+        leaders,
+        new TrailPlaces(
+            root + "/pool/state", Catalog.warehouse(leaders, root + "/lake"), url -> url));
+  }
+
+  private World withTrails(ObjectStore leaders) {
+    var calls = new BlockingCalls(leaders, root + "/pool/state", new FakePlanning(), _ -> {});
+    var world = new World(calls.with(trailsIn(leaders)), store);
+    world.keepsTrails = true;
+    return world;
   }
 
   @ParameterizedTest

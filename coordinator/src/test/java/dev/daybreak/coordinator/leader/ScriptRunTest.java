@@ -3,11 +3,15 @@ package dev.daybreak.coordinator.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.JobState;
+import dev.daybreak.coordinator.FaultyStore;
+import dev.daybreak.coordinator.log.Snapshot;
 import dev.daybreak.coordinator.submit.RealScripts;
+import dev.daybreak.coordinator.trails.Trails;
 import dev.daybreak.storage.store.ObjectStores;
-import dev.daybreak.testkit.KnownIssue;
+import dev.daybreak.storage.store.StoreException;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,20 +19,38 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ScriptRunTest {
+  private static final String LEAVES_NO_TRACE =
+      "CREATE SCHEMA IF NOT EXISTS a; CREATE OR REPLACE TABLE a.t (n INT); DROP SCHEMA a CASCADE";
+
+  /** More than that script takes. */
+  private static final int MOVES = 24;
+
+  @TempDir private Path root;
+  private boolean trailsAreDown;
   private RealScripts real;
   private World world;
 
   @BeforeEach
-  void start(@TempDir Path root) throws IOException {
-    real = RealScripts.in(root);
+  void start() throws IOException {
+    real =
+        RealScripts.in(
+            root,
+            FaultyStore.of(
+                ObjectStores.fromEnvironment(),
+                (_, url, call) -> {
+                  if (trailsAreDown && url.contains(Trails.FOLDER)) {
+                    throw new StoreException(StoreException.Kind.TRY_AGAIN, "Not now.");
+                  }
+                  return call.get();
+                }));
     world = new World(real.calls(), ObjectStores.fromEnvironment());
   }
 
   @Test
   void aScriptThatHasGoneOnSinceARestartIsNotDoubtedAtAFailover() {
     world.propose(
-        real.submitted(
-            "s", "CREATE SCHEMA a; CREATE SCHEMA b; CREATE SCHEMA c; DROP SCHEMA b CASCADE"));
+        real.withoutTrail(
+            "s", "CREATE SCHEMA a; CREATE SCHEMA b; CREATE SCHEMA c; DROP SCHEMA b CASCADE", null));
     world.runUntil(() -> world.logged("s").cursor().turn() != null);
     world.putBack(world.backUp());
     world.runUntil(() -> world.logged("s").cursor().done() == 2);
@@ -54,9 +76,101 @@ class ScriptRunTest {
     world.putBack(world.backUp());
     world.settle();
 
-    KnownIssue.shows(
-        "restart-fails-script",
-        "OUTCOME_UNKNOWN",
-        () -> assertThat(world.status("s").errorCode()).isNull());
+    assertThat(world.status("s").state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void aRestartAtAnyStepFailsNoScript() {
+    for (int moves = 0; moves < MOVES; moves++) {
+      String id = "s" + moves;
+      world.propose(real.submitted(id, LEAVES_NO_TRACE, id));
+      world.run(moves);
+      world.crash(true);
+      world.runUntil(() -> world.status(id).state().ended());
+      assertThat(world.status(id).reason()).isNull();
+    }
+  }
+
+  @Test
+  void aScriptThatWentOnAfterABackupAtAnyStepDoesNothingMore() {
+    for (int moves = 0; moves < MOVES; moves++) {
+      String id = "s" + moves;
+      world.propose(real.submitted(id, LEAVES_NO_TRACE));
+      world.run(moves);
+      Snapshot backup = world.backUp();
+      world.runUntil(() -> world.status(id).state().ended());
+      assertThat(run("newer" + moves, "CREATE SCHEMA a; CREATE TABLE a.t (n INT)", null)).isNull();
+
+      world.reported.clear();
+      world.putBack(backup);
+      world.runUntil(() -> world.status(id).state().ended());
+      assertThat(world.status(id).errorCode()).isIn(null, "OUTCOME_UNKNOWN");
+      assertThat(run("check" + moves, "DROP TABLE a.t; DROP SCHEMA a", null)).isNull();
+    }
+  }
+
+  @Test
+  void aSecondRestoreDoesNotRepeatWhatTheFirstRanUnderAnotherId() {
+    world.hangs = _ -> true;
+    world.propose(real.submitted("s", "CREATE TABLE t (n INT)"));
+    Snapshot older = world.backUp();
+    world.hangs = call -> !(call instanceof BlockingCall.Bind);
+    world.run(MOVES);
+    Snapshot newer = world.backUp();
+    world.hangs = _ -> false;
+    world.putBack(older);
+    world.settle();
+    assertThat(run("drop", "DROP TABLE t", null)).isNull();
+
+    world.reported.clear();
+    world.putBack(newer);
+    world.settle();
+    assertThat(world.status("s").reason()).contains("had gone on to statement 1");
+    assertThat(run("check", "DROP TABLE t", null)).isEqualTo("TABLE_NOT_FOUND");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"monday,OUTCOME_UNKNOWN", "tuesday,"})
+  void aForgottenScriptDoesNotRunAgainUnderItsKey(String key, String code) {
+    Snapshot backup = world.backUp();
+    assertThat(run("first", LEAVES_NO_TRACE, "monday")).isNull();
+    world.restore(backup);
+    assertThat(run("again", LEAVES_NO_TRACE, key)).isEqualTo(code);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void withoutItsTrailAScriptNeedsProofFromItsNames(boolean lost) throws IOException {
+    world.hangs = _ -> true;
+    world.propose(
+        lost
+            ? real.submitted("s", LEAVES_NO_TRACE)
+            : real.withoutTrail("s", LEAVES_NO_TRACE, null));
+    Snapshot backup = world.backUp();
+    world.hangs = _ -> false;
+    world.settle();
+    FileUtils.deleteFully(root.resolve("tables").resolve(Trails.FOLDER));
+    world.reported.clear();
+    world.restore(backup);
+    world.settle();
+    assertThat(world.status("s").errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+  }
+
+  @Test
+  void aChangeThatCannotBeAnnouncedIsNotMadeAndCanBeCancelled() {
+    world.propose(real.submitted("s", "CREATE SCHEMA a"));
+    trailsAreDown = true;
+    world.runUntil(() -> world.micros() > 60_000_000);
+    assertThat(world.status("s").state()).isEqualTo(JobState.RUNNING);
+    world.askToCancel("s");
+    world.settle();
+    assertThat(world.status("s").state()).isEqualTo(JobState.CANCELLED);
+    assertThat(root.resolve("tables/a")).doesNotExist();
+  }
+
+  private String run(String id, String sql, String key) {
+    world.propose(real.submitted(id, sql, key));
+    world.runUntil(() -> world.status(id).state().ended());
+    return world.status(id).errorCode();
   }
 }

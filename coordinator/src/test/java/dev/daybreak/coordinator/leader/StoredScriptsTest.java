@@ -179,8 +179,8 @@ class StoredScriptsTest {
     var ofThree = (Change.Submitted) changes().getFirst();
     var call =
         new BlockingCall.Bind(
-            ofThree, Map.of(), null, null, 1, 1, null, null, false, false, Instant.EPOCH);
-    assertThat(new ScriptCalls(planning, null).bind(call, _ -> null))
+            ofThree, Map.of(), null, null, 1, 1, null, null, false, false, false, Instant.EPOCH);
+    assertThat(new ScriptCalls(planning, null, null).bind(call, _ -> null))
         .isInstanceOfSatisfying(
             BlockingCall.Unbound.class,
             end -> assertThat(end.cause().message()).contains("other statements"));

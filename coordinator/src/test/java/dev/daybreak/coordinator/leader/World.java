@@ -72,6 +72,9 @@ final class World {
   /** Whether changes that nothing waits for are witnessed too before long, as by a real host. */
   boolean witnessesUnasked;
 
+  /** Whether the jobs that are submitted from now on get a trail, which those of 0.4.0 lack. */
+  boolean keepsTrails;
+
   Duration clockError = Duration.ZERO;
   long heapBytes = 4L << 30;
 
@@ -112,7 +115,8 @@ final class World {
         IcebergUrl.is(submission.output())
             ? Targets.versionAt(workerStore, Catalog.NONE, submission.output(), _ -> {})
             : null;
-    return propose(new Change.Submitted(id, submission, "", replaces, START, false, table, null));
+    var job = new Change.Submitted(id, submission, "", replaces, START, false, table, null);
+    return propose(keepsTrails ? job.with(calls.trails().begin(job, true)) : job);
   }
 
   Verdict propose(Change change) {

@@ -8,6 +8,8 @@ import dev.daybreak.coordinator.leader.ScriptPlanning;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.results.Results;
+import dev.daybreak.coordinator.trails.TrailPlaces;
+import dev.daybreak.coordinator.trails.Trails;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.store.ObjectStore;
@@ -22,7 +24,10 @@ import java.util.Map;
 /** A leader's calls with the real planner, on a warehouse in a folder. */
 public record RealScripts(SqlScripts scripts, BlockingCalls calls) {
   public static RealScripts in(Path root) throws IOException {
-    ObjectStore store = ObjectStores.fromEnvironment();
+    return in(root, ObjectStores.fromEnvironment());
+  }
+
+  public static RealScripts in(Path root, ObjectStore store) throws IOException {
     var guard = new PathGuard(List.of(root.toString()), List.of());
     var state = new StateFolder(Files.createDirectory(root.resolve("state")).toString(), () -> {});
     var planning =
@@ -34,15 +39,27 @@ public record RealScripts(SqlScripts scripts, BlockingCalls calls) {
             planning,
             new Places(guard, SharedDisks.none(store, state)),
             new Results(store, state));
+    var trails = new Trails(store, new TrailPlaces(state.url(), planning.catalog(), url -> url));
     return new RealScripts(
-        scripts, new BlockingCalls(store, state.url(), planning, _ -> {}).with(scripts));
+        scripts,
+        new BlockingCalls(store, state.url(), planning, _ -> {}).with(scripts).with(trails));
   }
 
   /** A script in Spark's dialect, as it is logged now. */
   public Change.Submitted submitted(String id, String sql) {
+    return submitted(id, sql, null);
+  }
+
+  public Change.Submitted submitted(String id, String sql, String key) {
+    Change.Submitted script = withoutTrail(id, sql, key);
+    return script.with(calls.trails().begin(script, true));
+  }
+
+  /** As 0.4.0 logged it. */
+  public Change.Submitted withoutTrail(String id, String sql, String key) {
     var script =
         new Submission(
-            sql, Map.of(), Map.of(), "", false, "a", null, null, null, List.of(), null, "spark");
+            sql, Map.of(), Map.of(), "", false, "a", null, key, null, List.of(), null, "spark");
     var job = new ScriptPlanning.Job(script, Instant.EPOCH, Map.of(), null);
     var statements = scripts.statements(job);
     Blob pins = Blob.of(scripts.tracesOf(job, statements, SessionState.INITIAL).pin());

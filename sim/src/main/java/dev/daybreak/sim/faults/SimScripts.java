@@ -6,6 +6,7 @@ import dev.daybreak.api.Grants;
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.JobStatus;
 import dev.daybreak.coordinator.leader.ScriptPlanning;
+import dev.daybreak.coordinator.log.Trail;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
@@ -177,7 +178,12 @@ final class SimScripts implements ScriptPlanning {
   /** The simulator restores no backup. */
   @Override
   public int lastShown(
-      Job job, String script, SessionState start, int done, ScriptTraces.Pins pins) {
+      Job job,
+      String script,
+      SessionState start,
+      int done,
+      ScriptTraces.Pins pins,
+      @Nullable Trail clear) {
     return 0;
   }
 

@@ -1,0 +1,116 @@
+package dev.daybreak.coordinator.trails;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.api.Submission;
+import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.Trail;
+import dev.daybreak.coordinator.submit.PathGuard;
+import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.ObjectStores;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TrailsTest {
+  private static final Announcement COMMIT = new Announcement("s-2", 1, "at5");
+
+  private final ObjectStore store = ObjectStores.fromEnvironment();
+  @TempDir private Path root;
+
+  private TrailPlaces places(String warehouse) {
+    return new TrailPlaces(
+        root + "/pool/state", Catalog.warehouse(store, root + warehouse), url -> url);
+  }
+
+  private static Change.Submitted script(Trails trails, String id, int day) {
+    var bare =
+        new Change.Submitted(
+            id,
+            Submission.of("", Map.of(), "").withKey("monday"),
+            "",
+            null,
+            at(day),
+            false,
+            null,
+            null,
+            new Change.Submitted.Script(1, null),
+            null);
+    return bare.with(trails.begin(bare, true));
+  }
+
+  private static Instant at(int day) {
+    return Instant.EPOCH.plus(Duration.ofDays(day));
+  }
+
+  @Test
+  void theNamesThatHaveBeenStoredAreRead() throws IOException {
+    Path folder = Files.createDirectories(root.resolve("lake/.daybreak-trails/ab/cd"));
+    Files.createFile(folder.resolve("0.s"));
+    Files.createFile(folder.resolve("0.s.s-2.1.at5"));
+    var job =
+        Change.Submitted.of("s", null, null, at(0))
+            .with(new Trail(root + "/lake", "ab/cd/0.s", false));
+    assertThat(new Trails(store, places("/lake")).read(job))
+        .isEqualTo(new Trails.Reading(true, List.of(COMMIT)));
+  }
+
+  @Test
+  void aTrailInThePoolsFolderVouchesOnlyForItsWarehouse() {
+    Trail inside = script(new Trails(store, places("/pool/lake")), "s", 0).trail();
+    assertThat(inside.vouchesForCatalog()).isTrue();
+    assertThat(inside.vouchesFor("iceberg:" + root + "/pool/lake/a/t")).isTrue();
+    assertThat(inside.vouchesFor("s3://lake/out.csv")).isFalse();
+    assertThat(
+            script(new Trails(store, places("/pool2")), "s", 0)
+                .trail()
+                .vouchesFor("s3://lake/out.csv"))
+        .isTrue();
+  }
+
+  @Test
+  void aKeyIsFoundInEitherPlaceUntilItHasExpired() throws IOException {
+    Path obstacle = Files.createFile(root.resolve("lake"));
+    var trails = new Trails(store, places("/lake"));
+    Trail first = script(trails, "s", 0).trail();
+    assertThat(first.vouchesForCatalog()).isFalse();
+    trails.announce(first, COMMIT);
+    Files.delete(obstacle);
+
+    assertThat(trails.underKeyOf(script(trails, "soon", 34))).containsExactly(COMMIT);
+    assertThat(trails.underKeyOf(script(trails, "late", 35))).isEmpty();
+  }
+
+  @Test
+  void onlyOldTrailsOfUnknownJobsAreSwept() {
+    TrailPlaces places = places("/lake");
+    var trails = new Trails(store, places);
+    List<Change.Submitted> jobs =
+        List.of(script(trails, "old", 0), script(trails, "known", 0), script(trails, "young", 2));
+    trails.announce(jobs.getFirst().trail(), COMMIT);
+    var sweeper = new TrailSweeper(store, places, -7);
+    for (int n = 0; n < TrailObject.SHARDS; n++) {
+      sweeper.sweep(at(36), "known"::equals);
+    }
+    assertThat(jobs.stream().map(job -> trails.read(job).whole()))
+        .containsExactly(false, true, true);
+    assertThat(store.list(root + "/lake", 10)).hasSize(2);
+  }
+
+  @Test
+  void noJobMayUseATrail() {
+    var guard = new PathGuard(List.of(), List.of());
+    assertThatThrownBy(() -> guard.checkWrite("iceberg:s3://lake/.daybreak-trails", null))
+        .hasMessageContaining("closed to jobs");
+    assertThatThrownBy(() -> guard.checkRead("s3://lake/.daybreak-trails/ab/x.csv", null))
+        .hasMessageContaining("closed to jobs");
+  }
+}

@@ -1,0 +1,60 @@
+# Telling a restart from a restore
+
+## The problem
+
+Since [0.4.0](restores.md) every stop of all coordinators counted as a possible restore, and each unfinished job needed its outputs' proof that it had not acted.
+Outputs are changed by others too, so that erred both ways. A [plain restart failed scripts](bugs/restart-fails-script.md), and a restore still
+[published twice](bugs/restored-job-publishes-twice.md), [repeated a statement](bugs/second-restore-repeats-statement.md) or [erased rows](bugs/resent-script-erases-its-rows.md).
+
+The pool's own bytes are the same in both cases. So some record must lie where a restore does not reach.
+
+## The rule
+
+A job has a *trail* of empty objects outside `state`. The first is written before the job is logged. Each commit, and each change of the catalog, adds one after the witness holds its decision and before its first request.
+A job that is older than the last cold start reads its trail before it commits or ends.
+
+| The trail | Means | The job |
+|---|---|---|
+| Has its first object, and the log knows all others | Nothing was forgotten | Goes on as after a failover |
+| Has a commit of this very job that the log lacks | It may have published | Succeeds if the output shows that. Goes on if the table, or an upload that is still open, proves otherwise. Else `OUTCOME_UNKNOWN` |
+| Has another of the script's, or of its key | The script went on | `OUTCOME_UNKNOWN` |
+| Is missing | Nothing | Needs its outputs' proof, as before |
+
+Scripts with one team, key and text share a folder, and a keyed script lists it before its first statement.
+Objects are only added, so a backup that is copied over the folder hides none. A sweep deletes the first object first, and a reader asks for it last.
+
+## Where it lies
+
+With the catalog's tables, if possible: whoever takes those back in time has undone the effects too. A job still looks at an output elsewhere, and believes what it finds there, but needs no proof from it.
+
+A REST catalog has no request for its folder. A staged table is offered `ROOT/SCHEMA/TABLE`, so a leader stages one in up to seven schemas and takes the commonest root. In a catalog with no schema it makes one for a moment.
+The job logs its place, so only the check of keys depends on the same answer next time. This was tried only against Iceberg's own server.
+
+The other place is beside `state`. A copy of the whole folder of `up` includes that, and this is how people back such a pool up. So there a trail's objects count, and their absence does not.
+Two histories stay alike in such a pool: the folder is stopped and started; or it is copied, the job publishes, the output is removed, and the copy is put back. They are the two known issues that are left.
+
+## Options that lost
+
+| Option | Why not |
+|---|---|
+| A step that marks a restore | Images are put back without it, so an unmarked start would still need the outputs' proof, and restarts would fail as before |
+| A seal at a clean stop; intact Raft folders; workers as witnesses | A backup holds the seal, an image the folders, and a worker that was cut off vouches falsely |
+| One counter for the pool | A copy over the warehouse takes it back. It would also doubt every job for the act of one |
+| A note beside each output | It goes with the folder that a loader takes, and litters teams' folders for 35 days |
+| Properties of a namespace in a REST catalog | They are optional, bounded, and seen by every user |
+| Announcing before the decision | A restart between the two would look like a restore |
+
+## What could not be deleted
+
+`ScriptTraces` serves the scripts that 0.4.0 left unfinished, since an upgrade stops all coordinators, and pools that may write to neither place. Airflow's comparisons and the check of parameters use it and `Foresight` too.
+With a trail it no longer looks at any name in the catalog.
+
+## What it costs
+
+One small write at each submission that may change something, and one before each commit. A keyed script lists two folders. None of this was timed.
+A commit now waits while its trail's store is down, and fails unsent if that store keeps refusing it.
+After a true restore, a script that had announced a later statement stops even if that statement had no effect.
+
+## A wrong step
+
+The first version announced only a script's first change under each leader, since a flag outlived its turn. The test that restores at every step showed it: a restored script dropped a newer table.
