@@ -1,10 +1,18 @@
-# `->>` parses a string that lies among objects
+# `->>` parsed a string that lay among objects
 
 - **Harm:** wrong answer
-- **Found by:** an independent tester (a model), trying the fixes to files
-- **Test:** `FileMeaningsTest`, expected to fail
-- **Open**
+- **Found by:** independent testers (models), of the fixes to files and of the connectors
+- **Test:** `FileMeaningsTest.aStringAmongObjectsHasNoKeys`
 
-Where a JSON place holds both, a string is read without its quotes, so that `p.w = 'none'` works. `p.w ->> 'q'` then fails on it, or looks into it if it spells JSON. DuckDB gives null.
-Keeping the quotes would silently break that comparison, since there is no JSON type. `JsonTexts` now supplies the file's text for a field or an element that is written in the call.
-It does not follow a text through an alias, nor know a whole column of this kind.
+## How it showed
+Where a JSON place holds both, `w ->> 'q'` failed on a string, or looked into one that spelt JSON. DuckDB gives null.
+
+## Cause
+There is no JSON type. Such a string is read without its quotes, so that `w = 'none'` works.
+
+## Fix
+The first fix supplied the file's text for a field that was written in the call. It missed aliases and whole columns. It also knew a place only by its type, so a mixed list made another list's JSON strings null.
+Carrying the text further would still stop at aggregates and lambdas, so that fix is gone.
+
+Now the value itself tells: in a mixed place, a string that spells an array or an object keeps its quotes, as in DuckDB. No other string changes, nor any in Spark's dialect.
+`IrregularJson` lets `->>` take other text from such a place as a string. It errs towards that, so after a grouping a bad text in a neighbouring field can give null where DuckDB fails.

@@ -9,7 +9,6 @@ import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.testkit.DuckDb;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,6 +71,12 @@ class FileMeaningsTest {
         "SELECT tags, tags ->> 0 FROM t WHERE id = 2",
         "SELECT count(DISTINCT p) FROM t WHERE (p ->> 'b') = 'x'",
         "SELECT arg_max(p, id) ->> 'b' FROM t",
+        "SELECT p.a, p ->> 'b' FROM (SELECT DISTINCT p FROM t)",
+        "SELECT n ->> 0 FROM (SELECT n FROM t UNION SELECT n FROM t EXCEPT SELECT n FROM t WHERE id = 2)",
+        "SELECT any_value(n) ->> 0, len(any_value(n)) FROM t GROUP BY id ORDER BY 1",
+        "SELECT min(n) ->> 0, max(n) ->> 0, first(n ORDER BY id DESC) ->> 0, arg_min(n, id) ->> 0, (max(n) FILTER (id = 2)) ->> 0 FROM t",
+        "SELECT arg_max(n, p.a)[1]::VARCHAR = (arg_max(n, p.a) ->> 0), any_value(n)[1]::VARCHAR = (any_value(n) ->> 0) FROM t",
+        "SELECT id, x FROM t, LATERAL (FROM (VALUES ('9'), ('10')) v(x) WHERE x = (n ->> 0) LIMIT 1) ORDER BY 1",
         "SELECT sum(len(items)), max(items[1].sku), sum(len(codes)), sum(codes[1]::INT) FROM t",
         "SELECT id FROM t WHERE scan.seen < '2026-01-31 12:00:00'",
         "SELECT count(*) FROM t WHERE scan.seen BETWEEN '2026-01-31 00:00:00' AND '2026-01-31 23:59:59'",
@@ -79,7 +84,10 @@ class FileMeaningsTest {
         "SELECT p.*, count(*) FROM t GROUP BY p.a, p.b"
       })
   void nestedJsonIsReadAsDuckDbReadsIt(String sql) throws IOException {
-    Path file = write("a.jsonl", RECORDS);
+    assertAsInDuckDb(write("a.jsonl", RECORDS), sql);
+  }
+
+  private void assertAsInDuckDb(Path file, String sql) throws IOException {
     try (DuckDb db = DuckDb.open()) {
       db.execute("CREATE VIEW t AS FROM " + DuckDb.quote(file));
       assertThat(run(sql))
@@ -250,20 +258,32 @@ class FileMeaningsTest {
     assertThat(run("SELECT count(app.due), max(app.due) FROM t")).isEqualTo("2,2026-01-02");
   }
 
-  @Test
-  void aStringAmongObjectsHasNoKeys() throws IOException {
-    write(
-        "a.json",
-        """
-        {"p": {"w": "{\\"q\\": 5}"}}
-        {"p": {"w": {"q": 1}}}
-        """);
-    assertThat(run("SELECT count(p.w ->> 'q'), max(p.w ->> 'q') FROM t")).isEqualTo("1,1");
-    String found = run("SELECT count(w ->> 'q') FROM (SELECT p.w AS w FROM t)");
-    KnownIssue.shows(
-        "json-string-read-as-object",
-        "keys found",
-        () -> assertThat(found).as("keys found").isEqualTo("1"));
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(p.w ->> 'q'), count(w ->> 'q'), count(l[1] ->> 'q') FROM t",
+        "SELECT count(x ->> 'q'), max(x ->> '$') FROM (SELECT p.w AS x FROM t WHERE id > 2)",
+        "WITH v AS (SELECT DISTINCT p.w FROM t) SELECT count(w ->> 'q') FROM (FROM v UNION ALL FROM v)",
+        "SELECT count(x ->> 'q') FROM (SELECT any_value(w) AS x FROM t GROUP BY id)",
+        "SELECT count(x ->> 'q') FROM (SELECT lag(p.w) OVER (ORDER BY id) AS x FROM t)",
+        "SELECT count(x ->> 'q') FROM (SELECT unnest(l) AS x FROM t)",
+        "SELECT count(list_transform(l, x -> (x ->> 'q'))[1]) FROM t",
+        "SELECT (w ->> '$') ->> 'q', (p ->> 'w') ->> 'q' FROM t WHERE id = 1",
+        "SELECT max(texts[1] ->> 'q'), max(p.text ->> 'q') FROM t"
+      })
+  void aStringAmongObjectsHasNoKeys(String sql) throws IOException {
+    String spelt = "\"{\\\"q\\\": 5}\"";
+    List<String> values = List.of(spelt, "{\"q\": 1}", "\"none\"", "\"[INFO] x\"", "7");
+    var records = new StringBuilder();
+    for (String value : values) {
+      records.append(
+"""
+{"id": %d, "w": %s, "p": {"w": %2$s, "text": %s}, "l": [%2$s], "texts": [%3$s]}
+"""
+              .formatted(values.indexOf(value) + 1, value, spelt));
+    }
+    assertAsInDuckDb(write("a.jsonl", records.toString()), sql);
+    assertThat(run("SELECT count(*) FROM t WHERE w = 'none' OR p.w = '[INFO] x'")).isEqualTo("2");
   }
 
   @ParameterizedTest

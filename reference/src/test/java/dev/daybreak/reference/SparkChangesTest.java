@@ -58,6 +58,11 @@ class SparkChangesTest {
   }
 
   @TestFactory
+  Stream<DynamicTest> aNotReachesAnInWhereSparkBringsIt() throws IOException {
+    return scriptsOf("spark/flags.txt");
+  }
+
+  @TestFactory
   Stream<DynamicTest> aQueryFollowsSparksRulesAndNotDuckDbs() throws IOException {
     return scriptsOf("spark/rules.txt");
   }

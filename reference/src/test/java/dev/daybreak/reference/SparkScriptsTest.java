@@ -17,7 +17,6 @@ import dev.daybreak.sql.syntax.CatalogStatement;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.storage.store.ObjectStores;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,13 +81,10 @@ class SparkScriptsTest {
   /** Spark drops a LIMIT that VALUES cannot reach. */
   @ParameterizedTest
   @ValueSource(strings = {"GROUP BY id, known", "EXCEPT SELECT 9, true", "LIMIT 5"})
-  void notReachesAnInWhereverSparkBringsIt(String step) {
+  void notReachesAnInWhereverSparkBringsIt(String step) throws IOException {
     String sql =
         "SELECT id FROM (SELECT id, known FROM (SELECT id, id IN (SELECT x FROM VALUES (1), (2) AS k(x)) AS known FROM VALUES (1), (3), (NULL) AS i(id)) %s) WHERE NOT known";
-    KnownIssue.shows(
-        "not-misses-in-flag",
-        "\\[;3\\]",
-        () -> assertThat(answer(sql.formatted(step))).isEqualTo("id | int | [3]"));
+    assertThat(answer(sql.formatted(step))).isEqualTo("id | int | [3]");
   }
 
   @Test

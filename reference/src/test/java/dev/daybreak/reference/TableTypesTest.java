@@ -90,6 +90,8 @@ class TableTypesTest {
           SELECT count(*) FROM t WHERE p LIKE '%2.50%'             | 1
           SELECT p ->> 'n', tags[1], q.n FROM t                    | 1,a, 2.5,b,3
           SELECT p ->> 'n', len(tags) FROM t                       | 1,1 2.5,1
+          SELECT p.n, p ->> 'n' FROM t GROUP BY p                  | 1.0,1 2.5,2.5
+          SELECT min(p.n), min(p) ->> 'n' FROM t                   | 1.0,1
           SELECT p.n FROM t                                        | 1.0 2.5
           SELECT p.n, p ->> 'n' FROM t                             | 1.0,1 2.5,2.5
           SELECT p.n FROM t WHERE p::VARCHAR LIKE '%2.50%'         | 2.5
@@ -111,8 +113,6 @@ class TableTypesTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT p.n, p ->> 'n' FROM t GROUP BY p",
-        "SELECT max(p.n), max(p) ->> 'n' FROM t",
         "SELECT p.n, (lag(p) OVER (ORDER BY p.n))::VARCHAR FROM t",
         "SELECT p.n, coalesce(q, p) ->> 'n', q.n FROM t",
         "SELECT list_transform(s.a, x -> x ->> 'n') FROM t"

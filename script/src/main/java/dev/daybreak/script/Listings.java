@@ -2,11 +2,16 @@ package dev.daybreak.script;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Type;
+import dev.daybreak.sql.scalar.spark.SparkDialect;
 import dev.daybreak.sql.syntax.CatalogStatement;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.TableNames;
@@ -14,10 +19,12 @@ import dev.daybreak.storage.iceberg.CatalogLookup;
 import dev.daybreak.storage.iceberg.ListedFile;
 import dev.daybreak.storage.iceberg.StoredSql;
 import dev.daybreak.storage.iceberg.TableInfo;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +38,8 @@ final class Listings {
   static final String NAMES_FIRST = "daybreak.show.namesFirst";
 
   private static final String CATALOG = TableNames.CATALOG;
+
+  private static final Pattern PLAIN = Pattern.compile("[\\p{L}\\p{N}_*]*");
 
   private final Binding binding;
   private final CatalogLookup lookup;
@@ -74,14 +83,40 @@ final class Listings {
         .done();
   }
 
-  /** A star stands for any text, and a bar between alternatives. Case is ignored. */
-  private static Predicate<String> matcher(@Nullable String pattern) {
+  /**
+   * As in Spark, bars separate regular expressions, in which a star stands for any text. Case is
+   * ignored, and so is an expression that is malformed.
+   */
+  private Predicate<String> matcher(@Nullable String pattern) {
     if (pattern == null) {
       return _ -> true;
     }
-    List<String> alternatives = List.of(NameCase.fold(pattern.strip()).split("\\|", -1));
+    List<String> alternatives = List.of(pattern.strip().split("\\|", -1));
     return name ->
-        alternatives.stream().anyMatch(each -> matches(each.split("\\*", -1), NameCase.fold(name)));
+        alternatives.stream()
+            .anyMatch(
+                each ->
+                    PLAIN.matcher(each).matches()
+                        ? matches(NameCase.fold(each).split("\\*", -1), NameCase.fold(name))
+                        : matchesExpression(each, name));
+  }
+
+  /** The kernel of RLIKE has bounds, and can be stopped. */
+  private boolean matchesExpression(String pattern, String name) {
+    String whole = "(?i)^" + pattern.replace("*", ".*") + "$";
+    List<Expr> args = List.of(Literal.of(name), Literal.of(whole));
+    var spark = new SparkDialect(true, ZoneOffset.UTC);
+    try {
+      return binding
+          .resources()
+          .withinBudget(List.of(), () -> Constants.evaluate(spark.call("rlike", args)))
+          .equals(Exprs.TRUE);
+    } catch (JobException e) {
+      if (e.code() != ErrorCode.INVALID_ARGUMENT) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   private static boolean matches(String[] pieces, String name) {
@@ -248,7 +283,7 @@ final class Listings {
     }
     return CatalogNames.forReading(binding.resources()).files(table).stream()
         .filter(ListedFile::isData)
-        .map(ListedFile::partition)
+        .map(ListedFile::folder)
         .distinct()
         .sorted();
   }

@@ -4,6 +4,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.planner.QueryTarget;
+import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.scalar.spark.SparkDialect;
 import dev.daybreak.sql.syntax.CatalogStatement;
 import dev.daybreak.sql.syntax.Expression;
@@ -46,6 +47,22 @@ final class SessionStatements {
         yield new Bound.SessionChange(TemporaryDefinitions.withFunction(statement, binding));
       }
     };
+  }
+
+  /** A temporary view hides the catalog's from ALTER VIEW too. */
+  static Bound alter(CatalogStatement.CreateView view, Binding binding) {
+    String sql =
+        "CREATE OR REPLACE %sTEMPORARY VIEW %s AS %s"
+            .formatted(
+                view.name().isSimple() ? "" : "GLOBAL ",
+                quoted(view.name().last(), binding),
+                view.sql());
+    var source = new StatementText(sql, binding.source().line(), binding.source().column());
+    Environment environment = binding.environment();
+    return define(
+        (Statement.View) source.parse(environment.language(), environment.parameters()),
+        new Binding(
+            source, binding.session(), environment, binding.resources(), OutputFormat.PARQUET));
   }
 
   private static boolean isTaken(Statement.Temporary statement, SessionState session) {
@@ -146,9 +163,13 @@ final class SessionStatements {
         binding.plan(binding.scriptOf(query), new QueryTarget(OutputFormat.PARQUET, null, null)));
   }
 
-  static Query query(String template, String name, Binding binding) {
+  private static String quoted(String name, Binding binding) {
     String quote = binding.environment().language() == Language.SPARK ? "`" : "\"";
-    String sql = template.replace("%s", quote + name.replace(quote, quote + quote) + quote);
+    return quote + name.replace(quote, quote + quote) + quote;
+  }
+
+  static Query query(String template, String name, Binding binding) {
+    String sql = template.replace("%s", quoted(name, binding));
     return (Query) new StatementText(sql, 1, 1).parse(binding.environment().language(), Map.of());
   }
 }

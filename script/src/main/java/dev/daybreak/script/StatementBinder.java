@@ -202,6 +202,10 @@ public final class StatementBinder {
       case CatalogStatement.Drop drop
           when SessionStatements.drop(drop, session).orElse(null) instanceof Bound dropped ->
           dropped;
+      case CatalogStatement.CreateView view
+          when view.alters()
+              && session.find(SessionState.Kind.VIEW, view.name().toString()).isPresent() ->
+          SessionStatements.alter(view, binding);
       case Statement.Tuning tuning -> new Bound.SessionChange(CachedViews.after(tuning, binding));
       case Statement.Repair repair -> CatalogStatements.bind(repair, binding);
       case Statement.Export export -> new Exports(binding, export).bind();

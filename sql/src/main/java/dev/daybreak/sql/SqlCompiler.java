@@ -4,6 +4,7 @@ import dev.daybreak.plan.Select;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.sql.bind.IrregularJson;
 import dev.daybreak.sql.bind.JsonColumns;
 import dev.daybreak.sql.bind.JsonTexts;
 import dev.daybreak.sql.bind.ValuelessColumns;
@@ -90,7 +91,8 @@ public final class SqlCompiler {
               .bind();
       DoubtfulHeaders.check(script, tables);
       MixedUnits.check(select, tables);
-      return JsonTexts.supply(DoubtfulColumns.check(select, tables), tables);
+      return IrregularJson.admit(
+          JsonTexts.supply(DoubtfulColumns.check(select, tables), tables), tables);
     } catch (SqlException e) {
       UnusableColumns.blame(e, script, tables.values());
       throw e;

@@ -24,7 +24,10 @@ final class JsonText {
   private enum Reading {
     TRINO,
     DUCKDB(JsonReadFeature.ALLOW_TRAILING_COMMA, JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS),
-    SPARK(JsonReadFeature.ALLOW_SINGLE_QUOTES, JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS);
+    SPARK(JsonReadFeature.ALLOW_SINGLE_QUOTES, JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS),
+    /** Text that is no JSON is a string that has lost its quotes. */
+    DUCKDB_OR_STRING(
+        JsonReadFeature.ALLOW_TRAILING_COMMA, JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
 
     final JsonFactory json;
 
@@ -78,16 +81,22 @@ final class JsonText {
       while (!parser.streamReadContext().inRoot()) {
         parser.nextToken();
       }
-      if (reading == Reading.DUCKDB && (empty || parser.nextToken() != null)) {
-        throw row.invalid("the text must be one JSON value. TRY gives null.");
+      if (reading != Reading.SPARK && (empty || parser.nextToken() != null)) {
+        return ofNoJson(row, path, reading, "the text must be one JSON value.");
       }
       return value;
     } catch (JacksonException _) {
-      if (reading != Reading.DUCKDB) {
-        return null;
-      }
-      throw row.invalid("the text is not JSON. TRY gives null.");
+      return ofNoJson(row, path, reading, "the text is not JSON.");
     }
+  }
+
+  private static @Nullable String ofNoJson(
+      Row row, List<Literal> path, Reading reading, String problem) {
+    return switch (reading) {
+      case DUCKDB -> throw row.invalid(problem + " TRY gives null.");
+      case DUCKDB_OR_STRING -> path.isEmpty() ? row.text(0).toString() : null;
+      case TRINO, SPARK -> null;
+    };
   }
 
   /** Moves from the start of an object or array to that of one member, if it has it. */

@@ -5,6 +5,7 @@ import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Function;
+import dev.daybreak.plan.Lambdas;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
@@ -66,19 +67,43 @@ public final class LateValues {
                     && uses.getOrDefault(inner.outputs().get(i), 0) > 1)) {
       return outer;
     }
-    List<Expr> values = Exprs.substitute(outer.exprs(), inner.outputs(), inner.exprs());
+    List<Expr> values = outer.exprs().stream().map(value -> writtenOut(value, inner)).toList();
     return IntStream.range(0, values.size())
             .allMatch(i -> Pushdown.mayGrow(outer.exprs().get(i), values.get(i)))
         ? rewrite(new Node.Project(inner.input(), outer.outputs(), values))
         : outer;
   }
 
+  private static Expr writtenOut(Expr value, Node.Project inner) {
+    return switch (value) {
+      case Call call when call.function() == Function.TRY ->
+          before(
+              call, Exprs.symbols(call).stream().filter(inner.outputs()::contains).toList(), inner);
+      case Call call ->
+          new Call(
+              call.function(),
+              call.args().stream().map(arg -> writtenOut(arg, inner)).toList(),
+              call.type());
+      default -> Exprs.substitute(value, inner.outputs(), inner.exprs());
+    };
+  }
+
+  /** Computes these columns just outside the TRY, which would hide their own failures. */
+  private static Expr before(Expr attempt, List<Symbol> columns, Node.Project inner) {
+    return columns.isEmpty()
+        ? attempt
+        : Lambdas.let(
+            writtenOut(columns.getFirst(), inner),
+            known ->
+                before(
+                    Exprs.substitute(attempt, columns.subList(0, 1), List.of(known)),
+                    columns.subList(1, columns.size()),
+                    inner));
+  }
+
   private static void count(Expr value, Map<Symbol, Integer> uses) {
     if (value instanceof Symbol column) {
       uses.merge(column, 1, Integer::sum);
-    } else if (value instanceof Call call && call.function() == Function.TRY) {
-      // These stay where they are, since TRY would hide their own failures.
-      Exprs.symbols(call).forEach(column -> uses.merge(column, 2, Integer::sum));
     } else if (value instanceof Call call) {
       call.args().forEach(arg -> count(arg, uses));
     }

@@ -78,3 +78,5 @@ SELECT * FROM (VALUES ('OSL'), ('OSL')) p(hub), (VALUES ('fuel', 3)) f(kind, fee
 SELECT if(n > 5, 1, 0), ifnull(n, 2), count(*) FROM (VALUES (7), (3), (NULL)) v(n) GROUP BY ROLLUP (n, CASE WHEN n > 5 THEN 1 ELSE 0 END, coalesce(n, 2));
 SELECT * FROM (VALUES (1), (1)) o(z), (VALUES ('OSL'), ('OSL')) p(hub) CROSS JOIN (VALUES ('fuel', 3)) f(kind, fee) PIVOT (sum(fee) FOR kind IN ('fuel'));
 SELECT * FROM (VALUES ('7'), ('07'), ('x')) v(s) PIVOT (count(*) FOR s IN (7, 10));
+SELECT * FROM (VALUES (1, 10), (2, 20), (NULL, 30)) v(m, n) PIVOT (max(n) FOR m IN ('01', '2', 'x', NULL));
+SELECT * FROM (VALUES (1.50, true, 10), (2.00, false, 20)) v(m, b, n) PIVOT (max(n) FOR (m, b) IN ((1.50, 'true'), (2, 'false')));

@@ -77,7 +77,15 @@ final class CallBinder {
       return exprs.bindCondition(Memberships.negated(args.getFirst()));
     }
     if (call.isConnective() && context.spark) {
-      return context.dialect.call(call.name(), exprs.bindAll(withKeyAtStart(call)));
+      List<Expression> written = withKeyAtStart(call);
+      List<Expr> terms = new ArrayList<>(exprs.bindAll(written));
+      if (context.negations.hasOwn(terms.getFirst())
+          && exprs.shapes.of(Memberships.negated(written.getFirst()))
+              == exprs.shapes.of(written.get(1))) {
+        terms.set(1, context.negations.not(terms.getFirst()));
+      }
+      return context.dialect.call(
+          call.name(), call.name().equals("or") ? context.negations.alternatives(terms) : terms);
     }
     if (call.isConnective()) {
       // In DuckDB a part of the chain is no key of GROUP BY, even in parentheses.

@@ -73,6 +73,7 @@ final class Context {
   /** Each column of an outer query that a subquery has named outside an aggregate. */
   final List<Column> outerColumnsNamed = new ArrayList<>();
 
+  final RowBounds rowBounds = new RowBounds();
   final LateColumns lateColumns = new LateColumns();
   final Laterals laterals = new Laterals(this);
 

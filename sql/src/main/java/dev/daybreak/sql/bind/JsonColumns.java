@@ -124,7 +124,7 @@ public final class JsonColumns {
     try {
       return Nodes.find(compiler.compile(used).root(), Node.class).stream()
               .flatMap(node -> Trees.exprs(node).stream())
-              .anyMatch(this::prints)
+              .anyMatch(JsonColumns::prints)
           ? withHiddenTexts(used)
           : used;
     } catch (SqlException _) {
@@ -132,11 +132,10 @@ public final class JsonColumns {
     }
   }
 
-  private boolean prints(Expr expr) {
+  private static boolean prints(Expr expr) {
     return expr instanceof Call call
         && (JsonTexts.printedBy(call) != null
-            || JsonTexts.irregularIn(call, tables) != null
-            || call.args().stream().anyMatch(this::prints));
+            || call.args().stream().anyMatch(JsonColumns::prints));
   }
 
   /** For a query that prints a nested value. */

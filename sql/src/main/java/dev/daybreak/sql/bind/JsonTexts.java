@@ -1,6 +1,7 @@
 package dev.daybreak.sql.bind;
 
 import dev.daybreak.plan.AggregateCall;
+import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
@@ -20,7 +21,6 @@ import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.JsonTextColumn;
 import dev.daybreak.plan.table.TableSchema;
-import dev.daybreak.plan.table.TextSchema;
 import dev.daybreak.sql.scalar.PrintedJson;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,14 +30,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a file's own text to a query that uses a JSON column both as a nested value and as text.
  * The text travels beside the value, from the scan's {@link JsonTextColumn} to where the value
- * would have been printed. Where it cannot follow, as through a GROUP BY, the query is refused.
+ * would have been printed. Where it cannot follow, as through a list that is built, the query is
+ * refused.
  */
 public final class JsonTexts {
   /** The calls that give one of their arguments, or a part of one, unchanged. */
@@ -50,8 +50,6 @@ public final class JsonTexts {
           Function.COALESCE,
           Function.TRY,
           Function.LET);
-
-  private record Place(Type holder, int position) {}
 
   private final Map<String, TableSchema> tables;
   private final Ids ids;
@@ -89,46 +87,6 @@ public final class JsonTexts {
         : PrintedJson.valueIn(call);
   }
 
-  /**
-   * The part into which a {@code ->>} looks, if it is of an irregular place. A string there was
-   * read without its quotes, and would be taken for JSON.
-   */
-  static @Nullable Call irregularIn(Call call, Map<String, TableSchema> tables) {
-    if (call.function() != Function.JSON_TEXT
-        || !call.args().get(1).equals(Exprs.TRUE)
-        || !(call.args().getFirst() instanceof Call part)
-        || !(part.function() == Function.FIELD || part.function() == Function.ELEMENT)) {
-      return null;
-    }
-    var place =
-        new Place(
-            part.args().getFirst().type(),
-            part.function() == Function.FIELD ? NestedExprs.fieldPosition(part) : 0);
-    return tables.values().stream()
-            .flatMap(
-                table ->
-                    table.columns().stream()
-                        .flatMap(
-                            column ->
-                                placesAmong(
-                                    table.text().irregular(), column.name(), column.type())))
-            .anyMatch(place::equals)
-        ? part
-        : null;
-  }
-
-  private static Stream<Place> placesAmong(List<String> paths, String path, Type type) {
-    return IntStream.range(0, type.children().size())
-        .boxed()
-        .flatMap(
-            i -> {
-              String inner = TextSchema.pathOf(path, type.children().get(i));
-              return paths.contains(inner)
-                  ? Stream.of(new Place(type, i))
-                  : placesAmong(paths, inner, type.child(i));
-            });
-  }
-
   /** The operator, whose outputs also have the known text of each. */
   private Node carry(Node original) {
     if (original instanceof Node.Shared shared) {
@@ -155,14 +113,7 @@ public final class JsonTexts {
       }
       case Node.Union n -> carryUnion(n, Nodes.inputs(original));
       case Node.Unnest n -> carryUnnest(n);
-      case Node.Aggregate n -> {
-        // Equal values may be written differently, so a group has no one text.
-        n.keys().forEach(texts::remove);
-        for (AggregateCall call : n.calls()) {
-          derive(call.output(), call.args());
-        }
-        yield n;
-      }
+      case Node.Aggregate n -> carryGroups(n);
       case Node.Window n -> {
         n.calls().forEach(call -> derive(call.output(), call.args()));
         yield n;
@@ -186,6 +137,39 @@ public final class JsonTexts {
         withTexts(scan.columns()),
         scan.filters(),
         withTexts(scan.outputs()));
+  }
+
+  /** Equal values may be written differently. A group has the least of their texts. */
+  private Node carryGroups(Node.Aggregate groups) {
+    List<AggregateCall> calls = new ArrayList<>(groups.calls());
+    for (AggregateCall call : groups.calls()) {
+      derive(call.output(), call.args());
+      List<Symbol> args = call.args();
+      AggregateFunction picks =
+          switch (call.function()) {
+            case MIN, ARG_MIN -> AggregateFunction.ARG_MIN;
+            case MAX, ARG_MAX -> AggregateFunction.ARG_MAX;
+            default -> null;
+          };
+      if (picks != null && texts.get(args.getFirst()) instanceof Symbol text) {
+        List<Symbol> order = Nodes.concat(args.subList(1, args.size()), args.subList(0, 1));
+        calls.add(
+            AggregateCall.of(
+                newText(call.output()), picks, Nodes.concat(List.of(text), order), false));
+      }
+    }
+    for (Symbol key : groups.keys()) {
+      if (texts.get(key) instanceof Symbol text) {
+        calls.add(AggregateCall.of(newText(key), AggregateFunction.MIN, List.of(text), false));
+      }
+    }
+    return new Node.Aggregate(groups.input(), groups.keys(), List.copyOf(calls), groups.partial());
+  }
+
+  private Symbol newText(Symbol value) {
+    Symbol text = ids.symbol("text", Type.VARCHAR);
+    texts.put(value, text);
+    return text;
   }
 
   private Node carryShared(Node.Shared shared) {
@@ -222,8 +206,7 @@ public final class JsonTexts {
     }
     List<Symbol> needed =
         Stream.concat(outputs.stream(), Stream.of(array, unnest.position())).distinct().toList();
-    Symbol text = ids.symbol("text", Type.VARCHAR);
-    texts.put(unnest.part(), text);
+    Symbol text = newText(unnest.part());
     Map<Symbol, Expr> added = new LinkedHashMap<>(Map.of(text, part(array, unnest.position())));
     return Nodes.extend(unnest.over(unnest.input(), needed), added);
   }
@@ -266,13 +249,6 @@ public final class JsonTexts {
             call.function(),
             call.args().stream().map(arg -> supplied(arg, whole)).toList(),
             call.type());
-    if (irregularIn(changed, tables) instanceof Call part
-        && sourceAmong(part.args()).isPresent()
-        && textOfPicked(part) instanceof Expr text) {
-      List<Expr> args = new ArrayList<>(changed.args());
-      args.set(0, text);
-      return new Call(call.function(), List.copyOf(args), call.type());
-    }
     Expr value = printedBy(changed);
     // A cast of a computed value, such as list_sort(tags), asks for that value's own form.
     if (value == null || (PrintedJson.valueIn(changed) == null && isComputed(value))) {
@@ -322,10 +298,9 @@ public final class JsonTexts {
     if (sourceAmong(List.of(value)).isEmpty()) {
       return PrintedJson.of(value);
     }
-    return value instanceof Call call ? textOfPicked(call) : texts.get(value);
-  }
-
-  private @Nullable Expr textOfPicked(Call call) {
+    if (!(value instanceof Call call)) {
+      return texts.get(value);
+    }
     List<Expr> args = call.args();
     Expr first = args.getFirst();
     return switch (call.function()) {

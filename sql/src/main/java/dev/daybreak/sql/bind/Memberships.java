@@ -48,7 +48,7 @@ final class Memberships {
     Expr found = Exprs.connect(Function.AND, context.subqueries.conjuncts(among));
     Expr absent = Exprs.connect(Function.AND, context.subqueries.conjuncts(Build.not(among)));
     Expr result = test.negated() ? absent : found;
-    context.negations.put(result, test.negated() ? found : absent);
+    context.negations.putTest(result, test.negated() ? found : absent);
     return result;
   }
 

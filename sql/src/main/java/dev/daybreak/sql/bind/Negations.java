@@ -1,5 +1,6 @@
 package dev.daybreak.sql.bind;
 
+import com.google.common.collect.Sets;
 import dev.daybreak.plan.AggregateCall;
 import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.Call;
@@ -7,14 +8,18 @@ import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Build;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Spark plans {@code x IN (subquery)} as a join, which says false where the standard says null. Its
@@ -26,6 +31,14 @@ final class Negations {
   private final Context context;
   private final Map<Expr, Expr> known = new HashMap<>();
 
+  /** Each IN and NOT IN itself, with the other. */
+  private final Map<Expr, Expr> tests = new HashMap<>();
+
+  /** The columns below which Spark moves no filter, though the plan does not show why. */
+  private final Set<Symbol> closed = new HashSet<>();
+
+  private boolean anySealed;
+
   Negations(Context context) {
     this.context = context;
   }
@@ -33,6 +46,12 @@ final class Negations {
   void put(Expr flag, Expr negation) {
     known.put(flag, negation);
     known.put(negation, flag);
+  }
+
+  void putTest(Expr test, Expr negation) {
+    put(test, negation);
+    tests.put(test, negation);
+    tests.put(negation, test);
   }
 
   /** Whether the negation of this condition is more than a NOT around it. */
@@ -49,10 +68,90 @@ final class Negations {
       return own;
     }
     return condition instanceof Call call && hasOwn(call)
-        ? Exprs.connect(
-            call.function() == Function.AND ? Function.OR : Function.AND,
-            call.args().stream().map(this::not).toList())
+        ? connect(opposite(call), call.args().stream().map(this::not).toList())
         : Build.not(condition);
+  }
+
+  private static Function opposite(Call connective) {
+    return connective.function() == Function.AND ? Function.OR : Function.AND;
+  }
+
+  private Expr connect(Function connective, List<Expr> operands) {
+    return Exprs.connect(connective, connective == Function.OR ? alternatives(operands) : operands);
+  }
+
+  /**
+   * The operands of an OR. Spark sees that {@code flag OR NOT flag} is true, if that is how it
+   * begins, also with a condition that both have.
+   */
+  List<Expr> alternatives(List<Expr> operands) {
+    if (tests.isEmpty() || operands.size() < 2) {
+      return operands;
+    }
+    List<Expr> first = conjuncts(operands.get(0));
+    Set<Expr> second = Set.copyOf(conjuncts(operands.get(1)));
+    List<Expr> differing = List.copyOf(Sets.symmetricDifference(Set.copyOf(first), second));
+    if (differing.size() != 2
+        || first.size() != second.size()
+        || differing.stream().anyMatch(each -> !each.type().equals(Type.BOOLEAN))
+        || differing.stream().noneMatch(each -> differing.contains(not(each)))) {
+      return operands;
+    }
+    List<Expr> both =
+        first.stream()
+            .map(
+                each ->
+                    second.contains(each) ? each : Build.onlyIf(Build.isNotNull(each), Exprs.TRUE))
+            .toList();
+    return Nodes.concat(
+        List.of(Exprs.connect(Function.AND, both), Exprs.FALSE),
+        operands.subList(2, operands.size()));
+  }
+
+  /** A NOT IN is one, though it is planned as several. */
+  private List<Expr> conjuncts(Expr condition) {
+    return tests.containsKey(condition)
+        ? List.of(condition)
+        : Exprs.operands(Function.AND, condition);
+  }
+
+  /**
+   * The expression with each NOT moved inwards.
+   *
+   * @param intoTests whether one that reaches an IN makes it a NOT IN
+   */
+  Expr inwards(Expr expr, boolean intoTests) {
+    return inwards(expr, false, intoTests);
+  }
+
+  private Expr inwards(Expr expr, boolean negated, boolean intoTests) {
+    if (tests.get(expr) instanceof Expr other) {
+      return !negated ? expr : intoTests ? other : Build.not(expr);
+    }
+    if (!(expr instanceof Call call)) {
+      return negated ? Build.not(expr) : expr;
+    }
+    List<Expr> args = call.args();
+    if (call.function() == Function.NOT) {
+      return inwards(args.getFirst(), !negated, intoTests);
+    }
+    if (isConnective(call)) {
+      return connect(
+          negated ? opposite(call) : call.function(),
+          args.stream().map(arg -> inwards(arg, negated, intoTests)).toList());
+    }
+    int truth = Math.max(args.indexOf(Exprs.TRUE), args.indexOf(Exprs.FALSE));
+    if (truth >= 0
+        && (call.function() == Function.EQUAL || call.function() == Function.NOT_EQUAL)) {
+      boolean negates = args.get(truth).equals(Exprs.TRUE) != (call.function() == Function.EQUAL);
+      return inwards(args.get(1 - truth), negated != negates, intoTests);
+    }
+    var rest =
+        new Call(
+            call.function(),
+            args.stream().map(arg -> inwards(arg, false, intoTests)).toList(),
+            call.type());
+    return negated ? Build.not(rest) : rest;
   }
 
   private static boolean isConnective(Call call) {
@@ -72,9 +171,14 @@ final class Negations {
    *
    * @param sealed whether the rows pass a window or a LIMIT, below which Spark moves no NOT
    */
-  List<Symbol> computeFor(List<Expr> values, List<Symbol> columns, Relation rows, boolean sealed) {
+  List<Symbol> computeFor(
+      List<Expr> values, List<Symbol> columns, Node source, Relation rows, boolean sealed) {
     for (int i = 0; i < values.size(); i++) {
       if (!context.spark || sealed) {
+        anySealed |= hasOwn(values.get(i));
+        if (hasOwn(values.get(i)) && !Exprs.within(values.get(i), source)) {
+          closed.add(columns.get(i));
+        }
         forget(columns.get(i));
       } else if (hasOwn(values.get(i))) {
         List<Symbol> negation = rows.compute(List.of(not(values.get(i))));
@@ -108,9 +212,31 @@ final class Negations {
         .forEach(
             (flag, key) -> {
               if (known.remove(flag) instanceof Expr negation) {
+                anySealed = true;
                 inGroup.putIfAbsent(negation, Build.not(key));
               }
             });
+  }
+
+  /** Spark's INTERSECT and EXCEPT without ALL are joins, of which it filters only the left side. */
+  void afterComparing(Node right, boolean all) {
+    anySealed |= !tests.isEmpty();
+    if (!all) {
+      closed.addAll(right.outputs());
+    }
+  }
+
+  /** Whether {@link NegatedFilters} may have anything to do. */
+  boolean anySealed() {
+    return anySealed;
+  }
+
+  boolean isOfTest(Symbol column) {
+    return Exprs.symbols(tests.keySet()).contains(column);
+  }
+
+  boolean isClosed(Symbol column) {
+    return closed.contains(column);
   }
 
   /** For a column that goes on without its negation. */

@@ -93,7 +93,11 @@ final class Pivots {
                   values.stream(),
                   (axis, value) ->
                       Invocation.operator(
-                          at, "is not distinct from", List.of(axis, typedAs(axis, value, source))))
+                          at,
+                          "is not distinct from",
+                          context.spark
+                              ? List.of(axis, typedAs(axis, value, source))
+                              : List.of(asText(axis), asText(value))))
               .toList();
       Expression matches =
           tests.size() == 1 ? tests.getFirst() : Invocation.operator(at, "and", tests);
@@ -197,14 +201,13 @@ final class Pivots {
     };
   }
 
-  /** Spark casts each value to its column's type. DuckDB does so for a column of text. */
+  /** DuckDB compares the column and each value as text. */
+  private static Expression asText(Expression value) {
+    return new Cast(value.at(), value, Parser.type("VARCHAR", Language.DUCKDB), false, false);
+  }
+
+  /** Spark casts each value to its column's type. */
   private Expression typedAs(Name axis, Expression value, Table source) {
-    if (!context.spark) {
-      return FromBinder.column(source, axis, context.text).value().type().equals(Type.VARCHAR)
-              && !(value instanceof Expression.Text)
-          ? new Cast(value.at(), value, Parser.type("VARCHAR", Language.DUCKDB), false, false)
-          : value;
-    }
     Expr type =
         context.dialect.call(
             "typeof", List.of(FromBinder.column(source, axis, context.text).value()));

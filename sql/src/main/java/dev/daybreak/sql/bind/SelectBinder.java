@@ -53,12 +53,17 @@ final class SelectBinder {
 
   private final Relation rows;
   private final Scope scope;
+  private final Node sourceRows;
   private ExprBinder exprs;
   private SelectList outputs;
+
+  /** Whether it may give more rows than its source has. */
+  private boolean multiplies;
 
   SelectBinder(Context context, Table source, Scope outer) {
     this.context = context;
     this.from = source.columns();
+    this.sourceRows = source.node();
     Map<Symbol, Expr> copies = new LinkedHashMap<>();
     this.fromOrder = new ArrayList<>();
     for (SortKey key : source.order()) {
@@ -159,6 +164,17 @@ final class SelectBinder {
       }
       joinItems(unnested);
     }
+    if (context.spark) {
+      // A filter may come down to a key's IN, and need its negation.
+      var _ =
+          rows.compute(
+              sets.getFirst().stream()
+                  .map(Key::value)
+                  .filter(context.negations::hasOwn)
+                  .map(context.negations::not)
+                  .toList());
+    }
+    multiplies |= sets.size() > 1 || (!groups && exprs.aggregation.isNeeded());
     UnaryOperator<Expr> perGroup =
         exprs.aggregation.isNeeded() ? group(select) : UnaryOperator.identity();
     if (groupFilter != null) {
@@ -298,9 +314,12 @@ final class SelectBinder {
         outputs.columns().stream().map(column -> perGroup.apply(column.value())).toList();
     List<Symbol> symbols = rows.compute(values);
     List<Symbol> visible = symbols.stream().distinct().toList();
-    boolean limited = tail != null && (tail.offset() != null || tail.limit() != null);
+    boolean limited =
+        tail != null
+            && (tail.offset() != null || (tail.limit() != null && !dropsLimit(tail, values)));
     List<Symbol> negations =
-        context.negations.computeFor(values, symbols, rows, limited || !exprs.windows.isEmpty());
+        context.negations.computeFor(
+            values, symbols, sourceRows, rows, limited || !exprs.windows.isEmpty());
     context.subqueries.settle(visible);
     Map<Expr, Expr> computed = new HashMap<>();
     for (int i = 0; i < values.size(); i++) {
@@ -334,6 +353,7 @@ final class SelectBinder {
                     visible.stream(), sortKeys.stream().map(SortKey::symbol), negations.stream())
                 .distinct()
                 .toList());
+    node = context.rowBounds.atMost(mostRows(), node);
     if (tail != null && limited) {
       node =
           new Node.Sort(
@@ -354,6 +374,16 @@ final class SelectBinder {
     return new Table(node, columns, sortKeys).beside(Column.tablesBeside(outputs.columns()));
   }
 
+  /** Spark drops one that cannot be reached, which matters only in that a NOT then gets past. */
+  private boolean dropsLimit(Query.Ordered tail, List<Expr> values) {
+    return values.stream().anyMatch(context.negations::hasOwn)
+        && mostRows() <= rowCount(tail.limit(), Node.Sort.NO_LIMIT);
+  }
+
+  private long mostRows() {
+    return multiplies ? Node.Sort.NO_LIMIT : context.rowBounds.of(sourceRows);
+  }
+
   private long rowCount(@Nullable Expression node, long otherwise) {
     if (node == null) {
       return otherwise;
@@ -372,6 +402,7 @@ final class SelectBinder {
   }
 
   private void joinItems(Table unnested) {
+    multiplies = true;
     // Rows that have equal lists may differ in what else they give.
     Exprs.symbols(outputs.columns().stream().map(Column::value).toList()).stream()
         .filter(rows.node().outputs()::contains)

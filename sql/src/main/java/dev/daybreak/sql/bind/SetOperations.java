@@ -63,6 +63,9 @@ final class SetOperations {
         kind == SetOperator.UNION
             ? union(nodes)
             : compare(kind, all ? nodes.stream().map(this::numberDuplicates).toList() : nodes);
+    if (kind != SetOperator.UNION) {
+      context.negations.afterComparing(nodes.getLast(), all);
+    }
     for (int i = 0; i < flags.size(); i++) {
       context.negations.put(node.outputs().get(flags.get(i)), node.outputs().get(width + i));
     }

@@ -1,11 +1,13 @@
 package dev.daybreak.sql.bind;
 
+import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.JoinKind;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.SortKey;
@@ -86,8 +88,12 @@ final class TableFunctions {
     Relation rows = new Relation(context, FromBinder.ONE_ROW);
     List<Symbol> value = rows.compute(List.of(series.valueAt(countTo(series.mostValues(), rows))));
     rows.filter(series.includes(value.getFirst()));
+    Node values = Nodes.select(rows.node(), value);
+    if (Constants.fold(series.mostValues()) instanceof Literal.Exact most) {
+      values = context.rowBounds.atMost(Math.max(0, most.value().longValue()), values);
+    }
     return new Table(
-        Nodes.select(rows.node(), value),
+        values,
         List.of(Column.of(context.spark ? "id" : call.name(), value.getFirst())),
         List.of(new SortKey(value.getFirst(), series.falls(), false)));
   }

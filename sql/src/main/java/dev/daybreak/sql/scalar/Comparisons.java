@@ -186,9 +186,8 @@ public final class Comparisons {
     Expr high = ends.getLast();
     boolean floating = Stream.of(value, low, high).anyMatch(arg -> arg.type().floating());
     List<Expr> args = List.of(value, low, high);
-    if (args.stream().anyMatch(arg -> arg.type().equals(Type.DATE))
-        && args.stream().anyMatch(arg -> arg.type().kind() == Type.Kind.TIMESTAMP)) {
-      // Beside the DATE alone, text would lose its time.
+    if (args.stream().map(Expr::type).filter(Type::moment).distinct().count() > 1) {
+      // Beside one of them alone, text could lose its time, its offset or its nanoseconds.
       Expr others = new Literal.Null(Coercion.common(args, false));
       args =
           args.stream()

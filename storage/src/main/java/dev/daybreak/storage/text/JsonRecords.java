@@ -177,6 +177,9 @@ final class JsonRecords implements Records {
         int from = base + (int) parser.currentLocation().getByteOffset() - 1;
         int to = base + (int) parser.skipChildren().currentLocation().getByteOffset();
         values.append(text.bytes(), from, to - from);
+      } else if (columns.isMixed(column) && NestedJson.spellsNestedValue(parser)) {
+        String quoted = NestedJson.jsonOf(parser);
+        append(quoted.toCharArray(), 0, quoted.length(), values);
       } else {
         append(
             parser.getStringCharacters(),

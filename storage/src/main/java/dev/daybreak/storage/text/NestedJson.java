@@ -39,10 +39,15 @@ final class NestedJson {
           .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
           .build();
 
+  /** As {@code ->>} reads text. */
+  private static final JsonFactory LENIENT =
+      JSON.rebuild().enable(JsonReadFeature.ALLOW_TRAILING_COMMA).build();
+
   private final Type type;
   private final String path;
   private final boolean inferred;
   private final boolean takesAny;
+  private final boolean mixed;
   private final List<NestedJson> children;
   private final Map<String, Integer> positions = new HashMap<>();
   private final @Nullable TextColumn scalar;
@@ -59,6 +64,7 @@ final class NestedJson {
     this.path = path;
     inferred = request.inferred();
     takesAny = !inferred || request.schema().text().irregular().contains(path);
+    mixed = isMixed(path, request);
     children =
         type.children().stream()
             .map(child -> new NestedJson(TextSchema.pathOf(path, child), child.type(), request))
@@ -108,7 +114,11 @@ final class NestedJson {
                       : ""));
     }
     if (scalar != null) {
-      readScalar(token.isStructStart() ? jsonOf(parser) : parser.getString(), out);
+      readScalar(
+          token.isStructStart() || (mixed && spellsNestedValue(parser))
+              ? jsonOf(parser)
+              : parser.getString(),
+          out);
       return;
     }
     out.open();
@@ -135,7 +145,27 @@ final class NestedJson {
     };
   }
 
-  private static String jsonOf(JsonParser parser) {
+  /** Whether DuckDB would give the place its type JSON, which tells strings from other values. */
+  static boolean isMixed(String path, ScanRequest request) {
+    TextSchema text = request.schema().text();
+    return !text.options().readBySpark() && text.irregular().contains(path);
+  }
+
+  /** In a mixed place such a string keeps its quotes, or it would pass for an array or object. */
+  static boolean spellsNestedValue(JsonParser scalar) {
+    String value = scalar.getString().stripLeading();
+    if (!value.startsWith("{") && !value.startsWith("[")) {
+      return false;
+    }
+    try (JsonParser inner = LENIENT.createParser(ObjectReadContext.empty(), value)) {
+      inner.nextToken();
+      return inner.skipChildren().nextToken() == null;
+    } catch (JacksonException _) {
+      return false;
+    }
+  }
+
+  static String jsonOf(JsonParser parser) {
     var json = new StringWriter();
     try (JsonGenerator generator = JSON.createGenerator(ObjectWriteContext.empty(), json)) {
       generator.copyCurrentStructureExact(parser);

@@ -14,6 +14,11 @@ sealed interface Records permits CsvRecords, JsonRecords {
     /** Hears that a JSON value is a string, and so no number or boolean, however it reads. */
     default void sawString(int column, int row) {}
 
+    /** As {@link NestedJson#isMixed}. */
+    default boolean isMixed(int column) {
+      return false;
+    }
+
     /** Hears of a quoted value that no writer which escapes with backslashes would give. */
     default void sawPlainQuoting() {}
 

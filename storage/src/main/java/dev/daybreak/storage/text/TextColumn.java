@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives one column's cells their type. */
 final class TextColumn {
+  final boolean mixed;
   private final Symbol symbol;
   private final Type type;
   private final boolean inferred;
@@ -74,6 +75,7 @@ final class TextColumn {
     this.symbol = symbol;
     this.type = symbol.type();
     inferred = request.inferred();
+    mixed = NestedJson.isMixed(symbol.name(), request);
     TextSchema text = request.schema().text();
     TextOptions options = text.options();
     spelling = new Spelling(options.nullText());

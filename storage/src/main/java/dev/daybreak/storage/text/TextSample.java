@@ -256,6 +256,7 @@ public record TextSample(
       } else {
         column.values.nested.add(bytes, start, length, this::takeInLeaf);
       }
+      column.values.sawNonString |= !csv && !string && length > 0;
       byte[] name = column.nameBytes;
       column.echoes += Arrays.equals(name, 0, name.length, bytes, start, start + length) ? 1 : 0;
       if (csv) {

@@ -50,6 +50,9 @@ public final class TextSchemas {
     List<String> irregular = new ArrayList<>();
     columns.forEach(
         (column, values) -> {
+          if (column.type().string() && spec.columns().isEmpty() && values.sawNonString) {
+            irregular.add(column.name());
+          }
           if (column.type().nested() && spec.columns().isEmpty()) {
             values.nested.eachLeaf(
                 column,

@@ -161,6 +161,11 @@ public final class TextSource implements RowSource {
     }
 
     @Override
+    public boolean isMixed(int column) {
+      return column < columns.size() && columns.get(column).mixed;
+    }
+
+    @Override
     public void sawString(int column, int row) {
       if (column < columns.size()) {
         columns.get(column).sawString(row);

@@ -42,6 +42,10 @@ public final class TextValues {
   private final Set<String> shapes = new HashSet<>();
 
   final JsonShape nested = new JsonShape();
+
+  /** Whether a JSON column has held a number, a boolean, an array or an object. */
+  boolean sawNonString;
+
   private final VersionTwins twins = new VersionTwins();
   private @Nullable String twinsFrom;
 
@@ -244,6 +248,7 @@ public final class TextValues {
     guess = guess.merge(other.guess);
     twins.addAll(other.twins);
     nested.addAll(other.nested);
+    sawNonString |= other.sawNonString;
     code = code == null ? other.code : code;
     version = version == null ? other.version : version;
     sawNoCode |= other.sawNoCode;
