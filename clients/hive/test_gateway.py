@@ -636,6 +636,11 @@ def test_a_copy_of_a_numbered_call_gets_the_first_reply(pool):
     for number in 3, 3, 4:
         connection.client._seqid = number
         assert connection.client.ExecuteStatement(insert).status.statusCode == TStatusCode.SUCCESS_STATUS
+    for connection.client._seqid in range(5, 99):
+        connection.client.FetchResults(fetch)
+    for connection.client._seqid in 3, 4:
+        connection.client.send_ExecuteStatement(insert)
+        assert connection._transport.code == 400
     assert run(connect(pool), "SELECT count(*) FROM copied") == [(2,)]
 
 

@@ -1,9 +1,11 @@
 package dev.daybreak.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.daybreak.api.TokenSeal;
 import dev.daybreak.plan.JobException;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.apache.thrift.TException;
@@ -17,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  * every call the same number, and sends none again.
  */
 final class Replies {
-  /** A copy of one of so many earlier calls, which a proxy has held up, is refused. */
+  /**
+   * A copy of an earlier call, which a proxy has held up, is refused. So many are known by their
+   * messages, and older ones by their numbers.
+   */
   private static final int REMEMBERED = 32;
 
   interface Call {
@@ -25,7 +30,8 @@ final class Replies {
   }
 
   private final LongConsumer hold;
-  private final SequencedSet<String> seen = new LinkedHashSet<>();
+  private final SequencedMap<String, Integer> seen = new LinkedHashMap<>();
+  private @Nullable Integer lastForgotten;
   private @Nullable CompletableFuture<byte[]> last;
   private long heldBytes;
   private boolean closed;
@@ -46,7 +52,7 @@ final class Replies {
       return call.answer();
     }
     var mine = new CompletableFuture<byte[]>();
-    CompletableFuture<byte[]> first = enter(TokenSeal.digest(message), mine);
+    CompletableFuture<byte[]> first = enter(number, TokenSeal.digest(message), mine);
     if (first.equals(mine)) {
       try {
         byte[] reply = call.answer();
@@ -60,15 +66,16 @@ final class Replies {
   }
 
   private synchronized CompletableFuture<byte[]> enter(
-      String digest, CompletableFuture<byte[]> mine) throws TException {
-    if (seen.add(digest)) {
+      int number, String digest, CompletableFuture<byte[]> mine) throws TException {
+    if ((lastForgotten == null || number - lastForgotten > 0)
+        && seen.putIfAbsent(digest, number) == null) {
       if (seen.size() > REMEMBERED) {
-        seen.removeFirst();
+        lastForgotten = requireNonNull(seen.pollFirstEntry()).getValue();
       }
       forgetReply();
       last = mine;
     }
-    if (last == null || !digest.equals(seen.getLast())) {
+    if (last == null || !digest.equals(seen.sequencedKeySet().getLast())) {
       throw new TException("This call has been answered before.");
     }
     return last;
