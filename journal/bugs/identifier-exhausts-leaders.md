@@ -14,4 +14,4 @@ A `concat` of 125,000 uses of one variable stopped the leader at submission.
 ## Fix
 Both measure the text as it grows. A statement whose filled-in values pass the limit on a script's size is refused.
 
-Leaders that are lost while they bind a script still do not count against it, so there is no last defence for another such path.
+[Crashes now count](restarts-blamed-on-planning.md) against any other such path. A pool of 0.4.0 that this script had stopped started on its old folders under the fix, and failed the script. `FatalScriptTest` starts from that pool's job log.
