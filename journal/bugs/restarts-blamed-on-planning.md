@@ -21,4 +21,4 @@ and is given up at three crashes if it had the turn in one. What may have taken 
 Turns now begin after the second crash, which is as late as still finds the culprit at the third. From then on that delay remains, for up to an hour. The test is `CrashesTest.afterOneCrashNoWorkWaitsForOther`.
 
 `CostlyJobsTest` once failed on a loaded machine, with no leader after its third restart. Its logs were gone. Reading showed one way to miss a crash: a second thread that lacks heap
-unwinds, and deletes its mark, before the first has run the hook. Such a mark now stays. That this was the cause has not been confirmed.
+unwinds, and deletes its mark, before the first has run the hook. Such a mark now stays. That was a wrong guess at [the cause](crash-ends-before-its-hook.md).

@@ -33,23 +33,11 @@ public final class NodeMain {
     System.setErr(LogStream.to(new FileOutputStream(FileDescriptor.err), System.err.charset()));
     // Ratis's gRPC logs here, and not through SLF4J. Libraries speak only when something is wrong.
     Logger.getLogger("").setLevel(Level.WARNING);
-    Thread.setDefaultUncaughtExceptionHandler(NodeMain::uncaught);
+    UncaughtErrors.install();
     try {
       run(args);
     } catch (Exception e) {
       System.exit(Exit.report(e));
-    }
-  }
-
-  /** A thread that could not start another, or load a class, leaves the node half alive. */
-  private static void uncaught(Thread thread, Throwable error) {
-    try {
-      System.err.printf("Exception in thread \"%s\" ", thread.getName());
-      error.printStackTrace();
-    } finally {
-      if (error instanceof OutOfMemoryError || error instanceof LinkageError) {
-        Runtime.getRuntime().halt(Exit.FAILED);
-      }
     }
   }
 
