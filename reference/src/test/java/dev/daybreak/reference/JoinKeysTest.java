@@ -280,6 +280,21 @@ class JoinKeysTest extends StagedQueries {
     joinsOfCount(from, 90);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "b.id = o.id AND b.body::INT = a.id",
+        "b.id = o.id AND a.id = o.code::INT",
+        "b.id = o.code::INT AND b.code::INT = a.id",
+        "b.id = o.code::INT AND b.kind <= a.kind AND b.code::INT = a.id"
+      })
+  void theSearchForAKeysFaultDoesNotPairAllRows(String conditions) throws IOException {
+    String from =
+        "b o WHERE kind < 9 AND (SELECT count(*) FROM b, a WHERE %s) = 1".formatted(conditions);
+    assertThat(explain(from)).doesNotContainPattern(TOO_MANY_ROWS);
+    joinsOfCount(from, 63_000);
+  }
+
   @Test
   void aChainOfNextRowsWithCastsIsNotRefused() throws IOException {
     String next =

@@ -16,15 +16,17 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * Below a DISTINCT, a side of a cross join that gives no column matters only by having a row. The
- * outer values of a subquery are found so, before the key that follows it joins the tables.
+ * Below a DISTINCT or a MIN, a side of a cross join that gives no column matters only by having a
+ * row. The outer values of a subquery are found so, before the key that follows it joins the
+ * tables.
  */
 public final class UnreadSides {
   private UnreadSides() {}
 
   /** The columns must have been pruned. */
   public static Node rewrite(Node node, Ids ids) {
-    return node instanceof Node.Aggregate distinct && distinct.calls().isEmpty()
+    return node instanceof Node.Aggregate distinct
+            && distinct.calls().stream().allMatch(call -> call.function() == AggregateFunction.MIN)
         ? Nodes.withInput(distinct, withFewerRepeats(distinct.input(), ids))
         : node;
   }

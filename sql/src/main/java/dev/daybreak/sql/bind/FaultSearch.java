@@ -6,7 +6,6 @@ import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Failures;
-import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JoinKind;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
@@ -83,22 +82,20 @@ record FaultSearch(Node rows, Expr fault, Map<Expr, Symbol> known) {
   /** One row with one column: the least fault, so that the message depends on no order. */
   Node least(Context context) {
     Symbol least = context.ids.symbol("fault", Type.BINARY);
-    Node row;
-    if (Collections.disjoint(Exprs.symbols(fault), rows.outputs())) {
-      // Below the aggregate, a value of the outer row would need a Domain.
-      Symbol count = context.ids.symbol("count", Type.BIGINT);
-      Expr found = Exprs.test(Function.GREATER, count, Build.bigint(0));
-      Node counted = total(rows, count, AggregateFunction.COUNT, List.of());
-      row = new Node.Project(counted, List.of(least), List.of(Build.onlyIf(found, fault)));
-    } else {
-      List<Symbol> each = List.of(context.symbolLike(least));
-      row = total(new Node.Project(rows, each, List.of(fault)), least, AggregateFunction.MIN, each);
+    // Below the aggregate, a value of the outer row would need a Domain.
+    boolean isOuter = Faults.isOfOuterRow(fault, rows);
+    Expr sought = isOuter ? Exprs.TRUE : fault;
+    List<Symbol> each = List.of(context.symbolLike(sought));
+    Symbol found = isOuter ? context.symbolLike(sought) : least;
+    Node row =
+        new Node.Aggregate(
+            new Node.Project(rows, each, List.of(sought)),
+            List.of(),
+            List.of(AggregateCall.of(found, AggregateFunction.MIN, each, false)),
+            false);
+    if (isOuter) {
+      row = new Node.Project(row, List.of(least), List.of(Build.onlyIf(found, fault)));
     }
     return Trees.copy(Trees.pruned(row, row.outputs()), context);
-  }
-
-  private static Node total(Node rows, Symbol output, AggregateFunction how, List<Symbol> args) {
-    return new Node.Aggregate(
-        rows, List.of(), List.of(AggregateCall.of(output, how, args, false)), false);
   }
 }

@@ -14,6 +14,7 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Build;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -99,17 +100,38 @@ final class Faults {
     for (int i = 0; i < all.size(); i++) {
       Expr condition = all.get(i);
       for (Way way : waysToFail(condition, rows)) {
-        List<Expr> tests = new ArrayList<>(all.subList(0, i).stream().map(Faults::quiet).toList());
-        tests.addAll(way.tests);
-        all.stream()
-            .skip(i + 1L)
-            .filter(later -> mayOvertake(later, condition, rows))
-            .flatMap(Faults::asGuard)
-            .forEach(tests::add);
-        ways.add(new Way(tests, way.fault));
+        List<Expr> earlier = all.subList(0, i).stream().map(Faults::quiet).toList();
+        List<Expr> later =
+            all.stream().skip(i + 1L).filter(each -> mayOvertake(each, condition, rows)).toList();
+        ways.addAll(guarded(new Way(Nodes.concat(earlier, way.tests), way.fault), later, rows));
       }
     }
     return ways;
+  }
+
+  /**
+   * A fault of the outer row thins no table, so the tables need even those keys that may fail. The
+   * rows in which one does are a way of their own.
+   */
+  private static List<Way> guarded(Way way, List<Expr> later, Node rows) {
+    List<Expr> keys =
+        later.stream()
+            .filter(each -> isOfOuterRow(way.fault, rows) && Links.isKey(each, rows))
+            .toList();
+    List<Expr> tests = new ArrayList<>(way.tests);
+    later.stream()
+        .filter(each -> !keys.contains(each))
+        .flatMap(Faults::asGuard)
+        .forEach(tests::add);
+    return Stream.concat(
+            Stream.of(keys.stream().map(Faults::quiet).toList()),
+            waysToFail(keys, rows).stream().map(Way::tests))
+        .map(more -> new Way(Nodes.concat(tests, more), way.fault))
+        .toList();
+  }
+
+  static boolean isOfOuterRow(Expr fault, Node rows) {
+    return Collections.disjoint(Exprs.symbols(fault), rows.outputs());
   }
 
   /**
