@@ -26,6 +26,8 @@ such an `EXISTS` counts, and such a lateral item is joined as by a left join.
 - **A cast of a constant** gave TPC-H 20 a second scan of `lineitem`. Constants are folded first.
 - **Chains still multiplied,** by three, where a subquery needs a `Domain`: each search has one too. Nine lateral items were refused where twelve had passed.
   A `Domain` may now have too many values, so `LeanCopies` takes them from a smaller tree.
+- **A search paired all rows of two tables,** even with no bad value, if the fault was the outer row's and the tables' key could fail too. It now keeps that key, and a table that it does not read shrinks to one row.
+- **The loops first took any bad row in an `IN` to decide it.** 11 of 2,000 queries answered where that row could not match, as the old binder did in 3 of them. The loops now test the match.
 - **Five million bad values that no row asks for** took 19 s. Errors of values now have no stack trace, and a failing batch is cut into 32 parts, not two.
 
 ## Checks
@@ -33,6 +35,7 @@ such an `EXISTS` counts, and such a lateral item is joined as by a left join.
 `RandomSubqueriesTest` compares random queries in both dialects with nested loops. A query must answer if loops in written order meet no error, and must fail if its answer depends on one.
 Of 1,500 queries, the old binder broke that in 9 and the new one in none. In 64 others the loops meet an error that the answer does not depend on, and the two differ:
 56 now answer, and 8 now fail. Those that were read of the 56 have the correlation after the cast, or an `IN` with no rows. Most of the 8 had been spared by a later subquery or outer join.
+The last form passes 4,000 queries.
 
 Of the TPC-H and TPC-DS plans, in both dialects, only those with a subquery that counted as failing changed: TPC-H 20, and TPC-DS 6, 32 and 92 in Spark's dialect.
 

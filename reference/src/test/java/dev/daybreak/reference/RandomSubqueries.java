@@ -49,7 +49,6 @@ final class RandomSubqueries {
     return NestedLoops.project(kept, number(own, List.of(), depth), "answer");
   }
 
-  /** Rows of which every part that may fail reads the outer row. */
   private Rows correlated(List<String> outer, int depth) {
     Rows from = oneIn(4) ? derived(outer, depth) : table();
     boolean readsOuter = from.sql().startsWith("(");
@@ -59,7 +58,7 @@ final class RandomSubqueries {
       Rows other = table();
       List<String> both = Nodes.concat(from.aliases(), other.aliases());
       Value on =
-          readsOuter
+          readsOuter || oneIn(2)
               ? among(link(other.aliases(), from.aliases()), both, outer, 0)
               : oneIn(3) ? TRUE : equal(column(from.aliases(), "k"), column(other.aliases(), "v"));
       from = NestedLoops.join(from, joinKind(), other, on);

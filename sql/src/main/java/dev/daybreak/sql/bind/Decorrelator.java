@@ -86,7 +86,7 @@ final class Decorrelator {
     return switch (rows) {
       case Node.Project _, Node.Filter _, Node.Unnest _ ->
           rejectsOnlyAboveJoin(((Node.Unary) rows).input());
-      default -> !QuietRows.areNeeded(rows);
+      default -> !QuietRows.failsWithin(rows);
     };
   }
 

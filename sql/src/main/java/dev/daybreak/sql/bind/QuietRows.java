@@ -5,7 +5,9 @@ import com.google.common.collect.SetMultimap;
 import dev.daybreak.plan.AggregateCall;
 import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Failures;
+import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JoinKind;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
@@ -27,7 +29,7 @@ import java.util.Map;
  * rows. It gives {@link Faults} in place of errors, and whatever uses it raises them.
  *
  * <p>A value's fault travels beside it as a column. A fault that decides which rows there are, in a
- * condition or a key, is found by a {@link FaultSearch}. A part of the tree that reads no outer row
+ * condition or a key, is found by a {@link FaultSearch}. A query within it that reads no outer row
  * stays as it is, and fails by itself.
  *
  * <p>Invariant: for an outer row for which no search finds a fault, these are the subquery's rows,
@@ -39,6 +41,9 @@ final class QuietRows {
           false,
           new WindowCall.Bound(WindowCall.Side.UNBOUNDED_PRECEDING, null),
           new WindowCall.Bound(WindowCall.Side.UNBOUNDED_FOLLOWING, null));
+
+  /** A condition that is true, and marks an operator of a correlated subquery. */
+  private static final Expr MARK = Exprs.test(Function.RAISE, Faults.first(List.of()));
 
   private final Context context;
   private final List<FaultSearch> searches = new ArrayList<>();
@@ -52,12 +57,38 @@ final class QuietRows {
 
   /** Whether a part of the tree that depends on an outer row may reject a value. */
   static boolean areNeeded(Node tree) {
-    return Trees.mayReject(tree)
-        && !Trees.freeSymbols(tree).isEmpty()
-        && (Trees.exprs(tree).stream()
-                .map(Faults::withConstantsFolded)
-                .anyMatch(Failures::mayReject)
-            || Nodes.inputs(tree).stream().anyMatch(QuietRows::areNeeded));
+    return Trees.mayReject(tree) && !Trees.freeSymbols(tree).isEmpty() && failsWithin(tree);
+  }
+
+  /** The same for a part of a subquery, which may lie below the correlation. */
+  static boolean failsWithin(Node tree) {
+    return !(tree instanceof Node.Shared)
+        && (Trees.exprs(tree).contains(MARK)
+            || (rejects(tree) && !Trees.freeSymbols(tree).isEmpty())
+            || Nodes.inputs(tree).stream().anyMatch(QuietRows::failsWithin));
+  }
+
+  private static boolean rejects(Node operator) {
+    return Trees.exprs(operator).stream()
+        .map(Faults::withConstantsFolded)
+        .anyMatch(Failures::mayReject);
+  }
+
+  /**
+   * For a filter or a join below its query's correlation, as an ON is below the WHERE. Nothing else
+   * tells it from a subquery that reads no outer row.
+   */
+  static Node marked(Node operator) {
+    if (!rejects(operator) || !Trees.freeSymbols(operator).isEmpty()) {
+      return operator;
+    }
+    List<Expr> conditions = Nodes.concat(Trees.exprs(operator), List.of(MARK));
+    return switch (operator) {
+      case Node.Filter n -> new Node.Filter(n.input(), conditions, n.outputs());
+      case Node.Join n ->
+          new Node.Join(n.kind(), n.left(), n.right(), n.keys(), conditions, n.outputs());
+      default -> operator;
+    };
   }
 
   static QuietRows of(Node subquery, Context context) {
@@ -91,7 +122,7 @@ final class QuietRows {
   }
 
   private static QuietRows rewritten(Node written, Context context) {
-    if (!areNeeded(written)) {
+    if (!failsWithin(written)) {
       return new QuietRows(context, written);
     }
     Node tree = Trees.mapExprs(written, Faults::withConstantsFolded);

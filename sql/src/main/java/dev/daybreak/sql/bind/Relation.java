@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,10 +83,21 @@ final class Relation {
 
   /** As {@link #filter}, for the rows of a FROM. */
   void where(Expr condition) {
-    set(context.laterals.narrowed(node(), condition));
+    Node from = context.laterals.narrowed(node(), condition);
+    set(readsOuterRow(condition) ? withJoinsMarked(from) : from);
     if (!condition.equals(Exprs.TRUE)) {
       filter(condition);
     }
+  }
+
+  private boolean readsOuterRow(Expr condition) {
+    return !node().outputs().containsAll(context.subqueries.inputsOf(condition));
+  }
+
+  private static Node withJoinsMarked(Node from) {
+    return from instanceof Node.Join
+        ? QuietRows.marked(Nodes.mapInputs(from, Relation::withJoinsMarked))
+        : from;
   }
 
   /**
@@ -102,7 +114,9 @@ final class Relation {
               || (!later.isEmpty() && Failures.mayReject(conjunct));
       (waits ? later : first).add(conjunct);
     }
-    set(Nodes.filter(node(), first));
+    UnaryOperator<Node> mark =
+        readsOuterRow(condition) ? QuietRows::marked : UnaryOperator.identity();
+    set(mark.apply(Nodes.filter(node(), first)));
     rows.await(later.stream().filter(each -> Links.isKey(each, node())).toList());
     for (Expr conjunct : later) {
       boolean negated = conjunct instanceof Call call && call.function() == Function.NOT;
@@ -110,10 +124,10 @@ final class Relation {
       Node tested = subqueries.testedRows(search);
       JoinKind kind = negated ? JoinKind.ANTI : JoinKind.SEMI;
       if (tested != null && searched(kind, tested) instanceof Node found) {
-        rows.narrow(found, conjunct);
+        rows.narrow(mark.apply(found), conjunct);
       } else {
         List<Expr> test = withSubqueries(List.of(conjunct));
-        rows.narrow(Nodes.filter(node(), test), conjunct);
+        rows.narrow(mark.apply(Nodes.filter(node(), test)), conjunct);
       }
     }
   }
