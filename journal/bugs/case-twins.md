@@ -26,4 +26,4 @@ Two pools could still race, as could a late request. And appends that raced to c
 A first, empty `_schema.json` in place of the claim was not chosen: a local folder counts as a schema before its file is written, so every new schema would appear and vanish.
 
 It costs one more listing for a catalog's new table, and a few requests for a new schema. A submission that was refused can decide the spelling for a minute.
-An append still fails if another pool, or a statement, creates the table in another case while it runs: its files are in the wrong folder.
+An append still fails if another pool, or a statement, creates the table in another case while it runs: its files are in the wrong folder (`append-loses-to-other-case`).

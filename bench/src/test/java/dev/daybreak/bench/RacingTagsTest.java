@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.daybreak.bench.faults.StoreProxy;
 import dev.daybreak.bench.faults.StoreRequest;
 import dev.daybreak.script.CatalogIntent;
+import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -156,5 +157,10 @@ class RacingTagsTest {
         });
     rig.apply(expiry, "job", false);
     assertThat(dataFiles()).isEqualTo(4);
+    table.refresh();
+    KnownIssue.shows(
+        "unseen-tag-expires",
+        "to contain key",
+        () -> assertThat(table.refs()).containsKey("first"));
   }
 }

@@ -177,31 +177,53 @@ class ScriptsInCatalogTest {
           return request.pass();
         });
     List<JobStatus> jobs =
-        Stream.of("lake.Days", "lake.days", "lake.DAYS")
-            .map(
-                name ->
-                    cluster
-                        .client()
-                        .submit(
-                            new Submission(
-                                "SELECT 1 AS n",
-                                Map.of(),
-                                Map.of(),
-                                name,
-                                false,
-                                null,
-                                null,
-                                null,
-                                null,
-                                List.of(),
-                                new TableWrite(TableWrite.Mode.APPEND, List.of()),
-                                null)))
-            .toList();
+        Stream.of("lake.Days", "lake.days", "lake.DAYS").map(ScriptsInCatalogTest::append).toList();
     go.set(true);
     jobs.forEach(ScriptsInCatalogTest::succeeds);
     assertThat(tables()).filteredOn("days"::equalsIgnoreCase).containsExactly("Days");
     assertThat(catalog.tables().loadTable(TableIdentifier.of("lake", "Days")).snapshots())
         .hasSize(3);
+  }
+
+  private static JobStatus append(String table) {
+    var write = new TableWrite(TableWrite.Mode.APPEND, List.of());
+    return cluster
+        .client()
+        .submit(
+            new Submission(
+                "SELECT 1 AS n",
+                Map.of(),
+                Map.of(),
+                table,
+                false,
+                null,
+                null,
+                null,
+                null,
+                List.of(),
+                write,
+                null));
+  }
+
+  @Test
+  void soDoesOneThatLosesToAStatement() {
+    var asked = new AtomicBoolean();
+    var go = new AtomicBoolean();
+    proxy.follow(
+        request -> {
+          if (new String(request.body(), UTF_8).contains("assert-create")
+              && !asked.getAndSet(true)) {
+            Waiting.until(go::get);
+          }
+          return request.pass();
+        });
+    JobStatus job = append("lake.Weeks");
+    Waiting.until(asked::get);
+    succeeds(submit("CREATE TABLE lake.weeks (n INT)"));
+    go.set(true);
+    var _ = Waiting.forEnd(cluster.client(), job);
+    assertThat(tables()).filteredOn("weeks"::equalsIgnoreCase).hasSize(1);
+    KnownIssue.shows("append-loses-to-other-case", "which table has its name", () -> succeeds(job));
   }
 
   @Test

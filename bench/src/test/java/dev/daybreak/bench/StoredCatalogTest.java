@@ -56,6 +56,8 @@ class StoredCatalogTest {
             Map.entry("daybreak.job-id", "j1")));
     catalog.renameTable(TABLE, TableIdentifier.of(transit, "t"));
 
+    rig.refuses("ALTER TABLE %s.t RENAME TO lake.t".formatted(transit), "is half done");
+    assertThat(catalog.listTables(transit)).hasSize(1);
     assertThat(rig.run("DESCRIBE lake.u; SELECT n FROM lake.u")).containsExactly("7");
   }
 

@@ -369,9 +369,12 @@ final class CatalogStatements {
   }
 
   private String destinationOf(CatalogStatement.Rename rename, String from) {
-    return rename.to().isSimple()
-        ? from.substring(0, from.lastIndexOf('.') + 1) + rename.to()
-        : binding.tableName(rename.to());
+    String to =
+        rename.to().isSimple()
+            ? from.substring(0, from.lastIndexOf('.') + 1) + rename.to()
+            : binding.tableName(rename.to());
+    lookup.requireNoRenameBetween(from, to);
+    return to;
   }
 
   private String freeName(String name) {

@@ -35,7 +35,7 @@ public record LoggedPlans(Map<String, Blob> pinned, Set<String> ended) {
 
   /** What these jobs, and all that have been planned since, need of the table in a folder. */
   TableNeeds needsOf(String folder, StoredPlans plans, Duration patience) {
-    UnloggedPlans.Seen later = plans.unlogged().await(patience);
+    UnloggedPlans.Seen later = plans.unlogged().await(folder, patience);
     Map<String, Blob> blobs = new HashMap<>(later.kept());
     blobs.keySet().removeAll(ended);
     blobs.putAll(pinned);

@@ -17,7 +17,7 @@ public interface UnloggedPlans {
 
   Duration LONGEST_WAIT = Duration.ofSeconds(30);
 
-  /** For a drop, which can leave its files to a sweep. */
+  /** For planning that can be done again, and for a drop, which can leave its files to a sweep. */
   Duration BRIEF_WAIT = Duration.ofSeconds(1);
 
   /** For planning that reads no real table. */
@@ -33,8 +33,11 @@ public interface UnloggedPlans {
 
   default void kept(String job, Query query, Blob blob) {}
 
-  /** It first waits for the planning that has begun, which may have read any snapshot. */
-  default Seen await(Duration patience) {
+  /**
+   * Planning that has begun may have read any snapshot. It ends first, or is done again if it needs
+   * the table in this folder.
+   */
+  default Seen await(String folder, Duration patience) {
     return new Seen(List.of(), Map.of());
   }
 }

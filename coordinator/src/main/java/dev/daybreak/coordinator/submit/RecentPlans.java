@@ -2,17 +2,19 @@ package dev.daybreak.coordinator.submit;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Sets;
 import dev.daybreak.coordinator.leader.UnloggedPlans;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Query;
+import dev.daybreak.storage.iceberg.TableNeeds;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -22,7 +24,15 @@ import java.util.function.Supplier;
 /** The plans that this process has begun or made of late. Thread-safe. */
 final class RecentPlans implements UnloggedPlans {
 
-  private final Set<CompletableFuture<Boolean>> underWay = ConcurrentHashMap.newKeySet();
+  /**
+   * One try to plan.
+   *
+   * @param passedOver the folders whose files may have been deleted without waiting for it. A
+   *     second try is always waited for
+   */
+  private record Try(boolean first, CompletableFuture<Boolean> done, List<String> passedOver) {}
+
+  private final Set<Try> underWay = Sets.newIdentityHashSet();
   private final Cache<Query, Boolean> made =
       CacheBuilder.newBuilder().weakKeys().expireAfterWrite(LONGEST_WAIT).build();
   private final Cache<String, Blob> kept =
@@ -30,15 +40,51 @@ final class RecentPlans implements UnloggedPlans {
 
   @Override
   public <T> T planning(Supplier<T> work, Function<T, List<Query>> plans) {
-    var done = new CompletableFuture<Boolean>();
-    underWay.add(done);
+    for (boolean first = true; ; first = false) {
+      var own = new Try(first, new CompletableFuture<>(), new ArrayList<>());
+      synchronized (this) {
+        underWay.add(own);
+      }
+      try {
+        T result = work.get();
+        List<Query> queries = plans.apply(result);
+        queries.forEach(query -> made.put(query, true));
+        end(own);
+        if (own.passedOver.stream()
+            .distinct()
+            .allMatch(folder -> TableNeeds.of(queries.stream(), folder).equals(TableNeeds.NONE))) {
+          return result;
+        }
+        made.invalidateAll(queries);
+      } finally {
+        end(own);
+      }
+    }
+  }
+
+  private synchronized void end(Try planning) {
+    underWay.remove(planning);
+    planning.done.complete(true);
+  }
+
+  /** Gives those that must still be waited for. */
+  private synchronized List<Try> passOver(List<Try> begun, String folder) {
+    begun.stream()
+        .filter(each -> each.first && underWay.contains(each))
+        .forEach(each -> each.passedOver.add(folder));
+    return begun.stream().filter(each -> !each.first).toList();
+  }
+
+  private static boolean endWithin(List<Try> tries, Duration patience) {
     try {
-      T result = work.get();
-      plans.apply(result).forEach(query -> made.put(query, true));
-      return result;
-    } finally {
-      underWay.remove(done);
-      done.complete(true);
+      CompletableFuture.allOf(tries.stream().map(Try::done).toArray(CompletableFuture<?>[]::new))
+          .get(patience.toMillis(), TimeUnit.MILLISECONDS);
+      return true;
+    } catch (InterruptedException | ExecutionException | TimeoutException e) {
+      if (e instanceof InterruptedException) {
+        Thread.currentThread().interrupt();
+      }
+      return false;
     }
   }
 
@@ -49,18 +95,15 @@ final class RecentPlans implements UnloggedPlans {
   }
 
   @Override
-  public Seen await(Duration patience) {
-    try {
-      CompletableFuture.allOf(underWay.toArray(CompletableFuture<?>[]::new))
-          .get(patience.toMillis(), TimeUnit.MILLISECONDS);
-    } catch (InterruptedException | ExecutionException | TimeoutException e) {
-      if (e instanceof InterruptedException) {
-        Thread.currentThread().interrupt();
-      }
+  public Seen await(String folder, Duration patience) {
+    List<Try> begun;
+    synchronized (this) {
+      begun = List.copyOf(underWay);
+    }
+    if (!endWithin(begun, BRIEF_WAIT) && !endWithin(passOver(begun, folder), patience)) {
       throw new JobException(
           ErrorCode.STORE_UNAVAILABLE,
-          "No file is deleted yet, for the sake of jobs that are being planned.",
-          e);
+          "It deletes no file while a job that may need it is being planned.");
     }
     // In the order in which a plan passes through them.
     return new Seen(List.copyOf(made.asMap().keySet()), Map.copyOf(kept.asMap()));

@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.view.ViewMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -150,6 +151,23 @@ public final class CatalogLookup {
               check.accept(folder + "/metadata");
               return folder;
             });
+  }
+
+  /**
+   * For a rename out of a transit. A look at either name of a half-done rename would finish that.
+   */
+  public void requireNoRenameBetween(String held, String name) {
+    if (catalog.directory(name) instanceof RestDirectory(var client)
+        && Transit.is(TableIdentifier.parse(held).namespace())) {
+      for (Transit transit : Transit.of(client.get(), TableIdentifier.parse(name))) {
+        if (transit.change().to() instanceof TableIdentifier to) {
+          throw new JobException(
+              ErrorCode.INVALID_ARGUMENT,
+              "The rename of %1$s to %2$s is half done. Rename or change %2$s, which first finishes that."
+                  .formatted(transit.change().from(), to));
+        }
+      }
+    }
   }
 
   public NameHistory historyOfTable(String name) {

@@ -1,0 +1,48 @@
+package dev.daybreak.coordinator.submit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.OutputFormat;
+import dev.daybreak.plan.Query;
+import dev.daybreak.plan.Select;
+import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.TableSchema;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RecentPlansTest {
+  @ParameterizedTest
+  @CsvSource({"/lake/read,2", "/lake/other,1"})
+  void aSlowPlanHoldsUpNoDeletionAndIsMadeAgainIfItReadsThatFolder(String folder, int tries) {
+    var table =
+        new PinnedTable(
+            new TableSchema(List.of(), 0),
+            List.of(new PinnedFile("/lake/read/1.parquet", 1, "")),
+            1,
+            Map.of());
+    var query =
+        new Query(
+            new Select(new Node.Values(List.of(), List.of()), List.of(), List.of(), List.of(), 0),
+            Map.of("t", table),
+            OutputFormat.CSV);
+    var plans = new RecentPlans();
+    var made = new AtomicInteger();
+    var _ =
+        plans.planning(
+            () -> {
+              if (made.incrementAndGet() == 1) {
+                assertThat(plans.await(folder, Duration.ZERO).made()).isEmpty();
+              }
+              return query;
+            },
+            List::of);
+    assertThat(made).hasValue(tries);
+    assertThat(plans.await(folder, Duration.ZERO).made()).containsExactly(query);
+  }
+}
