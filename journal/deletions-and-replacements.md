@@ -61,4 +61,4 @@ The changelog's steps were tried on tables that 0.4.0's `reference` had damaged.
 | Swapped columns in format 1 | `VERSION AS OF` gave the right values. Where Spark reads a null, Daybreak still reads the value, so the steps now say to look with Spark |
 | Deleted rows that returned, and mismatched tuples with delete files and with vectors | The rows were right again. `SELECT *` brought the dropped column back, so the steps now list the columns |
 | Two versions of one number, put side by side by hand | Deleting the `ALTER`'s worked |
-| A live file, deleted by hand | A copy worked, and so did an earlier snapshot |
+| A live file, deleted by hand | A copy worked, and so did an earlier snapshot. A tester (a model) found that a wrong sweep also takes the list of manifests, which a replacement needs, so the steps now make a new table |
