@@ -28,6 +28,7 @@ such an `EXISTS` counts, and such a lateral item is joined as by a left join.
   A `Domain` may now have too many values, so `LeanCopies` takes them from a smaller tree.
 - **A search paired all rows of two tables,** even with no bad value, if the fault was the outer row's and the tables' key could fail too. It now keeps that key, and a table that it does not read shrinks to one row.
 - **The loops first took any bad row in an `IN` to decide it.** 11 of 2,000 queries answered where that row could not match, as the old binder did in 3 of them. The loops now test the match.
+- **`try_add((SELECT …), 1)` hid the subquery's error,** since the `RAISE` now stood within its `TRY`. `Raises.inline` raises such a fault again.
 - **Five million bad values that no row asks for** took 19 s. Errors of values now have no stack trace, and a failing batch is cut into 32 parts, not two.
 
 ## Checks

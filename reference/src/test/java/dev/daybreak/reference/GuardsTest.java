@@ -96,6 +96,22 @@ class GuardsTest extends StagedQueries {
         SMALL);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT try(CASE WHEN used THEN (SELECT max(x) FROM %s) END) AS y FROM devices d",
+        "SELECT (SELECT max(try(x + 1)) FROM %s) AS y FROM devices d WHERE used",
+        "SELECT device FROM (SELECT device, (SELECT max(x) FROM %s) AS y FROM devices d WHERE used) WHERE try(y + 1) > 3"
+      })
+  void aTryHidesNoErrorOfASubquery(String form) {
+    String sql =
+        form.formatted("(SELECT CAST(body AS INT) AS x FROM events e WHERE e.device = d.device)");
+    assertGives(
+        sql, sql.replace("CAST(", "TRY_CAST(").replace("try(", "("), SMALL, new ArrayList<>());
+    assertThatThrownBy(() -> write(sql.replace("used", "n < 9"), "csv", SMALL, new ArrayList<>()))
+        .hasMessageContaining("'n/a'");
+  }
+
   @Test
   void aCastOfAConstantCostsASubqueryNoSecondScan() {
     String sql =
@@ -193,6 +209,7 @@ class GuardsTest extends StagedQueries {
         "SELECT (SELECT count(*) FROM events e JOIN tied ON CAST(body AS INT) = a WHERE e.device = d.device) AS x FROM devices d WHERE used",
         "SELECT (SELECT count(a) FROM events e LEFT JOIN tied ON CAST(body AS INT) = a WHERE e.device = d.device) AS x FROM devices d WHERE used",
         "SELECT (SELECT count(*) FROM events e WHERE n IN (SELECT a FROM tied) AND CAST(body AS INT) > 3 AND e.device = CAST(d.device::VARCHAR AS INT)) AS x FROM devices d WHERE used",
+        "SELECT device FROM devices d, LATERAL (SELECT count(*) AS unused FROM events e WHERE e.device = d.device AND CAST(body AS INT) > 3)",
         "SELECT device, x FROM (FROM devices WHERE used) d, LATERAL (SELECT CAST(body AS INT) AS x FROM events e WHERE e.device = d.device)",
         "SELECT (SELECT count(*) FROM (FROM events e WHERE e.kind = k.kind) e JOIN devices d ON CAST(body AS INT) = d.n) AS x FROM kinds k",
         "SELECT id, (SELECT count(*) FROM devices d WHERE e.kind <> 'note' AND d.n = CAST(e.body AS INT)) AS c FROM events e",

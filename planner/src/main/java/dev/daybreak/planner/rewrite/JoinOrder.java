@@ -9,6 +9,7 @@ import dev.daybreak.plan.Ids;
 import dev.daybreak.plan.JoinKind;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Raises;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.planner.cost.Estimator;
 import java.util.ArrayList;
@@ -234,8 +235,7 @@ public final class JoinOrder {
     }
 
     private List<Expr> writtenOut(List<Expr> exprs) {
-      return Exprs.substitute(
-          exprs, List.copyOf(computedLast.keySet()), List.copyOf(computedLast.values()));
+      return exprs.stream().map(each -> Raises.inline(each, computedLast)).toList();
     }
 
     Node order() {

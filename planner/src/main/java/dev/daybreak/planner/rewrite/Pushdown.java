@@ -8,6 +8,7 @@ import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JoinKind;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Raises;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.WindowCall;
 import java.util.ArrayList;
@@ -64,7 +65,8 @@ public final class Pushdown {
 
   private static Node project(Node.Project node, List<Expr> above) {
     List<Expr> exprs = Simplifier.simplify(node.exprs());
-    List<Expr> inlined = Exprs.substitute(above, node.outputs(), exprs);
+    List<Expr> inlined =
+        above.stream().map(each -> Raises.inline(each, node.outputs(), exprs)).toList();
     // Each level that names a column twice doubles a condition on it. Those after one that stops
     // must stop too, since it may guard them.
     int moved = 0;

@@ -10,6 +10,7 @@ import dev.daybreak.plan.Lambdas;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Raises;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Build;
 import java.util.ArrayList;
@@ -56,9 +57,7 @@ final class Faults {
 
   /** The value, but the job fails in a row that has one of the faults. */
   static Expr raising(Collection<? extends Expr> faults, Expr value) {
-    return faults.isEmpty()
-        ? value
-        : Build.onlyIf(Exprs.test(Function.RAISE, first(faults)), value);
+    return faults.isEmpty() ? value : Raises.of(first(faults), value);
   }
 
   private static boolean isRaising(Call call) {

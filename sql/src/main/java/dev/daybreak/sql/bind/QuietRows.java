@@ -11,6 +11,7 @@ import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JoinKind;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Raises;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
@@ -330,7 +331,7 @@ final class QuietRows {
   private List<Expr> raising(List<? extends Expr> exprs) {
     Map<Symbol, Expr> columns = new HashMap<>();
     faults.asMap().forEach((column, own) -> columns.put(column, Faults.raising(own, column)));
-    return exprs.stream().map(expr -> Trees.replace(expr, columns)).toList();
+    return exprs.stream().map(expr -> Raises.inline(expr, columns)).toList();
   }
 
   private static List<Expr> quiet(List<Expr> exprs) {

@@ -8,6 +8,7 @@ import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JoinKind;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Raises;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.sql.scalar.Build;
@@ -198,19 +199,20 @@ final class Relation {
       on = filter.conjuncts();
     }
     var joins = new Decorrelator(context, rows);
-    Expr stays = Exprs.TRUE;
+    List<Expr> stays = List.of(Exprs.TRUE);
     Node joined;
     if (Subqueries.givesOneRow(right) && (kind == JoinKind.INNER || on.isEmpty())) {
       joined = joins.joinOneRow(right);
-      stays = Exprs.connect(Function.AND, on);
+      stays = on;
     } else if (kind == JoinKind.INNER && !ofRows.isEmpty()) {
       Symbol matched = context.symbolLike(Exprs.TRUE);
       joined = joins.join(JoinKind.LEFT, Nodes.extend(right, Map.of(matched, Exprs.TRUE)), on);
-      stays = matched;
+      stays = List.of(matched);
     } else {
       joined = joins.join(kind, right, on);
     }
-    Node kept = Nodes.filter(joined, List.of(Faults.raising(ofRows, stays)));
+    Node kept =
+        Nodes.filter(joined, stays.stream().map(each -> Faults.raising(ofRows, each)).toList());
     rows.narrow(Nodes.extend(kept, usesOf(item, quiet, ofRows)), Exprs.TRUE);
   }
 
@@ -222,14 +224,16 @@ final class Relation {
   /** The same for only these results, as one side of a join has them. */
   List<Expr> withSubqueries(List<? extends Expr> values, Collection<Symbol> results) {
     results.forEach(this::joinSubqueryOf);
-    return values.stream().map(each -> uses.isEmpty() ? each : Trees.replace(each, uses)).toList();
+    return values.stream().map(each -> uses.isEmpty() ? each : Raises.inline(each, uses)).toList();
   }
 
   /** The same for the results that a tree reads. */
   private Node withSubqueries(Node tree) {
     Set<Symbol> read = Trees.freeSymbols(tree);
     read.forEach(this::joinSubqueryOf);
-    return Collections.disjoint(read, uses.keySet()) ? tree : Trees.replace(tree, uses);
+    return Collections.disjoint(read, uses.keySet())
+        ? tree
+        : Trees.mapAllExprs(tree, each -> Raises.inline(each, uses));
   }
 
   private void joinSubqueryOf(Symbol result) {

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -254,12 +255,13 @@ final class Subqueries {
 
   /** Replaces parts of an expression, also where its subqueries use them. */
   Expr replace(Expr expr, Map<Expr, Expr> replacements) {
-    Expr replaced = Trees.replace(expr, replacements);
+    UnaryOperator<Expr> change = each -> Trees.replace(each, replacements);
+    Expr replaced = change.apply(expr);
     for (Symbol symbol : Exprs.symbols(replaced)) {
       if (results.containsKey(symbol)) {
-        Node row = Trees.replace(results.get(symbol), replacements);
+        Node row = Trees.mapAllExprs(results.get(symbol), change);
         register(row);
-        tested.computeIfPresent(symbol, (_, rows) -> Trees.replace(rows, replacements));
+        tested.computeIfPresent(symbol, (_, rows) -> Trees.mapAllExprs(rows, change));
         Trees.freeSymbols(row).forEach(free -> replace(free, replacements));
       }
     }

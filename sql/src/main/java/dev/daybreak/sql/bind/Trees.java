@@ -78,9 +78,8 @@ final class Trees {
         : expr;
   }
 
-  /** The same in all expressions of a tree. */
-  static Node replace(Node tree, Map<? extends Expr, ? extends Expr> replacements) {
-    return Nodes.rewrite(tree, node -> mapExprs(node, each -> replace(each, replacements)));
+  static Node mapAllExprs(Node tree, UnaryOperator<Expr> change) {
+    return Nodes.rewrite(tree, node -> mapExprs(node, change));
   }
 
   /** The columns of outer queries that a tree uses. */
