@@ -52,7 +52,7 @@ final class RandomSubqueries {
   private Rows correlated(List<String> outer, int depth) {
     Rows from = oneIn(4) ? derived(outer, depth) : table();
     boolean readsOuter = from.sql().startsWith("(");
-    if (readsOuter && oneIn(6)) {
+    if (oneIn(10)) {
       from = lateral(from, outer, 0);
     } else if (oneIn(4)) {
       Rows other = table();

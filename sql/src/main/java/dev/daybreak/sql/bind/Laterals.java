@@ -39,6 +39,7 @@ final class Laterals {
       Node left,
       Node right,
       Set<Symbol> read,
+      boolean mayFail,
       BiFunction<Node, List<Expr>, Node> join) {}
 
   private final Context context;
@@ -48,6 +49,9 @@ final class Laterals {
 
   /** The columns of outer queries that conditions may read, in the FROM that is being narrowed. */
   private Set<Symbol> outerColumns = Set.of();
+
+  /** Whether its WHERE reads an outer row. */
+  private boolean correlated;
 
   Laterals(Context context) {
     this.context = context;
@@ -67,12 +71,14 @@ final class Laterals {
     Set<Symbol> read = new HashSet<>(Trees.freeSymbols(right));
     on.forEach(each -> read.addAll(context.subqueries.inputsOf(each)));
     read.retainAll(left.outputs());
-    items.put(result, new Item(kind, left, right, read, join));
+    boolean mayFail = QuietRows.areNeeded(Nodes.filter(right, on));
+    items.put(result, new Item(kind, left, right, read, mayFail, join));
     return result;
   }
 
   /** The tree, less some rows that the condition drops. It must still be tested. */
-  Node narrowed(Node from, Expr where) {
+  Node narrowed(Node from, Expr where, boolean readsOuterRow) {
+    correlated = readsOuterRow;
     if (!hasItem(from)) {
       return from;
     }
@@ -197,7 +203,9 @@ final class Laterals {
   private Node rejoined(Item item, Node left, List<Expr> safe, @Nullable List<Expr> where) {
     List<Expr> later =
         item.kind == JoinKind.INNER ? within(item.right, safe) : failingNulls(item.right, safe);
-    UnaryOperator<Node> join = rows -> item.join.apply(rows, later);
+    boolean marks = correlated && item.mayFail;
+    UnaryOperator<Node> join =
+        rows -> item.join.apply(marks ? QuietRows.belowMark(rows) : rows, later);
     if (!Trees.mayReject(item.right)) {
       return join.apply(left);
     }

@@ -92,6 +92,11 @@ final class QuietRows {
     };
   }
 
+  /** The same rows. All that is later built on them counts as {@link #marked}. */
+  static Node belowMark(Node rows) {
+    return Nodes.filter(rows, List.of(MARK));
+  }
+
   static QuietRows of(Node subquery, Context context) {
     QuietRows rows = rewritten(Trees.pruned(subquery, subquery.outputs()), context);
     rows.node = Trees.pruned(rows.node, rows.node.outputs());

@@ -84,8 +84,9 @@ final class Relation {
 
   /** As {@link #filter}, for the rows of a FROM. */
   void where(Expr condition) {
-    Node from = context.laterals.narrowed(node(), condition);
-    set(readsOuterRow(condition) ? withJoinsMarked(from) : from);
+    boolean correlated = readsOuterRow(condition);
+    Node from = context.laterals.narrowed(node(), condition, correlated);
+    set(correlated ? withJoinsMarked(from) : from);
     if (!condition.equals(Exprs.TRUE)) {
       filter(condition);
     }
@@ -96,9 +97,11 @@ final class Relation {
   }
 
   private static Node withJoinsMarked(Node from) {
-    return from instanceof Node.Join
-        ? QuietRows.marked(Nodes.mapInputs(from, Relation::withJoinsMarked))
-        : from;
+    // An ON with a subquery is a filter above its join.
+    boolean joins =
+        from instanceof Node.Join
+            || (from instanceof Node.Filter && !Nodes.find(from, Node.Join.class).isEmpty());
+    return joins ? QuietRows.marked(Nodes.mapInputs(from, Relation::withJoinsMarked)) : from;
   }
 
   /**
