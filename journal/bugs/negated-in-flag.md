@@ -25,3 +25,5 @@ The standard's null would be far simpler, and agrees with Spark wherever the fil
 
 Two more of Spark's steps decide what a `NOT` meets, and are followed: it drops a `LIMIT` that `VALUES` or `range` cannot reach, and it sees that an `OR` which begins `flag OR NOT flag` is true.
 It does not see that with another term between them. A `WITH` query that a filter is moved into is computed again for that use.
+
+Within a correlated subquery that gives a value, Spark's `NOT` gets through beside `sum` and `n = y`, but not beside `count(*)` or `n >= y`. That is not followed: Daybreak gives the standard's answer in all three.

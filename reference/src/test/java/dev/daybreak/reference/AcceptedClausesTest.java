@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.script.StatementBinder;
+import dev.daybreak.script.Variables;
 import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.CatalogPlace;
@@ -343,6 +346,12 @@ INSERT INTO u SELECT named_struct('f', 1234567.89D); SELECT s.f FROM w"""))
                         + "SET VAR (b, n) = (SELECT %s, 1 FROM range(2)); SELECT string(a + b) AS s")
                     .formatted(gap, gap)))
         .isEqualTo("s\nINTERVAL '-03.000003' SECOND\n");
+  }
+
+  @Test
+  void aVariableOfNoTypeHasNoneOnceItIsLogged() {
+    SessionState session = Variables.assign(SessionState.INITIAL, "v", Literals.NULL);
+    assertThat(session.variables().get("v").type()).isEqualTo(Type.UNTYPED);
   }
 
   @Test

@@ -25,6 +25,7 @@ import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableFormat;
 import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.storage.scan.Scanner;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.table.Tables;
@@ -68,7 +69,9 @@ public final class Variables {
       throw tooLarge();
     }
     if (!name.equals(SEVERAL)) {
-      return session.withVariable(name, value);
+      // The keyword is known by its identity, which a logged session would lose.
+      return session.withVariable(
+          name, Literals.isKeywordNull(value) ? new Literal.Null(Type.UNTYPED) : value);
     }
     SessionState next = session;
     for (int i = 0; i < value.type().children().size(); i++) {

@@ -562,7 +562,9 @@ final class ExprBinder {
             .toList();
     Scope around =
         seesKeys() ? scope.withValues(column -> keys.keepingNullUntyped(valueOf(column))) : scope;
-    return context.subqueries.inside(
-        () -> new QueryBinder(context).bind(query, around.withAliases(named)));
+    return new NegatedFilters(context)
+        .moveIn(
+            context.subqueries.inside(
+                () -> new QueryBinder(context).bind(query, around.withAliases(named))));
   }
 }

@@ -17,8 +17,10 @@ import org.jspecify.annotations.Nullable;
  * GROUP BY known HAVING NOT known} counts no row whose IN is null.
  */
 record NegatedFilters(Context context) {
-  Node moveIn(Node root) {
-    return context.negations.anySealed() ? Nodes.rewrite(root, this::moveFrom) : root;
+  Table moveIn(Table query) {
+    return context.negations.anySealed()
+        ? new Table(Nodes.rewrite(query.node(), this::moveFrom), query.columns(), query.order())
+        : query;
   }
 
   private Node moveFrom(Node node) {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /**
  * Spark plans {@code x IN (subquery)} as a join, which says false where the standard says null. Its
@@ -169,12 +170,13 @@ final class Negations {
   /**
    * Adds the negations of the flags among the values, which the rows have as these columns.
    *
-   * @param sealed whether the rows pass a window or a LIMIT, below which Spark moves no NOT
+   * @param sealed whether a value comes of an aggregate, or passes a window or a LIMIT, below which
+   *     Spark moves no NOT
    */
   List<Symbol> computeFor(
-      List<Expr> values, List<Symbol> columns, Node source, Relation rows, boolean sealed) {
+      List<Expr> values, List<Symbol> columns, Node source, Relation rows, IntPredicate sealed) {
     for (int i = 0; i < values.size(); i++) {
-      if (!context.spark || sealed) {
+      if (!context.spark || sealed.test(i)) {
         anySealed |= hasOwn(values.get(i));
         if (hasOwn(values.get(i)) && !Exprs.within(values.get(i), source)) {
           closed.add(columns.get(i));
@@ -183,7 +185,11 @@ final class Negations {
       } else if (hasOwn(values.get(i))) {
         List<Symbol> negation = rows.compute(List.of(not(values.get(i))));
         context.subqueries.settle(negation);
-        put(columns.get(i), negation.getFirst());
+        if (Exprs.within(values.get(i), source)) {
+          put(columns.get(i), negation.getFirst());
+        } else {
+          putTest(columns.get(i), negation.getFirst());
+        }
       }
     }
     return of(columns);

@@ -49,7 +49,7 @@ public final class QueryBinder {
           Table table = new QueryBinder(context).bind(query, context.session.views());
           context.outputs = table.columns();
           SparkColumnNames.requireKnown(table.names(), context);
-          Relation rows = new Relation(context, new NegatedFilters(context).moveIn(table.node()));
+          Relation rows = new Relation(context, new NegatedFilters(context).moveIn(table).node());
           List<Symbol> columns = rows.compute(table.values());
           if (!checks.isEmpty()) {
             rows.set(afterChecks(rows.node(), checks, context));

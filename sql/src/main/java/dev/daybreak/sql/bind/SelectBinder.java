@@ -312,6 +312,12 @@ final class SelectBinder {
       Query.@Nullable Ordered tail) {
     List<Expr> values =
         outputs.columns().stream().map(column -> perGroup.apply(column.value())).toList();
+    List<Boolean> ofAggregates =
+        outputs.columns().stream()
+            .map(
+                column ->
+                    context.negations.hasOwn(column.value()) && exprs.usesAggregate(column.value()))
+            .toList();
     List<Symbol> symbols = rows.compute(values);
     List<Symbol> visible = symbols.stream().distinct().toList();
     boolean limited =
@@ -319,7 +325,11 @@ final class SelectBinder {
             && (tail.offset() != null || (tail.limit() != null && !dropsLimit(tail, values)));
     List<Symbol> negations =
         context.negations.computeFor(
-            values, symbols, sourceRows, rows, limited || !exprs.windows.isEmpty());
+            values,
+            symbols,
+            sourceRows,
+            rows,
+            i -> limited || !exprs.windows.isEmpty() || ofAggregates.get(i));
     context.subqueries.settle(visible);
     Map<Expr, Expr> computed = new HashMap<>();
     for (int i = 0; i < values.size(); i++) {
