@@ -465,6 +465,8 @@ def test_a_connections_settings_are_values(pool):
     assert [run(connection, f"SET {name}")[0] for name in settings] == list(settings.items())
     nested = connect(pool, configuration={"set:hivevar:day": " 7", "set:hivevar:path": "/in/${hivevar:day}"})
     assert run(nested, "SELECT '${path}'") == [("/in/7",)]
+    backwards = connect(pool, configuration={"path": "/in/${today}", "today": "${zero}7", "zero": "0"})
+    assert run(backwards, "SELECT '${path}'") == [("/in/07",)]
     run(connection, "CREATE SCHEMA kept_first; CREATE TABLE kept_first.t (n INT); RESET")
     assert run(connection, "SHOW TABLES IN kept_first") == [("t", "kept_first", False)]
     with pytest.raises(hive.OperationalError, match="team cannot change"):

@@ -1,5 +1,7 @@
 package dev.daybreak.script;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.OutputFormat;
@@ -40,11 +42,11 @@ public final class StatementBinder {
           ErrorCode.LIMIT_EXCEEDED, "Give at most %d settings.".formatted(MAX_STATEMENTS));
     }
     SessionState session = start;
-    for (var setting : settings.entrySet()) {
+    for (String name : Substitution.inOrderOfUse(settings)) {
       session =
           Settings.with(
-              setting.getKey(),
-              Substitution.plain(setting.getValue().strip(), session.settings()),
+              name,
+              Substitution.plain(requireNonNull(settings.get(name)).strip(), session.settings()),
               session,
               environment);
     }

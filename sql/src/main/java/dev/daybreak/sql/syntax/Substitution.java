@@ -6,6 +6,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.sql.SqlException;
 import dev.daybreak.sql.grammar.SqlParser;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -154,6 +155,26 @@ public final class Substitution {
       return true;
     } catch (SqlException _) {
       return false;
+    }
+  }
+
+  /** The names of these settings, each after those that its value names. */
+  public static List<String> inOrderOfUse(Map<String, String> settings) {
+    List<String> order = new ArrayList<>();
+    var left = new TreeMap<>(settings);
+    while (!left.isEmpty()) {
+      addAfterThoseItNames(left.firstKey(), left, order);
+    }
+    return order;
+  }
+
+  private static void addAfterThoseItNames(
+      String name, Map<String, String> left, List<String> order) {
+    if (left.remove(name) instanceof String value) {
+      for (Matcher found = REFERENCE.matcher(value); found.find(); ) {
+        addAfterThoseItNames(value.substring(found.start(1), found.end(1)), left, order);
+      }
+      order.add(name);
     }
   }
 
