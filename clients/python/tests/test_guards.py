@@ -113,6 +113,24 @@ def test_a_revocation_reaches_an_operators_jobs_on_a_table_that_the_team_has_nam
     pool.client.wait(spared).check()
 
 
+def test_an_operators_change_of_a_named_table_ends_with_the_teams_grant_to_read(pool: Cluster) -> None:
+    client, own = owner(pool, "blind")
+    client._leader.send("PUT", "/v1/teams/blind/tables/rates", {"path": "catalog:blind.t"})
+    changes = (
+        "UPDATE rates SET s = s || 'x'",
+        "DELETE FROM rates WHERE length(s) > 1",
+        "MERGE INTO rates USING range(1) ON id < length(s) WHEN MATCHED THEN DELETE",
+    )
+    pool.hold_work()
+    try:
+        jobs = [pool.client.submit(sql, team="blind", dialect="spark").id for sql in changes]
+        until(lambda: all(pool.client.status(job).state is State.RUNNING for job in jobs))
+        pool.command("team", "revoke", "blind", "--read", own)
+    finally:
+        pool.release_work()
+    assert [pool.client.wait(job).error_code for job in jobs] == ["ACCESS_DENIED"] * 3
+
+
 def test_no_property_puts_metadata_outside_the_grant(pool: Cluster) -> None:
     client, own = owner(pool, "placer")
     elsewhere = f"TBLPROPERTIES ('write.metadata.path' = '{own.parent}/other')"

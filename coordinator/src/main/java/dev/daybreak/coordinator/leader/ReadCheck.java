@@ -27,7 +27,9 @@ final class ReadCheck {
 
   /** Whether the job may go on. Otherwise a call is out, whose failure is the job's. */
   boolean allows(LoggedJob job, Staging plan, Settings settings) {
-    Map<String, PinnedTable> tables = Maps.filterKeys(plan.query().tables(), job::readsAsTeam);
+    Map<String, PinnedTable> tables =
+        Maps.filterEntries(
+            plan.query().tables(), each -> job.readsAsTeam(each.getKey(), each.getValue()));
     if (tables.isEmpty() || job.upload().committing()) {
       return true;
     }

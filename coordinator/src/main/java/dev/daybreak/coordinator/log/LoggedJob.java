@@ -10,6 +10,8 @@ import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.TableRead;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -95,12 +97,20 @@ public record LoggedJob(
     return submitted.part() instanceof Change.Submitted.Part part ? part.script() : null;
   }
 
-  /** Whether its team must be allowed to read the table that its plan has under this name. */
-  public boolean readsAsTeam(String table) {
+  /**
+   * Whether its team must be allowed to read the table that its plan has under this name. The rows
+   * that a statement changes have a name of their own.
+   */
+  public boolean readsAsTeam(String table, PinnedTable pinned) {
     return submitted.confined()
         || (submission().tables().get(table) instanceof TableDefinition named
             && named.grants() != null)
-        || needing(TableDigest.Right.READ).anyMatch(each -> each.name().equals(table));
+        || needing(TableDigest.Right.READ)
+            .anyMatch(
+                each ->
+                    each.name().equals(table)
+                        || (pinned.read() instanceof TableRead read
+                            && each.url().equals(read.url())));
   }
 
   /** Whether its team must be allowed to write its output. */
