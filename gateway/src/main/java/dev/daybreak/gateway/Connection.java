@@ -37,6 +37,7 @@ final class Connection {
   private final LongSupplier clockNanos;
   private final Map<UUID, Operation> operations = new LinkedHashMap<>();
   private @Nullable Operation last;
+  private @Nullable String lastNode;
   private boolean closed;
   private boolean ofDbt;
   private long newestReply = NO_REPLY;
@@ -110,15 +111,14 @@ final class Connection {
   private boolean mayBeLateCopy(String sql, long lastReply) {
     return lastReply < newestReply
         && (lastReply != NO_REPLY
-            || (last != null
-                && !sql.equals(last.sql)
+            || ((last == null || !sql.equals(last.sql))
                 && operations.values().stream()
                     .anyMatch(each -> each.sql.equals(sql) && !each.wasFetched())));
   }
 
   /** Null unless dbt has sent it. */
   private @Nullable String nodeOf(String sql) {
-    String node = Dbt.nodeOf(sql, last == null ? null : last.node);
+    String node = Dbt.nodeOf(sql, lastNode);
     return node == null && ofDbt ? "" : node;
   }
 
@@ -132,7 +132,7 @@ final class Connection {
     Map<String, String> overlay = SessionOptions.ofStatement(given, team);
     Function<StatementRun, Result> work =
         run -> run.executeWithOverlay(overlay, Dbt.withOwnStagingView(sql));
-    if (last == null || !operations.containsValue(last) || !overlay.equals(last.overlay)) {
+    if (last == null || !overlay.equals(last.overlay)) {
       return start(sql, overlay, work);
     }
     return switch (Dbt.sendingOf(sql, heard, last)) {
@@ -161,6 +161,7 @@ final class Connection {
     makeRoomFor(1);
     var operation = new Operation(sql, overlay, nodeOf(sql), this);
     last = operation;
+    lastNode = operation.node;
     operation.start(work);
     return add(operation);
   }
@@ -204,6 +205,8 @@ final class Connection {
     if (operations.remove(handle) instanceof Operation operation
         && !operations.containsValue(operation)) {
       operation.close();
+      // It is no longer counted.
+      last = operation.equals(last) ? null : last;
     }
   }
 

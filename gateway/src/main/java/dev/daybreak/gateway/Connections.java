@@ -56,6 +56,18 @@ final class Connections {
     return connection;
   }
 
+  /**
+   * Counts a call's message, which stays on the heap beside its text for as long as the call waits.
+   */
+  PortLimits.Held holdMessage(Login login, int length) {
+    if (length <= PortLimits.UNCOUNTED_BYTES) {
+      return () -> {};
+    }
+    long amount = (1L + Character.BYTES) * length;
+    bytes.take(login.payer(), amount);
+    return () -> bytes.give(login.payer(), amount);
+  }
+
   Connection get(@Nullable TSessionHandle handle, Login login) {
     return own(open.get(Handles.idOf(handle)), login, "session");
   }

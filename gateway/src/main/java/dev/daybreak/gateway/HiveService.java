@@ -106,6 +106,7 @@ final class HiveService implements TCLIService.Iface {
   private final TCLIService.Processor<HiveService> processor = new TCLIService.Processor<>(this);
   private boolean leftRunning;
   private int callNumber;
+  private int messageBytes;
   private long lastReply = Connection.NO_REPLY;
 
   HiveService(Login login, Connections connections, Heard heard) {
@@ -116,6 +117,7 @@ final class HiveService implements TCLIService.Iface {
 
   /** The reply to one message. It throws if that is malformed. */
   byte[] process(byte[] message) throws TException {
+    messageBytes = message.length;
     var reply = new ByteArrayOutputStream();
     processor.process(reading(message), new TBinaryProtocol(new TIOStreamTransport(reply)));
     return reply.toByteArray();
@@ -184,9 +186,9 @@ final class HiveService implements TCLIService.Iface {
     opened.forEach(connections::close);
   }
 
-  private static <R> R answer(Function<TStatus, R> reply, Consumer<R> fill) {
+  private <R> R answer(Function<TStatus, R> reply, Consumer<R> fill) {
     R made = reply.apply(new TStatus(TStatusCode.SUCCESS_STATUS));
-    try {
+    try (var _ = connections.holdMessage(login, messageBytes)) {
       fill.accept(made);
       return made;
     } catch (RuntimeException e) {

@@ -14,7 +14,7 @@ final class PortLimits {
   static final int MAX_SOCKETS_OF_TEAM = Connections.MAX_OF_TEAM + 100;
 
   /** A poll or a cancellation never waits behind its team's long statements. */
-  private static final int UNCOUNTED_BYTES = 1024;
+  static final int UNCOUNTED_BYTES = 1024;
 
   /** Something that is counted until this is closed. */
   interface Held extends AutoCloseable {

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.api.client.Client;
 import dev.daybreak.plan.ErrorCode;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.hive.service.rpc.thrift.TOperationHandle;
 import org.apache.hive.service.rpc.thrift.TOperationType;
 import org.apache.hive.service.rpc.thrift.TSessionHandle;
@@ -33,6 +35,20 @@ class ConnectionsTest {
   @AfterEach
   void close() {
     connections.close();
+  }
+
+  @Test
+  void aClosedStatementIsNotKept() {
+    Connection connection = connections.open(login, null);
+    UUID id = connection.start("SELECT 1", _ -> Result.NONE);
+    var operation = new WeakReference<>(connection.get(id));
+    connection.close(id);
+    for (int tries = 0; tries < 200 && !operation.refersTo(null); tries++) {
+      System.gc();
+      LockSupport.parkNanos(50_000_000);
+    }
+    assertThat(operation.get()).isNull();
+    connection.close();
   }
 
   @Test

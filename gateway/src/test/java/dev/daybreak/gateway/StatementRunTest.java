@@ -1,21 +1,29 @@
 package dev.daybreak.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.daybreak.api.client.Client;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.TimeUnit;
+import org.apache.hive.service.rpc.thrift.TCLIService;
 import org.apache.hive.service.rpc.thrift.TFetchOrientation;
 import org.apache.hive.service.rpc.thrift.TFetchResultsReq;
+import org.apache.hive.service.rpc.thrift.TOpenSessionReq;
 import org.apache.hive.service.rpc.thrift.TOperationHandle;
 import org.apache.hive.service.rpc.thrift.TOperationType;
+import org.apache.thrift.TException;
+import org.apache.thrift.protocol.TBinaryProtocol;
+import org.apache.thrift.transport.TIOStreamTransport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -82,6 +90,22 @@ class StatementRunTest {
     assertThat(reply).isNotDone();
     connection.close(id);
     assertThat(reply.join().getStatus().getErrorMessage()).contains("closed");
+  }
+
+  @Test
+  void aCallThatWouldWaitIsChargedForItsWholeMessage() throws TException {
+    var message = new ByteArrayOutputStream();
+    var request = new TOpenSessionReq();
+    request.setUsername("x".repeat(100_000));
+    new TCLIService.Client(new TBinaryProtocol(new TIOStreamTransport(message)))
+        .send_OpenSession(request);
+    var service = new HiveService(connection.login, connections, Heard.EVERYTHING);
+    var reply = new FutureTask<>(() -> new String(service.process(message.toByteArray()), UTF_8));
+    Thread.startVirtualThread(reply);
+    assertThat(reply)
+        .succeedsWithin(Duration.ofSeconds(30))
+        .asString()
+        .contains("too much of this coordinator's memory");
   }
 
   private void awaitTries(int count) throws InterruptedException {

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.daybreak.coordinator.disks.StateFolder;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -70,6 +72,17 @@ class CrashesTest {
     assertThatThrownBy(() -> marks.during("fatal", greedy)).isInstanceOf(OutOfMemoryError.class);
     crash("a");
     assertThat(marks.ofCrash()).containsExactly("fatal");
+  }
+
+  @Test
+  void workThatOnlyWaitsThroughThreeCrashesIsNotBlamed() {
+    for (int crashes = 0; crashes < 3; crashes++) {
+      run(lead("a"), "waiting", () -> CompletableFuture.supplyAsync(() -> crash("a")).join());
+    }
+    KnownIssue.shows(
+        "bystander-blamed-for-crashes",
+        "given up",
+        () -> assertThat(run(lead("a"), "waiting", () -> "ran")).isEqualTo("ran"));
   }
 
   @Test
