@@ -12,3 +12,4 @@ The look at the wanted name finishes any rename from or to that, and so took the
 
 ## Fix
 Such a statement is refused before that look, with the name under which the table can be changed.
+The first try passed its test and not the reproducer: a pool also looks at a script's names as it is submitted. `Foresight` now leaves that one out.

@@ -5,13 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.bench.faults.StoreProxy;
 import dev.daybreak.bench.faults.StoreRequest;
+import dev.daybreak.script.Bound;
+import dev.daybreak.script.CatalogChanges;
 import dev.daybreak.script.CatalogIntent;
+import dev.daybreak.storage.iceberg.Attempt;
+import dev.daybreak.storage.iceberg.TableNeeds;
 import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.AfterEach;
@@ -162,5 +168,43 @@ class RacingTagsTest {
         "unseen-tag-expires",
         "to contain key",
         () -> assertThat(table.refs()).containsKey("first"));
+  }
+
+  @Test
+  void theReplyStandsForTheVersionAfterIt() throws Exception {
+    start(2);
+    rig.proxy.follow(
+        request -> {
+          byte[] reply = request.pass();
+          if (request.method().equals("POST")) {
+            table.updateProperties().set("team", "pricing").commit();
+          }
+          return reply;
+        });
+    rig.apply(expiry, "job", false);
+    assertThat(dataFiles()).isEqualTo(1);
+  }
+
+  @Test
+  void aFileThatIsPinnedDuringTheCommitIsSweptOnceItsReaderHasEnded() throws Exception {
+    start(2);
+    follow(StoreRequest::pass);
+    var reader =
+        (Bound.Rows)
+            rig.bind("SELECT * FROM lake.t VERSION AS OF " + table.currentSnapshot().parentId());
+    var asked = new AtomicInteger();
+    Function<String, TableNeeds> use =
+        folder ->
+            asked.incrementAndGet() == 1
+                ? TableNeeds.NONE
+                : TableNeeds.of(Stream.of(reader.query()), folder);
+    var attempt = new Attempt("job", false);
+    var resources = rig.resourcesOver(rig.stores);
+    CatalogChanges.apply(expiry, attempt, resources, use);
+    assertThat(attempt.needsSweep()).isTrue();
+    assertThat(CatalogChanges.sweep(expiry, "job", resources, use)).isTrue();
+    assertThat(dataFiles()).isEqualTo(2);
+    assertThat(CatalogChanges.sweep(expiry, "job", resources, _ -> TableNeeds.NONE)).isFalse();
+    assertThat(dataFiles()).isEqualTo(1);
   }
 }

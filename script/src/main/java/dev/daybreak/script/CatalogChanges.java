@@ -84,7 +84,17 @@ public final class CatalogChanges {
           sweep.afterCreation(stored.kind(), stored.name(), stored.folder());
       case CatalogIntent.CreateSchema schema -> sweep.afterSchemaCreation(schema.name());
       case CatalogIntent.AlterTable table -> sweep.afterCommit(table.url());
-      case CatalogIntent.ExpireSnapshots expiry -> sweep.afterCommit(expiry.url());
+      case CatalogIntent.ExpireSnapshots expiry -> {
+        sweep.afterCommit(expiry.url());
+        waits =
+            new Expiry(
+                    resources.catalog(),
+                    resources.store(),
+                    resources::checkWrite,
+                    expiry.url(),
+                    expiry.uuid())
+                .sweep(expiry.snapshots(), () -> use.apply(IcebergUrl.place(expiry.url())), job);
+      }
       case CatalogIntent.DropTable table ->
           waits =
               sweep.afterDrop(

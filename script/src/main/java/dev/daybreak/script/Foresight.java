@@ -17,6 +17,7 @@ import dev.daybreak.sql.syntax.RowChange;
 import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.TypeName;
+import dev.daybreak.storage.iceberg.CatalogLookup;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.stream.Stream;
@@ -148,6 +149,10 @@ final class Foresight {
           (alter.kind() == Kind.TABLE ? Stream.of(Kind.TABLE, Kind.VIEW) : Stream.of(alter.kind()))
               .map(kind -> new Target(kind, alter.name(), Effect.CHANGES))
               .toList();
+      // A look at its new name could take the table out of there.
+      case CatalogStatement.Rename rename
+          when CatalogLookup.isInTransit(rename.name().toString()) ->
+          List.of(new Target(rename.kind(), rename.name(), Effect.REMOVES));
       case CatalogStatement.Rename rename ->
           List.of(
               new Target(rename.kind(), rename.name(), Effect.REMOVES),

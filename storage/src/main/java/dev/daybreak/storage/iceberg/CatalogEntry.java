@@ -40,6 +40,7 @@ final class CatalogEntry implements TableHome {
   private @Nullable String preparedUuid;
   private boolean seenGone;
   private boolean fenced;
+  private final List<TableMetadata> aroundExpiries = new ArrayList<>();
   private Optional<LoadedTable> seen = Optional.empty();
 
   CatalogEntry(Supplier<CatalogClient> client, String name) {
@@ -213,7 +214,13 @@ final class CatalogEntry implements TableHome {
       }
       return false;
     }
+    if (expires(next)) {
+      aroundExpiries.add(base.metadata());
+    }
     TableMetadata reply = client.get().commit(name, update(base.metadata(), next));
+    if (expires(next)) {
+      aroundExpiries.add(reply);
+    }
     if (next.metadata().currentSnapshot() instanceof Snapshot sent
         && reply.snapshot(sent.snapshotId()) == null) {
       throw new StoreException(
@@ -233,8 +240,7 @@ final class CatalogEntry implements TableHome {
         new ArrayList<>(UpdateRequirements.forUpdateTable(base, next.changes()));
     requirements.add(new UpdateRequirement.AssertCurrentSchemaID(base.currentSchemaId()));
     requirements.add(new UpdateRequirement.AssertDefaultSpecID(base.defaultSpecId()));
-    boolean expires =
-        next.changes().stream().anyMatch(MetadataUpdate.RemoveSnapshots.class::isInstance);
+    boolean expires = expires(next);
     if (base.formatVersion() == 1 || expires) {
       requirements.add(new UpdateRequirement.AssertLastAssignedFieldId(base.lastColumnId()));
     }
@@ -247,6 +253,15 @@ final class CatalogEntry implements TableHome {
                       new UpdateRequirement.AssertRefSnapshotID(ref, at.snapshotId())));
     }
     return new UpdateTableRequest(requirements, next.changes());
+  }
+
+  private static boolean expires(Next next) {
+    return next.changes().stream().anyMatch(MetadataUpdate.RemoveSnapshots.class::isInstance);
+  }
+
+  /** The versions that its expiries were built on, and those that the catalog answered with. */
+  List<TableMetadata> aroundExpiries() {
+    return aroundExpiries;
   }
 
   @Override

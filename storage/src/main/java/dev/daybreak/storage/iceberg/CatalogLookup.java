@@ -157,8 +157,7 @@ public final class CatalogLookup {
    * For a rename out of a transit. A look at either name of a half-done rename would finish that.
    */
   public void requireNoRenameBetween(String held, String name) {
-    if (catalog.directory(name) instanceof RestDirectory(var client)
-        && Transit.is(TableIdentifier.parse(held).namespace())) {
+    if (catalog.directory(name) instanceof RestDirectory(var client) && isInTransit(held)) {
       for (Transit transit : Transit.of(client.get(), TableIdentifier.parse(name))) {
         if (transit.change().to() instanceof TableIdentifier to) {
           throw new JobException(
@@ -168,6 +167,10 @@ public final class CatalogLookup {
         }
       }
     }
+  }
+
+  public static boolean isInTransit(String name) {
+    return Stream.of(name.split("\\.", -1)).anyMatch(Transit::isName);
   }
 
   public NameHistory historyOfTable(String name) {

@@ -141,16 +141,40 @@ public final class Expiry {
       attempt.accepted();
       return false;
     }
-    home.announce(current);
+    return isCleared(chosen, current, needed, attempt);
+  }
 
+  /**
+   * For a statement that has ended: removes no snapshot. Returns whether a job still keeps files.
+   */
+  public boolean sweep(List<Expired> chosen, Supplier<TableNeeds> use, String job) {
+    var attempt = new Attempt(job, true);
+    Races.until(
+        root,
+        () ->
+            io.briefly(
+                root,
+                () ->
+                    own(home.settled())
+                        .map(current -> isCleared(chosen, current, use.get(), attempt))
+                        .orElse(true)));
+    return attempt.needsSweep();
+  }
+
+  /** Deletes the files of those that are gone. False if the table must be looked at again. */
+  private boolean isCleared(
+      List<Expired> chosen, TableHome.Version current, TableNeeds needed, Attempt attempt) {
+    home.announce(current);
+    TableMetadata table = current.metadata();
+    var files = new DeadFiles(io, root, table);
     List<Snapshot> gone =
         chosen.stream()
             .filter(each -> table.snapshot(each.id) == null && each.manifestList != null)
             .map(Expiry::snapshotOf)
             .toList();
-    if (home instanceof CatalogEntry) {
+    if (home instanceof CatalogEntry entry) {
       var tags = new RacingTags(io, table);
-      boolean allFound = tags.search(withFiles(gone), before == null ? null : before.table());
+      boolean allFound = tags.search(withFiles(gone), entry.aroundExpiries());
       if (tags.restored(home.nowMillis()) instanceof TableHome.Next restored) {
         attempt.confirm();
         var _ = home.commit(current, restored);
@@ -166,6 +190,9 @@ public final class Expiry {
     }
     // A job that was being planned during the commit has since pinned its files.
     List<Snapshot> pinned = files.holding(needed.files(), gone, table.snapshots());
+    if (!pinned.isEmpty()) {
+      attempt.askForSweep();
+    }
     files.delete(gone, Nodes.concat(table.snapshots(), pinned));
     if (before != null) {
       before.deleteStatistics(table);

@@ -6,6 +6,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.HeapBudget;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -38,9 +39,9 @@ final class RacingTags {
    * Reads back to the last version that had all these snapshots. False if that is out of reach, so
    * that a tag may have been missed.
    *
-   * @param known an earlier version, which need not be read
+   * @param known earlier versions, which need not be read
    */
-  boolean search(Collection<Snapshot> gone, @Nullable TableMetadata known) {
+  boolean search(Collection<Snapshot> gone, List<TableMetadata> known) {
     TableMetadata newer = table;
     var log = table.previousFiles().reversed().iterator();
     while (!hasAll(newer, gone)) {
@@ -60,9 +61,11 @@ final class RacingTags {
     return snapshots.stream().allMatch(each -> version.snapshot(each.snapshotId()) != null);
   }
 
-  private @Nullable TableMetadata read(String url, @Nullable TableMetadata known) {
-    if (known != null && url.equals(known.metadataFileLocation())) {
-      return known;
+  private @Nullable TableMetadata read(String url, List<TableMetadata> known) {
+    for (TableMetadata version : known) {
+      if (url.equals(version.metadataFileLocation())) {
+        return version;
+      }
     }
     try {
       return HeapBudget.OF_PROCESS.briefly(

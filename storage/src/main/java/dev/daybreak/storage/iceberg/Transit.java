@@ -52,7 +52,11 @@ record Transit(CatalogClient client, Namespace namespace, NameChange change, boo
   record Closed(@Nullable StoreException refusal, boolean stuck, boolean heldAnother) {}
 
   static boolean is(Namespace namespace) {
-    return NAME.matcher(namespace.toString()).matches();
+    return isName(namespace.toString());
+  }
+
+  static boolean isName(String text) {
+    return NAME.matcher(text).matches();
   }
 
   /** One that is hidden as a transit is, but has this one name for a text, and moves nothing. */
