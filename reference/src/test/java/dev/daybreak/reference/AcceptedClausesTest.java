@@ -16,6 +16,7 @@ import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.CatalogPlace;
 import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -352,6 +353,17 @@ INSERT INTO u SELECT named_struct('f', 1234567.89D); SELECT s.f FROM w"""))
   void aVariableOfNoTypeHasNoneOnceItIsLogged() {
     SessionState session = Variables.assign(SessionState.INITIAL, "v", Literals.NULL);
     assertThat(session.variables().get("v").type()).isEqualTo(Type.UNTYPED);
+  }
+
+  /** As in a table of DuckDB 1.5.1's own. */
+  @Test
+  void aStoredSumOfIntegersIsAnInteger() throws IOException {
+    String half =
+        run(
+            "CREATE TABLE t AS SELECT sum(x) AS n FROM range(3) r(x); SELECT n // 2 AS half FROM t",
+            Environment.at(Instant.EPOCH));
+    KnownIssue.shows(
+        "stored-sum-divides-with-fraction", "1\\.5", () -> assertThat(half).isEqualTo("half\n1\n"));
   }
 
   @Test
