@@ -1,6 +1,7 @@
 package dev.daybreak.reference;
 
 import dev.daybreak.engine.block.BlockSource;
+import dev.daybreak.engine.memory.DiskSpace;
 import dev.daybreak.engine.memory.MemoryPool;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.stage.Program;
@@ -123,7 +124,8 @@ final class LocalStages implements AutoCloseable {
   }
 
   private Run run(Task task, boolean wide) {
-    try (TaskContext context = memory.openTask(folder.resolve("spill"));
+    try (TaskContext context =
+            memory.openTask(folder.resolve("spill"), DiskSpace.UNBOUNDED, options.slot());
         RunWriter writer = new RunWriter(folder.resolve(task.stage() + "-" + task.firstSplit()))) {
       StageSummary summary =
           wide ? runWide(task, context, writer) : runner.run(task, context, this::open, writer);

@@ -1,5 +1,6 @@
 package dev.daybreak.reference;
 
+import dev.daybreak.engine.memory.Slot;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.OutputFormat;
@@ -58,7 +59,8 @@ public final class Reference {
       Environment environment,
       Path scratch,
       Catalog catalog,
-      Consumer<Stage> onStage) {
+      Consumer<Stage> onStage,
+      Slot slot) {
     public static Options defaults() {
       Runtime runtime = Runtime.getRuntime();
       return new Options(
@@ -69,32 +71,38 @@ public final class Reference {
           Environment.at(Instant.now()),
           Path.of(System.getProperty("java.io.tmpdir", ".")),
           Catalog.NONE,
-          _ -> {});
+          _ -> {},
+          Slot.OWN);
     }
 
     public Options withPool(int workers, int slots, long memoryBytes) {
       return new Options(
-          workers, slots, memoryBytes, sizing, environment, scratch, catalog, onStage);
+          workers, slots, memoryBytes, sizing, environment, scratch, catalog, onStage, slot);
     }
 
     public Options withSizing(Sizing sizing) {
       return new Options(
-          workers, slots, memoryBytes, sizing, environment, scratch, catalog, onStage);
+          workers, slots, memoryBytes, sizing, environment, scratch, catalog, onStage, slot);
     }
 
     public Options withEnvironment(Environment environment) {
       return new Options(
-          workers, slots, memoryBytes, sizing, environment, scratch, catalog, onStage);
+          workers, slots, memoryBytes, sizing, environment, scratch, catalog, onStage, slot);
     }
 
     public Options withCatalog(Catalog catalog) {
       return new Options(
-          workers, slots, memoryBytes, sizing, environment, scratch, catalog, onStage);
+          workers, slots, memoryBytes, sizing, environment, scratch, catalog, onStage, slot);
+    }
+
+    Options withSlot(Slot slot) {
+      return new Options(
+          workers, slots, memoryBytes, sizing, environment, scratch, catalog, onStage, slot);
     }
 
     public Options withOnStage(Consumer<Stage> onStage) {
       return new Options(
-          workers, slots, memoryBytes, sizing, environment, scratch, catalog, onStage);
+          workers, slots, memoryBytes, sizing, environment, scratch, catalog, onStage, slot);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.daybreak.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Column;
@@ -16,6 +17,7 @@ import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Dialect;
 import dev.daybreak.sql.scalar.spark.SparkDialect;
+import dev.daybreak.storage.store.ObjectStores;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -30,32 +32,65 @@ import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Every scalar function of both dialects, with large arguments, in the heap of a small worker. Each
- * call answers, fails its own job, or stops when it is cancelled.
+ * Every function of both dialects, with large arguments, in the heap of a small worker. Each call
+ * answers, fails its own job, or stops when it is cancelled.
  */
 class LargeArgumentsTest {
   private static final int SHARES = 4;
 
+  @TempDir private Path folder;
+
   @Test
-  void noFunctionHarmsItsNode(@TempDir Path folder) throws IOException, InterruptedException {
+  void noScalarFunctionHarmsItsNode() throws IOException, InterruptedException {
+    assertHarmless(
+        List.of("-Xms200m", "-Xmx200m"),
+        Child.class,
+        IntStream.range(0, SHARES).boxed().toList(),
+        "\\d{4,} calls\n");
+  }
+
+  @Test
+  void noOtherFunctionDoes() throws IOException, InterruptedException {
+    List<Path> shares = new ArrayList<>();
+    try (ObjectStores store = ObjectStores.fromEnvironment()) {
+      var queries = new LargeQueries(store);
+      List<String> lines = queries.lines();
+      assertThat(queries.uncalled()).isEmpty();
+      for (int share = 0; share < SHARES; share++) {
+        List<String> own =
+            IntStream.iterate(share, n -> n < lines.size(), n -> n + SHARES)
+                .mapToObj(lines::get)
+                .toList();
+        shares.add(Files.write(folder.resolve(share + ".sql"), own));
+      }
+    }
+    assertHarmless(SmallWorker.HEAP, SmallWorker.class, shares, "\\d{3,} calls\n");
+  }
+
+  private void assertHarmless(List<String> heap, Class<?> main, List<?> shares, String output)
+      throws IOException, InterruptedException {
+    List<String> options = new ArrayList<>(heap);
+    options.addAll(
+        List.of(
+            "-XX:+UseParallelGC",
+            "-XX:ParallelGCThreads=1",
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow"));
     List<Process> children = new ArrayList<>();
     try {
       for (int share = 0; share < SHARES; share++) {
         children.add(
-            ChildJvm.start(
-                List.of("-Xms200m", "-Xmx200m", "-XX:+UseParallelGC", "-XX:ParallelGCThreads=1"),
-                Child.class,
-                folder.resolve(share + ".log"),
-                share));
+            ChildJvm.start(options, main, folder.resolve(share + ".log"), shares.get(share)));
       }
       for (int share = 0; share < SHARES; share++) {
         int exit = children.get(share).waitFor();
-        assertThat(Files.readString(folder.resolve(share + ".log"))).matches("\\d{4,} calls\n");
+        assertThat(Files.readString(folder.resolve(share + ".log"))).matches(output);
         assertThat(exit).isZero();
       }
     } finally {
@@ -145,7 +180,7 @@ class LargeArgumentsTest {
           String harm = harmOf(() -> call(dialect, name, args.stream().map(values::get).toList()));
           if (!harm.isEmpty()) {
             System.out.printf(
-                "%s %s%s: %.200s%n", dialect.getClass().getSimpleName(), name, args, harm);
+                "%s %s%s: %s%n", dialect.getClass().getSimpleName(), name, args, harm);
             return;
           }
         }
@@ -173,21 +208,34 @@ class LargeArgumentsTest {
         // Only its own job is harmed.
       }
     }
+  }
 
-    private static String harmOf(Runnable call) throws InterruptedException {
-      var work = new FutureTask<>(call, "");
-      Thread thread = Thread.ofPlatform().daemon().start(work);
-      while (!thread.join(Duration.ofSeconds(1))) {
-        if (ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId())
-            > DEAF_AFTER.toNanos()) {
-          return "does not stop";
+  /** Empty if the call ends, and so do the threads that it starts. */
+  static String harmOf(Runnable call) throws InterruptedException {
+    var work = new FutureTask<>(call, "");
+    var group = new ThreadGroup("call");
+    Thread thread = Thread.ofPlatform().group(group).daemon().start(work);
+    while (!thread.join(Duration.ofSeconds(1))) {
+      for (Thread each : Thread.getAllStackTraces().keySet()) {
+        if (group.equals(each.getThreadGroup())
+            && ManagementFactory.getThreadMXBean().getThreadCpuTime(each.threadId())
+                > Child.DEAF_AFTER.toNanos()) {
+          return "does not stop: " + ownFrames(each.getStackTrace());
         }
       }
-      try {
-        return work.get();
-      } catch (ExecutionException e) {
-        return String.valueOf(e.getCause());
-      }
     }
+    try {
+      return work.get();
+    } catch (ExecutionException e) {
+      Throwable cause = Throwables.getRootCause(e);
+      return "%.200s: %s".formatted(cause, ownFrames(cause.getStackTrace()));
+    }
+  }
+
+  private static List<StackTraceElement> ownFrames(StackTraceElement[] stack) {
+    return Stream.of(stack)
+        .filter(frame -> frame.getClassName().startsWith("dev.daybreak"))
+        .limit(5)
+        .toList();
   }
 }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.daybreak.cli.io.Terminal;
+import dev.daybreak.engine.memory.Slot;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.reference.Reference;
 import dev.daybreak.storage.store.ObjectStores;
@@ -130,7 +131,8 @@ public final class Practice {
         usual.environment(),
         folder,
         usual.catalog(),
-        _ -> beforeStage.run());
+        _ -> beforeStage.run(),
+        Slot.OWN);
   }
 
   private void awaitQuiet(int quietLooks) {

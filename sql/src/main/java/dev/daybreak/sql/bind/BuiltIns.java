@@ -1,5 +1,6 @@
 package dev.daybreak.sql.bind;
 
+import com.google.common.collect.Sets;
 import dev.daybreak.sql.scalar.Dialect;
 import dev.daybreak.sql.scalar.spark.SparkDialect;
 import dev.daybreak.sql.syntax.Expression;
@@ -11,6 +12,7 @@ import dev.daybreak.sql.syntax.SparkSettings;
 import dev.daybreak.sql.syntax.TableNames;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Knows which functions a dialect has itself. No stored function stands in for one of them. */
@@ -26,6 +28,15 @@ public final class BuiltIns {
     return origin.spark() instanceof SparkSettings spark
         ? new SparkDialect(spark.ansi(), spark.zone(), spark.lastKeyWins())
         : Dialect.DUCKDB;
+  }
+
+  public static Set<String> windowFunctions() {
+    return WindowBinder.FUNCTIONS;
+  }
+
+  /** Those that make rows, in either dialect. */
+  public static Set<String> tableFunctions() {
+    return Sets.union(Generators.NAMES, TableFunctions.SERIES);
   }
 
   public static boolean has(String name, Dialect dialect) {

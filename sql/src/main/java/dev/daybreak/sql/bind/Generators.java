@@ -23,8 +23,10 @@ import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Limits;
 import dev.daybreak.sql.syntax.Source;
 import java.util.List;
-import java.util.regex.Pattern;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The calls that make rows of a nested value: {@code unnest}, and Spark's {@code explode} with its
@@ -32,8 +34,12 @@ import java.util.stream.IntStream;
  */
 final class Generators {
   private static final String OUTER = "_outer";
-  private static final Pattern NAMES =
-      Pattern.compile("unnest|(explode|posexplode|inline|stack|json_tuple)(_outer)?");
+  static final Set<String> NAMES =
+      Stream.concat(
+              Stream.of("unnest"),
+              Stream.of("explode", "posexplode", "inline", "stack", "json_tuple")
+                  .flatMap(name -> Stream.of(name, name + OUTER)))
+          .collect(Collectors.toUnmodifiableSet());
 
   private final Context context;
   private final Arguments args;
@@ -48,7 +54,7 @@ final class Generators {
   }
 
   static boolean generates(Invocation call) {
-    return NAMES.matcher(call.name()).matches();
+    return NAMES.contains(call.name());
   }
 
   /**

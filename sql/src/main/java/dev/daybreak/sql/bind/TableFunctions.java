@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The tables that a call makes: a series of numbers or times, or the items of a list. */
 final class TableFunctions {
-  private static final Set<String> SERIES = Set.of("range", "generate_series", "sequence");
+  static final Set<String> SERIES = Set.of("range", "generate_series", "sequence");
   private static final int MAX_CONSTANT_ROWS = 100_000_000;
 
   /** Where the length comes from a column, all these numbers are made and joined with it. */
