@@ -584,7 +584,6 @@ def test_hives_jdbc_driver_reads_an_ancient_date(pool, day):
     assert "unreadable" not in through_jdbc(pool, "JdbcValue.java", url, f"SELECT DATE '{day}'")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue: full-session-blames-next")
 def test_the_statement_that_overfills_a_session_is_blamed(pool):
     noise = "SELECT array_join(collect_list(sha2(string(id), 256)), '') FROM range(9000)"
     with connect(pool) as connection, pytest.raises(hive.OperationalError) as failure:

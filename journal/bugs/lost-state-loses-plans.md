@@ -3,7 +3,7 @@
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), operator's tools
 - **Test:** `RestoredJobTest.aJobWhoseListOfFilesWasLostWithTheStateCommitsAllTheSame`
-- **Open:** no fix was built; it needs a second copy of the plans
+- **Open:** for the plan of a job that is no statement (`aJobWhosePlanWasLostWithTheStateIsPlannedAgain`)
 
 ## How it showed
 `state` was lost, and restored from a backup beside intact folders. A job of 4,000 files failed as `INTERNAL_ERROR`, and an append
@@ -13,8 +13,10 @@ that was committing ended as `OUTCOME_UNKNOWN`.
 Plans of over 64 KiB, and every list of a table's new files, are only in `state`. The log has their digests.
 
 ## Fix
-None; the manual says what happens. Pinning again would read other inputs than the job was accepted with. A list could be
-logged or made again, but its deletion is what stops a leader that wakes late from committing, so nothing may write it back unfenced.
+A list is not written back, since its deletion is what stops a leader that wakes late. Instead the job waits 15 minutes for any request under way, asks the table as after a restore, and if that proves
+no commit, drops its attempt and makes another. A statement that has lost its plan is bound again, as after an upgrade.
+
+Any other job still fails with its plan: pinning again would read other inputs than it was accepted with, and its steps depend on the pool of their moment.
 
 Two designs were worked out on paper, and neither was built:
 

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from threading import Event, Thread
+from threading import Event, Thread, Timer
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
@@ -46,8 +46,8 @@ def cancelled(tmp_path_factory: pytest.TempPathFactory, catalog: str) -> Iterato
         with contextmanager(running)(tmp_path_factory.mktemp("slow"), f"http://127.0.0.1:{proxy.server_port}") as pool:
             job = pool.client.submit("CREATE SCHEMA slow; CREATE SCHEMA never", dialect="spark")
             until(held.is_set)
+            Timer(6, released.set).start()  # The leader's reply waits 3 s.
             reply = pool.client.cancel(job.id)
-            released.set()
             yield Cancelled(reply, pool.client.wait(job.id), pool.client.statements(job.id)[1])
         proxy.shutdown()
 
@@ -56,7 +56,6 @@ def test_its_second_statement_never_runs(cancelled: Cancelled) -> None:
     assert (cancelled.end.state, cancelled.second.changed) == (State.CANCELLED, False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue: slow-cancel-called-too-late")
 def test_the_reply_says_whether_it_was_too_late(cancelled: Cancelled) -> None:
     assert cancelled.reply.state is State.CANCELLED
 

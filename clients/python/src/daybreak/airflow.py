@@ -112,7 +112,7 @@ class DaybreakOperator(BaseOperator):
         elif not job and self._tries:
             job = self._tries.latest()
         if job:
-            client.cancel(job.id)
+            client._send_cancel(job.id)
 
     def _result(self, client: Client, job_id: str) -> str:
         job = client.wait(job_id)

@@ -45,6 +45,6 @@ def _cancel_if_abandoned(task_instance: Any) -> None:
 def _cancel(job: Any) -> None:
     client = Client.from_file(job["cluster_file"], patience_s=PATIENCE_S)
     if "job_id" in job:
-        client.cancel(job["job_id"])
+        client._send_cancel(job["job_id"])
     else:
         client._cancel_key(job["key"], job["team"])

@@ -183,7 +183,11 @@ class Client:
                 raise TimeoutError(f"Job {job_id} has not ended after {timeout_s} s.")
 
     def cancel(self, job_id: str) -> Job:
-        """Cancel the job. The status that comes back says whether it was too late."""
+        """Cancel the job. The status says whether it was too late, so this waits for a script's current statement."""
+        job = self._send_cancel(job_id)
+        return self.wait(job_id) if job.state in (State.WAITING, State.RUNNING) else job
+
+    def _send_cancel(self, job_id: str) -> Job:
         return Job.from_json(self._leader.send("POST", f"{_route(job_id)}/cancel"))
 
     def jobs(self, *, team: str | None = None, state: State | None = None, key_prefix: str = "") -> Iterator[Job]:

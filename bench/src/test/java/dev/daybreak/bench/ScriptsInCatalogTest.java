@@ -11,10 +11,10 @@ import dev.daybreak.bench.cluster.RealCluster;
 import dev.daybreak.bench.faults.StoreProxy;
 import dev.daybreak.bench.faults.StoreRequest;
 import dev.daybreak.plan.table.TableWrite;
-import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -159,13 +159,11 @@ class ScriptsInCatalogTest {
         });
     JobStatus job = submit("INSERT INTO lake.held VALUES (1); INSERT INTO lake.held VALUES (2)");
     Waiting.until(asked::get);
-    JobState said = cluster.client().cancel(job.id()).state();
-    go.set(true);
+    // The leader's reply waits 3 s.
+    CompletableFuture.delayedExecutor(6, TimeUnit.SECONDS).execute(() -> go.set(true));
+    JobState said = cluster.client().cancelAndWait(job.id()).state();
     assertThat(Waiting.forEnd(cluster.client(), job).state()).isEqualTo(JobState.CANCELLED);
-    KnownIssue.shows(
-        "slow-cancel-called-too-late",
-        "(?i)but was: running",
-        () -> assertThat(said).isEqualTo(JobState.CANCELLED));
+    assertThat(said).isEqualTo(JobState.CANCELLED);
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.daybreak.api.Identity;
 import dev.daybreak.api.JobDetail;
 import dev.daybreak.api.JobLimits;
 import dev.daybreak.api.JobList;
+import dev.daybreak.api.JobState;
 import dev.daybreak.api.JobStatus;
 import dev.daybreak.api.NodeStatus;
 import dev.daybreak.api.OperatorToken;
@@ -154,6 +155,16 @@ public final class Client {
     return call("GET", route(Api.JOB_FILE, id) + "?from=" + from, null, Rows.Piece.class);
   }
 
+  /** The status says whether it came in time. A script's is known once its statement has ended. */
+  public JobStatus cancelAndWait(String id) {
+    JobStatus job = cancel(id);
+    while (job.state() == JobState.WAITING || job.state() == JobState.RUNNING) {
+      job = watch(List.of(id), Duration.ofSeconds(5)).getFirst();
+    }
+    return job;
+  }
+
+  /** A script may still be ending its current statement when this returns. */
   public JobStatus cancel(String id) {
     return call("POST", route(Api.JOB_CANCEL, id), Map.of(), JobStatus.class);
   }

@@ -17,7 +17,7 @@ public final class CancelCommand implements Runnable {
 
   @Override
   public void run() {
-    JobStatus job = cluster.connect().cancel(id);
+    JobStatus job = cluster.connect().cancelAndWait(id);
     if (job.state() != JobState.CANCELLED) {
       Terminal.note("It was too late to cancel %s.".formatted(id));
     }

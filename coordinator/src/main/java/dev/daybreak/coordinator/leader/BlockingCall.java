@@ -352,6 +352,9 @@ public sealed interface BlockingCall {
    */
   record BegunBy(String firstWriter) implements Result {}
 
+  /** The state store has lost the job's plan, or the list of files that it was committing. */
+  record Lost(String message) implements Result {}
+
   /** The upload has ended, and the store keeps no trace of how. */
   record Vanished() implements Result {}
 

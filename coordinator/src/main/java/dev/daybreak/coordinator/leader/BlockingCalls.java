@@ -145,6 +145,8 @@ public final class BlockingCalls {
         case BlockingCall.Abort abort -> onDisk(abort.url(), _ -> objects.abort(abort));
         case BlockingCall.Clean clean -> clean(clean, stillLeads);
       };
+    } catch (StoredPlans.MissingException e) {
+      return call instanceof BlockingCall.Load ? new BlockingCall.Lost(e.getMessage()) : failed(e);
     } catch (UnmarkedDiskException e) {
       return new BlockingCall.Failed(ErrorCode.STORE_UNAVAILABLE, e.getMessage());
     } catch (JobException e) {

@@ -91,6 +91,8 @@ final class Commit {
 
   private int refusals;
 
+  private boolean listLost;
+
   private int vanishings;
 
   /** The uploads that were dropped, or found no room, and the cause of the last. */
@@ -180,6 +182,16 @@ final class Commit {
     } else {
       calls.run(new BlockingCall.Inquire(job, url, upload, cause, BlockingCall.Doubt.NONE));
     }
+  }
+
+  /** No commit can be sent without it, so the table is only asked whether one has landed. */
+  void listLost(LoggedJob logged) {
+    listLost = true;
+    calls.run(recall(logged, List.of(Announcement.of(job, logged.upload()))));
+  }
+
+  boolean hasLostList() {
+    return listLost;
   }
 
   /** Its trail shows that no restore has forgotten a commit. */
@@ -342,6 +354,7 @@ final class Commit {
     doubtFromMicros = null;
     declined = false;
     vanishings = 0;
+    listLost = false;
     ErrorCode code = result.cause().code();
     setbacks++;
     lastSetback =

@@ -293,11 +293,20 @@ final class QueryRun extends JobRun implements Commit.Context {
           commit.opened(job.upload(), uploadId, cleanup.inDoubt());
       case BlockingCall.FilesListed list -> commit.listed(list);
       case BlockingCall.Published() -> end(JobState.SUCCEEDED, null, null);
+      case BlockingCall.Lost lost when call instanceof BlockingCall.Load ->
+          // A script then binds its statement again.
+          fail(
+              job.parent() == null ? ErrorCode.INTERNAL_ERROR : ErrorCode.NODE_FAILED,
+              lost.message());
+      case BlockingCall.Lost _ -> commit.listLost(job);
+      case BlockingCall.NoneRecalled _ when commit.hasLostList() ->
+          unpublished(
+              job.upload(), new BlockingCall.Unpublished(null, TablePublisher.LIST_LOST, true));
       case BlockingCall.Announced() -> commit.announced(job.upload());
       case BlockingCall.TrailRead(var reading) ->
           restoreCheck.trailRead(reading, job, leader.log());
       case BlockingCall.NoneRecalled _, BlockingCall.Vanished _, BlockingCall.BegunBy _
-          when call instanceof BlockingCall.Recall && restoreCheck.isCleared() ->
+          when needsNoProof(call) ->
           goOnAsAfterRestart();
       case BlockingCall.NoneRecalled _
           when restoreCheck.forgotten().stream().anyMatch(other -> !other.job().equals(id)) ->
@@ -318,6 +327,10 @@ final class QueryRun extends JobRun implements Commit.Context {
       case BlockingCall.Failed failed -> callFailed(job, call, failed);
       case BlockingCall.Cleaned() -> throw new IllegalStateException("Only an ended job is swept.");
     }
+  }
+
+  private boolean needsNoProof(BlockingCall call) {
+    return call instanceof BlockingCall.Recall && restoreCheck.isCleared() && !commit.hasLostList();
   }
 
   private void goOnAsAfterRestart() {
@@ -373,7 +386,7 @@ final class QueryRun extends JobRun implements Commit.Context {
       failInDoubt(failed.message());
     } else if (call instanceof BlockingCall.Announce) {
       commit.notAnnounced(job.upload(), call, failed);
-    } else if (call instanceof BlockingCall.Recall && !passing && restoreCheck.isCleared()) {
+    } else if (!passing && needsNoProof(call)) {
       goOnAsAfterRestart();
       held.releaseAll();
     } else if ((call instanceof BlockingCall.Recall || call instanceof BlockingCall.ReadTrail)

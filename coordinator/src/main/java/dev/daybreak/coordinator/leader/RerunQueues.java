@@ -87,6 +87,8 @@ final class RerunQueues {
 
     /** Whether a statement that was bound to these jobs must first wait, and be bound again. */
     boolean givesWay(int number, List<Change> jobs) {
+      // Binding goes past a statement that has nothing left to do.
+      comeTo(number);
       for (Change change : jobs) {
         if (table == null
             && change instanceof Change.Submitted job
@@ -102,11 +104,15 @@ final class RerunQueues {
 
     /** The script that this statement waits for, if any. */
     @Nullable String awaited(int number) {
+      comeTo(number);
+      Place first = table == null ? this : requireNonNull(byTable.get(table)).getFirst();
+      return first.equals(this) ? null : first.script;
+    }
+
+    private void comeTo(int number) {
       if (number > statement) {
         leave();
       }
-      Place first = table == null ? this : requireNonNull(byTable.get(table)).getFirst();
-      return first.equals(this) ? null : first.script;
     }
 
     private void join(int number, String wanted) {

@@ -45,6 +45,7 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,12 @@ import org.jspecify.annotations.Nullable;
 public final class ScriptCalls {
   /** Compressed. A session goes into the log, and back and forth with a client's requests. */
   private static final int MAX_SESSION_BYTES = 256 << 10;
+
+  private static final BlockingCall.Failed FULL_SESSION =
+      new BlockingCall.Failed(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A session's settings, variables, views and functions can take %d KiB when compressed. Drop some."
+              .formatted(MAX_SESSION_BYTES >> 10));
 
   /** Two bytes, and as much again while a value is copied. */
   private static final int HEAP_PER_CHARACTER = 4;
@@ -138,10 +145,7 @@ public final class ScriptCalls {
   public static Blob pack(SessionState session) {
     Blob blob = Blob.of(session);
     if (blob.size() > MAX_SESSION_BYTES) {
-      throw new JobException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "A session's settings, variables, views and functions can take %d KiB when compressed. Drop some."
-              .formatted(MAX_SESSION_BYTES >> 10));
+      throw new JobException(FULL_SESSION.code(), FULL_SESSION.message());
     }
     return blob;
   }
@@ -189,7 +193,13 @@ public final class ScriptCalls {
         () -> {
           SessionState before = unpack(call.session());
           Next next = afterAssignment(call, job, statements, before);
-          Blob session = next.session().equals(before) ? null : pack(next.session());
+          Blob session = next.session().equals(before) ? null : Blob.of(next.session());
+          if (session != null && session.size() > MAX_SESSION_BYTES) {
+            return overfilling(
+                call,
+                next.statement(),
+                n -> afterAssignment(call, job, statements.subList(0, n), before).session());
+          }
           if (next.failure() instanceof JobException failure) {
             BlockingCall.Failed cause = judge.apply(failure);
             return cause.code().fault() == ErrorCode.Fault.ENVIRONMENT
@@ -198,6 +208,26 @@ public final class ScriptCalls {
           }
           return turnOf(call, job, next, statements, session);
         });
+  }
+
+  /**
+   * Bisects for the statement that has made the session too large, which it is before {@code end}.
+   */
+  private static BlockingCall.Unbound overfilling(
+      BlockingCall.Bind call, int end, IntFunction<SessionState> sessionBefore) {
+    int fits = call.assigned() instanceof Turn turn ? turn.statement() : call.statement();
+    Blob session = null;
+    for (int over = end; over - fits > 1; ) {
+      int middle = (fits + over) / 2;
+      Blob then = Blob.of(sessionBefore.apply(middle));
+      if (then.size() > MAX_SESSION_BYTES) {
+        over = middle;
+      } else {
+        fits = middle;
+        session = then;
+      }
+    }
+    return new BlockingCall.Unbound(fits, FULL_SESSION, session);
   }
 
   /** It is asked before the first turn, so whatever has been announced is another run's. */

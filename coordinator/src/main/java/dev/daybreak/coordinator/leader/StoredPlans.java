@@ -21,6 +21,17 @@ public final class StoredPlans {
   private static final int MAX_LOGGED_BYTES = 64 << 10;
   private static final String PLANS = "/plans/";
 
+  /** The state store lacks what the log names. */
+  static final class MissingException extends JobException {
+    private static final long serialVersionUID = 1;
+
+    MissingException(String url) {
+      super(
+          ErrorCode.INTERNAL_ERROR,
+          "The job's plan at %s is missing or damaged. Submit it again.".formatted(url));
+    }
+  }
+
   private final ObjectStore store;
   private final StateFolder state;
   private final Planning planning;
@@ -72,12 +83,7 @@ public final class StoredPlans {
 
   <T> T read(String job, Blob blob, Class<T> type) {
     return find(job, blob, type)
-        .orElseThrow(
-            () ->
-                new JobException(
-                    ErrorCode.INTERNAL_ERROR,
-                    "The job's plan at %s is missing or damaged. Submit it again."
-                        .formatted(plansOf(job) + blob.digest())));
+        .orElseThrow(() -> new MissingException(plansOf(job) + blob.digest()));
   }
 
   /** Empty if it has been discarded, or is damaged. */

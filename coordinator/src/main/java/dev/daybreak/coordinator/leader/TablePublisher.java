@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.coordinator.leader.BlockingCall.Doubt;
 import dev.daybreak.coordinator.log.Blob;
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.table.IcebergUrl;
@@ -27,6 +28,11 @@ import org.jspecify.annotations.Nullable;
  * same files, so nothing is deleted before the job has ended.
  */
 final class TablePublisher implements Publisher {
+  static final BlockingCall.Failed LIST_LOST =
+      new BlockingCall.Failed(
+          ErrorCode.UPLOAD_GONE,
+          "The state store has lost the list of the job's files. They are written again once no earlier commit can land, within 15 minutes.");
+
   private final ObjectStore store;
   private final Catalog catalog;
   private final StoredPlans plans;
@@ -69,6 +75,11 @@ final class TablePublisher implements Publisher {
     return switch (commit.publish(files, TableCommit.Doubt.valueOf(publish.doubt().name()))) {
       case TableCommit.Committed() -> new BlockingCall.Published();
       case TableCommit.Rejected(JobException cause) -> unpublished(BlockingCall.Failed.of(cause));
+      case TableCommit.Untraceable _
+          when plans.find(publish.job(), list, WrittenFiles.class).isEmpty() ->
+          publish.doubt() == Doubt.LIVE
+              ? new BlockingCall.Unsettled(LIST_LOST, Doubt.NONE, false)
+              : new BlockingCall.Lost(LIST_LOST.message());
       case TableCommit.Untraceable lack -> untraceable(lack);
       case TableCommit.Unsettled(JobException cause, TableCommit.Doubt own) ->
           new BlockingCall.Unsettled(

@@ -29,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.util.FileUtils;
@@ -140,9 +141,51 @@ class RestoredJobTest {
     FileUtils.deleteFully(root.resolve("state/plans"));
     world.crash(false);
     world.settle();
+    assertThat(world.status(JOB).errorCode()).isNull();
+    assertThat(FakeTable.jobsIn(store, job(JOB, true).output())).containsExactly(JOB);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,", "true,OUTCOME_UNKNOWN"})
+  void butNotTwice(boolean deleted, String code) throws IOException {
+    var world = withTrails(store);
+    world.submit(JOB, job(JOB, true), null);
+    world.runUntil(() -> world.next() instanceof Effect.Run(BlockingCall.Publish _));
+    world.crash(false).forEach(world::wake);
+    FileUtils.deleteFully(root.resolve("state/plans"));
+    if (deleted) {
+      FileUtils.deleteFully(root.resolve(JOB));
+    }
+    world.runUntil(() -> world.status(JOB).state().ended());
+    assertThat(world.status(JOB).errorCode()).isEqualTo(code);
+    assertThat(world.logged(JOB).upload().attempt()).isZero();
+  }
+
+  @Test
+  void aJobWhosePlanWasLostWithTheStateIsPlannedAgain() throws IOException {
+    var large =
+        new Submission(
+            "SELECT 1",
+            Map.of(),
+            Map.of("files", "20000"),
+            root + "/out.csv",
+            false,
+            "a",
+            null,
+            null,
+            null,
+            List.of());
+    var world = new World(store, store, root.resolve("state"));
+    world.workerIsUp(false);
+    world.submit(JOB, large, null);
+    world.runUntil(() -> world.logged(JOB).query() != null);
+    FileUtils.deleteFully(root.resolve("state/plans"));
+    world.crash(false);
+    world.workerIsUp(true);
+    world.runUntil(() -> world.status(JOB).state().ended());
     KnownIssue.shows(
         "lost-state-loses-plans",
-        "OUTCOME_UNKNOWN",
+        "INTERNAL_ERROR",
         () -> assertThat(world.status(JOB).errorCode()).isNull());
   }
 

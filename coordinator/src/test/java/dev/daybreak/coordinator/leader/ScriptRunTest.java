@@ -11,6 +11,8 @@ import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.Random;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -166,6 +168,36 @@ class ScriptRunTest {
     world.settle();
     assertThat(world.status("s").state()).isEqualTo(JobState.CANCELLED);
     assertThat(root.resolve("tables/a")).doesNotExist();
+  }
+
+  @Test
+  void theStatementThatOverfillsTheSessionIsBlamed() {
+
+    String sql =
+        "SET a = 1; SET b = 2; CREATE TEMPORARY VIEW v AS SELECT '%s' AS t; SET c = 3; CREATE SCHEMA a"
+            .formatted(noise());
+    assertThat(run("s", sql, null)).isEqualTo("LIMIT_EXCEEDED");
+    assertThat(world.status("s").reason())
+        .startsWith("Statement 3 of 5 failed")
+        .contains("when compressed");
+  }
+
+  @Test
+  void aStatementWhosePlanWasLostWithTheStateIsBoundAgain() throws IOException {
+    world.workerIsUp(false);
+    world.propose(real.submitted("s", "CREATE TABLE t AS SELECT '%s' AS a".formatted(noise())));
+    world.run(MOVES);
+    FileUtils.deleteFully(root.resolve("state/plans"));
+    world.crash(false);
+    world.run(10 * MOVES);
+    assertThat(world.logged("s").cursor().jobs()).containsExactly("s-1", "s-1_try2");
+  }
+
+  /** It takes 300 KB when compressed. */
+  private static String noise() {
+    byte[] bytes = new byte[300_000];
+    new Random(1).nextBytes(bytes);
+    return HexFormat.of().formatHex(bytes);
   }
 
   private String run(String id, String sql, String key) {
