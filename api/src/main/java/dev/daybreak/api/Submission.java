@@ -79,6 +79,22 @@ public record Submission(
         dialect);
   }
 
+  public Submission withSql(String text) {
+    return new Submission(
+        text,
+        tables,
+        parameters,
+        output,
+        overwrite,
+        team,
+        name,
+        key,
+        deadline,
+        after,
+        write,
+        dialect);
+  }
+
   public Submission withOutput(String url) {
     return new Submission(
         sql, tables, parameters, url, overwrite, team, name, key, deadline, after, write, dialect);

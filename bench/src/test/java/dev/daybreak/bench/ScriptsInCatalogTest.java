@@ -11,6 +11,7 @@ import dev.daybreak.bench.cluster.RealCluster;
 import dev.daybreak.bench.faults.StoreProxy;
 import dev.daybreak.bench.faults.StoreRequest;
 import dev.daybreak.plan.table.TableWrite;
+import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

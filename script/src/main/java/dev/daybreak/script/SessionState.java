@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,16 @@ public record SessionState(
       List<Definition> definitions,
       Map<String, Literal> variables) {
     this(settings, namespace, definitions, variables, null);
+  }
+
+  /** With other text, of the same length, in each definition. */
+  public SessionState withSources(UnaryOperator<String> change) {
+    return new SessionState(
+        settings,
+        namespace,
+        definitions.stream().map(each -> each.withSource(change)).toList(),
+        variables,
+        touched);
   }
 
   /** Views and functions may have the same names. */
@@ -110,6 +121,12 @@ public record SessionState(
       return new Definition(
           kind, name, source, ansi, zone, namespace, columns, types, tables, functions, time,
           other);
+    }
+
+    private Definition withSource(UnaryOperator<String> change) {
+      var text = new StatementText(change.apply(source.sql()), source.line(), source.column());
+      return new Definition(
+          kind, name, text, ansi, zone, namespace, columns, types, tables, functions, clock, cache);
     }
 
     Definition uncached() {

@@ -99,7 +99,8 @@ final class ResultRoutes {
     if (!status.state().ended()) {
       return Route.Raw.json(200, new Outcome(status, null, null));
     }
-    record Left(@Nullable Blob session, Action.@Nullable ReturnRows result) {}
+    record Left(
+        @Nullable Blob session, @Nullable String dialect, Action.@Nullable ReturnRows result) {}
     Left left =
         jobs.read(
             reports -> {
@@ -111,6 +112,7 @@ final class ResultRoutes {
               }
               return new Left(
                   job.cursor() instanceof Cursor cursor ? cursor.session() : null,
+                  job.submission().dialect(),
                   status.state() == JobState.SUCCEEDED ? resultOf(job, reports) : null);
             });
     Outcome ended =
@@ -121,7 +123,7 @@ final class ResultRoutes {
                     status.team(),
                     status,
                     CachedViews.settled(
-                        ScriptCalls.unpack(left.session()),
+                        ScriptCalls.unpack(left.session(), left.dialect()),
                         status.state() == JobState.SUCCEEDED ? Integer.MAX_VALUE : 0,
                         requireNonNull(status.finishedAt())),
                     null));

@@ -10,6 +10,7 @@ import dev.daybreak.coordinator.log.Batch;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.InputDigest;
+import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.coordinator.log.TableDigest;
 import dev.daybreak.coordinator.log.Turn;
 import dev.daybreak.coordinator.trails.Announcement;
@@ -33,6 +34,8 @@ import dev.daybreak.script.KnownRows;
 import dev.daybreak.script.ScriptTraces;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.script.Variables;
+import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.sql.syntax.LenientText;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.storage.iceberg.Attempt;
 import dev.daybreak.storage.iceberg.StatementId;
@@ -151,9 +154,15 @@ public final class ScriptCalls {
   }
 
   /** It takes room in the thread's {@link HeapBudget}, since a session can grow a thousandfold. */
-  public static SessionState unpack(@Nullable Blob session) {
+  public static SessionState unpack(@Nullable Blob session, @Nullable String dialect) {
     HeapBudget.current().take(session == null ? 0 : HEAP_PER_CHARACTER * session.plainBytes());
-    return session == null ? SessionState.INITIAL : session.decode(SessionState.class);
+    if (session == null) {
+      return SessionState.INITIAL;
+    }
+    SessionState state = session.decode(SessionState.class);
+    return Stored.hasShortComments(requireNonNull(session.bytes()))
+        ? state.withSources(sql -> LenientText.withShortComments(sql, Language.named(dialect)))
+        : state;
   }
 
   public static List<Rows.Column> columnsOf(List<Field> fields) {
@@ -174,7 +183,7 @@ public final class ScriptCalls {
           call.statement(),
           new BlockingCall.Failed(
               call.look() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.NOT_SUPPORTED,
-              "Since an upgrade this script has other statements: a comment that ends in a backslash now takes in the next line. Correct that, and submit what is left."));
+              "Since an upgrade this script has other statements. Check its text, and submit what is left."));
     }
     if (call.look()) {
       return forgotten(call, job) instanceof BlockingCall.Failed doubt
@@ -191,7 +200,7 @@ public final class ScriptCalls {
     return HeapBudget.OF_PROCESS.keeping(
         job.team(),
         () -> {
-          SessionState before = unpack(call.session());
+          SessionState before = unpack(call.session(), job.submission().dialect());
           Next next = afterAssignment(call, job, statements, before);
           Blob session = next.session().equals(before) ? null : Blob.of(next.session());
           if (session != null && session.size() > MAX_SESSION_BYTES) {
@@ -269,7 +278,7 @@ public final class ScriptCalls {
           planning.lastShown(
               job,
               call.job(),
-              unpack(start.session()),
+              unpack(start.session(), job.submission().dialect()),
               call.statement(),
               start.pins() instanceof Blob pins
                   ? pins.decode(ScriptTraces.Pins.class)
@@ -479,17 +488,17 @@ public final class ScriptCalls {
                   .formatted(whole.team(), script.fingerprint(), number, before(), whole.key());
       changes.add(
           new Change.Submitted(
-              id,
-              submission,
-              "",
-              replaces,
-              call.now(),
-              script.confined(),
-              table == null ? null : table.base(),
-              result,
-              null,
-              new Change.Submitted.Part(call.job(), request),
-              result == null ? script.trail() : null));
+                  id,
+                  submission,
+                  "",
+                  replaces,
+                  call.now(),
+                  script.confined(),
+                  table == null ? null : table.base(),
+                  result,
+                  null,
+                  new Change.Submitted.Part(call.job(), request))
+              .with(result == null ? script.trail() : null));
       changes.add(
           new Change.Pinned(
               id, plans.keep(id, query), InputDigest.of(submission, output, query).with(listed)));

@@ -12,6 +12,8 @@ import dev.daybreak.api.TableDefinition;
 import dev.daybreak.api.TeamSettings;
 import dev.daybreak.api.Token;
 import dev.daybreak.plan.table.TargetTable;
+import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.sql.syntax.LenientText;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +53,8 @@ public sealed interface Change {
    * @param script null unless it is one
    * @param part null unless it is one of a script's statements
    * @param trail null if it changes nothing, no place took one, or a release up to 0.4.0 logged it
+   * @param longComments whether a comment of its SQL may take in the next line. None did up to
+   *     0.4.0
    */
   record Submitted(
       String job,
@@ -63,8 +67,20 @@ public sealed interface Change {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Rows.Column> result,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Script script,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Part part,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Trail trail)
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Trail trail,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          boolean longComments)
       implements Change {
+    /** Migrates an older job's SQL, which would otherwise lose a line when it is planned. */
+    public Submitted {
+      if (!longComments && LenientText.mayContinueComment(submission.sql())) {
+        submission =
+            submission.withSql(
+                LenientText.withShortComments(
+                    submission.sql(), Language.named(submission.dialect())));
+      }
+    }
+
     /**
      * What a script starts with.
      *
@@ -99,12 +115,35 @@ public sealed interface Change {
         @Nullable List<Rows.Column> result,
         @Nullable Script script,
         @Nullable Part part) {
-      this(job, submission, fingerprint, replaces, at, confined, table, result, script, part, null);
+      this(
+          job,
+          submission,
+          fingerprint,
+          replaces,
+          at,
+          confined,
+          table,
+          result,
+          script,
+          part,
+          null,
+          LenientText.mayContinueComment(submission.sql()));
     }
 
     public Submitted with(@Nullable Trail begun) {
       return new Submitted(
-          job, submission, fingerprint, replaces, at, confined, table, result, script, part, begun);
+          job,
+          submission,
+          fingerprint,
+          replaces,
+          at,
+          confined,
+          table,
+          result,
+          script,
+          part,
+          begun,
+          longComments);
     }
 
     /** For a query that is a job of its own. */

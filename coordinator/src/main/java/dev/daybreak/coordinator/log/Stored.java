@@ -28,6 +28,7 @@ public final class Stored {
    */
   private static final int VERSION = 4;
 
+  private static final int VERSION_OF_0_4 = 3;
   private static final int OLDEST_VERSION = 1;
 
   private Stored() {}
@@ -81,6 +82,11 @@ public final class Stored {
 
   private static InputStream unzip(byte[] bytes) throws IOException {
     return new GZIPInputStream(new ByteArrayInputStream(bytes, 1, bytes.length - 1), 8192);
+  }
+
+  /** Whether a release up to 0.4.0 wrote it, in whose SQL no comment took in the next line. */
+  public static boolean hasShortComments(byte[] bytes) {
+    return bytes[0] <= VERSION_OF_0_4;
   }
 
   /** The SHA-256, in hexadecimal. */

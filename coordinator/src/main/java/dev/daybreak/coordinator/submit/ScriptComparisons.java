@@ -92,7 +92,7 @@ record ScriptComparisons(SqlScripts scripts, Comparisons queries) {
         scripts.tracesOf(
             job,
             scripts.statements(job),
-            ScriptCalls.unpack(start == null ? null : start.session()));
+            ScriptCalls.unpack(start == null ? null : start.session(), job.submission().dialect()));
     // By table, its last writer that may have committed, and the last that has.
     Map<String, LoggedJob> writing = new HashMap<>();
     Map<String, LoggedJob> written = new HashMap<>();

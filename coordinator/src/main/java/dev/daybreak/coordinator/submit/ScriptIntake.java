@@ -66,7 +66,8 @@ record ScriptIntake(SqlScripts scripts, BlockingCalls calls, Sessions sessions) 
             now,
             leader.ask(reports -> reports.log().settings().tablesOf(sender.team())),
             sender.grants());
-    SessionState found = ScriptCalls.unpack(sessions.open(sender.team(), terms.session()));
+    SessionState found =
+        ScriptCalls.unpack(sessions.open(sender.team(), terms.session()), script.dialect());
     SessionState session =
         terms.takesAnswer()
             ? scripts.configure(job, found.withTouched(List.of()), terms.settings())

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param derive gives the pool's secret for a purpose
  */
 public record Sessions(UnaryOperator<String> derive) {
+  private static final String OF_SQL_CLIENTS = "spark";
+
   /** Of a call that has ended in this session. */
   public Outcome outcome(
       String team, @Nullable JobStatus job, SessionState session, @Nullable Rows rows) {
@@ -51,10 +53,11 @@ public record Sessions(UnaryOperator<String> derive) {
         "The request needs 'after' and 'touched'.");
     var changes =
         new SessionChanges(
-            ScriptCalls.unpack(open(team, asked.after())),
+            ScriptCalls.unpack(open(team, asked.after()), OF_SQL_CLIENTS),
             new HashSet<>(asked.touched()),
             new HashSet<>(asked.kept()));
-    return seal(team, changes.applyTo(ScriptCalls.unpack(open(team, asked.current()))));
+    return seal(
+        team, changes.applyTo(ScriptCalls.unpack(open(team, asked.current()), OF_SQL_CLIENTS)));
   }
 
   /** Null for a new session. */

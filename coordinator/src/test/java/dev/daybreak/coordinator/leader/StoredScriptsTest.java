@@ -103,7 +103,7 @@ class StoredScriptsTest {
   void aSavedScriptIsReadWhole() throws IOException {
     JobLog log = saved();
     Cursor cursor = log.get("j1").cursor();
-    assertThat(ScriptCalls.unpack(cursor.session())).isEqualTo(SESSION);
+    assertThat(ScriptCalls.unpack(cursor.session(), "spark")).isEqualTo(SESSION);
     assertThat(cursor.turn().assignment().decode(ScriptCalls.Variable.class)).isEqualTo(VARIABLE);
     assertThat(cursor.cancelled()).isEqualTo("asked");
     assertThat(log.get("j1").submitted()).isEqualTo(changes().getFirst());

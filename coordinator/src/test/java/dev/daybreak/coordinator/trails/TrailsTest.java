@@ -57,7 +57,7 @@ class TrailsTest {
     Files.createFile(folder.resolve("0.s"));
     Files.createFile(folder.resolve("0.s.s-2.1.at5"));
     var job =
-        Change.Submitted.of("s", null, null, at(0))
+        Change.Submitted.of("s", Submission.of("", Map.of(), ""), null, at(0))
             .with(new Trail(root + "/lake", "ab/cd/0.s", false));
     assertThat(new Trails(store, places("/lake")).read(job))
         .isEqualTo(new Trails.Reading(true, List.of(COMMIT)));

@@ -1,11 +1,12 @@
 package dev.daybreak.sql.syntax;
 
+import dev.daybreak.plan.JobException;
 import dev.daybreak.sql.grammar.SqlParser;
 import java.util.Arrays;
 import java.util.List;
 import org.antlr.v4.runtime.Token;
 
-/** Migrates the text of a view or function that 0.4.0 has stored. No character moves. */
+/** Migrates SQL that 0.4.0 has stored. No character moves. */
 public final class LenientText {
   private LenientText() {}
 
@@ -14,10 +15,30 @@ public final class LenientText {
    * NULL and LANGUAGE.
    */
   public static String strict(String sql, Language language) {
+    return blanked(sql, language, true);
+  }
+
+  /** Whether a comment of this text may take in its next line. */
+  public static boolean mayContinueComment(String sql) {
+    return sql.contains("\\\n");
+  }
+
+  /**
+   * Blanks out only such backslashes. Text that cannot be read stays, and fails when it is used.
+   */
+  public static String withShortComments(String sql, Language language) {
+    try {
+      return mayContinueComment(sql) ? blanked(sql, language, false) : sql;
+    } catch (JobException _) {
+      return sql;
+    }
+  }
+
+  private static String blanked(String sql, Language language, boolean clauses) {
     char[] strict = sql.replace("\\\n", " \n").toCharArray();
     // No comment goes on past a carriage return.
     List<Token> tokens = Lexer.scan(new SqlText(sql.replace("\\\n", "\\\r")), language);
-    boolean inHead = tokens.getFirst().getType() == SqlParser.CREATE;
+    boolean inHead = clauses && tokens.getFirst().getType() == SqlParser.CREATE;
     int depth = 0;
     for (int i = 0; i < tokens.size() - 1; i++) {
       Token token = tokens.get(i);

@@ -1,0 +1,56 @@
+package dev.daybreak.coordinator.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.api.Submission;
+import dev.daybreak.coordinator.log.Blob;
+import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.script.SessionState;
+import dev.daybreak.sql.syntax.StatementText;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** In what 0.4.0 has logged, a comment that ends in a backslash does not take in the next line. */
+class OldCommentsTest {
+  private static final String SQL =
+      "CREATE TEMPORARY VIEW v AS SELECT 'a\\\nb', ${x} FROM t -- C:\\\nWHERE n IS NOT NULL";
+  private static final String MIGRATED = SQL.replace("C:\\", "C: ");
+
+  @Test
+  void inAJob() {
+    Submission job = Submission.of(SQL, Map.of(), "").inDialect("spark");
+    byte[] today = Stored.encode(Change.Submitted.of("s", job, null, Instant.EPOCH));
+    assertThat(sqlIn(today)).isEqualTo(SQL);
+
+    Map<?, ?> older = Stored.decode(today, Map.class);
+    older.remove("longComments");
+    assertThat(sqlIn(Stored.encode(older))).isEqualTo(MIGRATED);
+  }
+
+  private static String sqlIn(byte[] logged) {
+    return ((Change.Submitted) Stored.decode(logged, Change.class)).submission().sql();
+  }
+
+  @Test
+  void inASession() {
+    var view =
+        new SessionState.Definition(
+            SessionState.Kind.VIEW, "v", new StatementText(SQL, 1, 1), true, "UTC", "s", List.of());
+    byte[] session = Stored.encode(new SessionState(Map.of(), "s", List.of(view), Map.of()));
+    assertThat(viewIn(session)).isEqualTo(SQL);
+
+    session[0] = 3;
+    assertThat(viewIn(session)).isEqualTo(MIGRATED);
+  }
+
+  private static String viewIn(byte[] session) {
+    return ScriptCalls.unpack(new Blob("", session, 0), "spark")
+        .definitions()
+        .getFirst()
+        .source()
+        .sql();
+  }
+}
