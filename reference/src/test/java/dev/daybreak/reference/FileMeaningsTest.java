@@ -209,6 +209,50 @@ class FileMeaningsTest {
     assertThat(run("SELECT count(name), min(month) FROM t")).isEqualTo("1,01");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "true;false | string",
+        "2026-01-01 | date",
+        "2026/01/01 | string",
+        "2026-02-30 | string",
+        "2026-01-01 10:00:00.5 | timestamp",
+        "2026-01-01 10:00:00.123 | string",
+        "2026-01-01 10:00 | string",
+        "2026-01-01T10:00:00 | string",
+        "2026-01-01 10:00:00+02 | string",
+        "2026-01-01;2026-01-02 10:00:00 | timestamp",
+        "1.50 | double",
+        ".5 | double",
+        "1;1.5 | double",
+        "NaN | double",
+        "inf | string",
+        "1e3 | decimal(4,0)",
+        "9223372036854775807 | bigint",
+        "5000000000;1.5 | string",
+        "12345678901234567890123;1 | decimal(23,0)"
+      })
+  void foldersHaveSparksTypesInItsDialect(String values, String type) throws IOException {
+    for (String value : values.split(";", -1)) {
+      write("c=" + value.replace("/", "%2F") + "/a.csv", "n\n1\n");
+    }
+    assertThat(
+            run(
+                Language.SPARK,
+                "SELECT DISTINCT typeof(c) = '%s', hash(c) IS NULL FROM t".formatted(type)))
+        .isEqualTo("true,false");
+  }
+
+  @Test
+  void aFoldersTimeIsInTheZoneOfSparksSession() throws IOException {
+    write("h=2026-01-01 10%3A00%3A00/a.csv", "n\n1\n");
+    write("h=2026-01-01 11%3A00%3A00/a.csv", "n\n2\n");
+    String sql =
+        "SET TIME ZONE 'Asia/Tokyo'; SELECT unix_timestamp(h) FROM t WHERE h < '2026-01-01 11:00:00'";
+    assertThat(run(Language.SPARK, sql)).isEqualTo("1767229200");
+  }
+
   @Test
   void twoBackslashesThatMayStandForOneNeedTheEscape() throws IOException {
     write("part-00000.csv", "id,path\n1,\"C:\\\\scans, old\"\n");

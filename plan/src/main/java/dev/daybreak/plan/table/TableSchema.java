@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param folderChecks the partition columns whose folders are not yet known to agree with the files
  * @param units what the columns count that were written as durations or periods
  * @param fieldIds null if files' columns are matched by name
+ * @param inSessionZone the TIMESTAMP columns that stand for instants in the session's time zone
  * @param ofFirstVersion whether 0.1.0 pinned it, which had no type for nanoseconds and took \N for
  *     text. Scans then refuse neither
  */
@@ -43,6 +44,7 @@ public record TableSchema(
     @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = TextSchema.Plain.class)
         TextSchema text,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FieldIds fieldIds,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> inSessionZone,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
         boolean ofFirstVersion) {
   /** Where the names and types of the columns inside the files came from. */
@@ -63,6 +65,7 @@ public record TableSchema(
     digits = Objects.requireNonNullElse(digits, List.of());
     folderChecks = Objects.requireNonNullElse(folderChecks, Map.of());
     units = Objects.requireNonNullElse(units, Map.of());
+    inSessionZone = Objects.requireNonNullElse(inSessionZone, List.of());
     text = Objects.requireNonNullElse(text, TextSchema.PLAIN);
   }
 
@@ -92,6 +95,7 @@ public record TableSchema(
         units,
         text,
         fieldIds,
+        List.of(),
         false);
   }
 
@@ -168,6 +172,7 @@ public record TableSchema(
         units,
         otherText,
         fieldIds,
+        inSessionZone,
         first);
   }
 

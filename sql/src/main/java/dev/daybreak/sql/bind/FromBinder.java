@@ -215,19 +215,23 @@ final class FromBinder {
         fields.stream().map(field -> context.ids.symbol(field.name(), field.type())).toList();
     var scan = new Node.Scan(context.ids.fresh(), table, columns, List.of(), columns);
     var unseen = new UnseenColumns(scan, schema, context);
-    Map<Symbol, Expr> nulls = new LinkedHashMap<>();
+    Map<Symbol, Expr> computed = new LinkedHashMap<>();
     List<Column> bound = new ArrayList<>();
     for (Symbol column : columns) {
       Expr value =
           schema.valueless().contains(column.name()) ? Literals.NULL : unseen.valueOf(column);
       if (context.valuelessTypes.get(new TableColumn(table, column.name())) instanceof Type type) {
         Symbol typed = context.ids.symbol(column.name(), type);
-        nulls.put(typed, new Literal.Null(type));
+        computed.put(typed, new Literal.Null(type));
         value = typed;
+      } else if (schema.inSessionZone().contains(column.name())) {
+        Symbol instant = context.ids.symbol(column.name(), Type.TIMESTAMPTZ);
+        computed.put(instant, context.cast(value, instant.type()));
+        value = instant;
       }
       bound.add(Column.of(column.name(), value).copying(new TableColumn(table, column.name())));
     }
-    return new Table(Nodes.extend(unseen.node(), nulls), bound)
+    return new Table(Nodes.extend(unseen.node(), computed), bound)
         .beside(schema.origin() == TableSchema.Origin.SAMPLED ? Set.of(table) : Set.of());
   }
 

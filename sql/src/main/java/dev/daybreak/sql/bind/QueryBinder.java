@@ -14,6 +14,7 @@ import dev.daybreak.plan.Symbol;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Dialect;
 import dev.daybreak.sql.scalar.Literals;
+import dev.daybreak.sql.scalar.spark.SparkTypes;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.Query;
@@ -226,6 +227,11 @@ public final class QueryBinder {
         IntStream.range(0, width)
             .mapToObj(i -> context.unify(rows.stream().map(row -> row.get(i)).toList(), false))
             .toList();
+    for (int i = 0; context.spark && i < width; i++) {
+      for (List<Expr> row : rows) {
+        SparkTypes.requireSameTexts(row.get(i), typed.get(i).getFirst().type());
+      }
+    }
     List<List<Expr>> typedRows =
         IntStream.range(0, rows.size())
             .mapToObj(i -> typed.stream().map(column -> column.get(i)).toList())

@@ -26,10 +26,9 @@ import org.jspecify.annotations.Nullable;
  * The columns that a table's {@code NAME=VALUE} folders give, and their types.
  *
  * <p>Invariant: an inferred type keeps different folders apart, and loses no digit of their names.
- * Only Spark's dialect takes {@code month=01} for a number, as Spark does.
+ * Only Spark's dialect has {@link SparkFolderTypes}, by which {@code month=01} is a number.
  */
 final class PartitionColumns {
-  private static final Pattern WHOLE = Pattern.compile("[-+]?\\d{1,18}");
   private static final Pattern DIGITS = Pattern.compile("\\d{1,18}");
 
   /** The forms in which programs print a number. Others, such as 1.10 or 12e3, may be labels. */
@@ -122,10 +121,8 @@ final class PartitionColumns {
       if (values.isEmpty()) {
         return new Inferred.NoValues();
       }
-      if (spark && values.keySet().stream().allMatch(WHOLE.asMatchPredicate())) {
-        boolean small =
-            values.keySet().stream().allMatch(text -> TextParser.holds(Type.INTEGER, text));
-        return new Inferred.Typed(small ? Type.INTEGER : Type.BIGINT);
+      if (spark) {
+        return new Inferred.Typed(SparkFolderTypes.of(values.keySet()));
       }
       Type type =
           values.keySet().stream().map(TypeGuess::of).reduce(TypeGuess::merge).orElseThrow().type();
@@ -170,6 +167,11 @@ final class PartitionColumns {
           Doubt.Extent.ORDER,
           "The answer depends on the type of partition column \"%s\", and the folder %s makes it text, so that 9 would come after 10. Declare the partition column's type, as VARCHAR if it is text, or convert it with TRY_CAST."
               .formatted(name, values.get(odd)));
+    }
+
+    /** Whether Spark would read them as times on the session's clock. */
+    boolean isInSessionZone(Inferred inferred) {
+      return spark && declared == null && inferred.equals(new Inferred.Typed(Type.TIMESTAMP));
     }
 
     /** Whether the values are whole numbers, as months with leading zeros are. */

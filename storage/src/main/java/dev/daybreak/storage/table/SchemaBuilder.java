@@ -36,6 +36,7 @@ final class SchemaBuilder {
   private final Map<String, Unusable> unusable = new TreeMap<>();
   private final List<String> valueless = new ArrayList<>();
   private final Map<String, Doubt> doubts = new TreeMap<>();
+  private final List<String> inSessionZone = new ArrayList<>();
   private final List<String> digits = new ArrayList<>();
   private final Map<String, FolderCheck> folderChecks = new TreeMap<>();
   private final Map<String, CountUnit> units = new TreeMap<>();
@@ -87,7 +88,9 @@ final class SchemaBuilder {
         folderChecks,
         units,
         text.withDoubts(doubts),
-        null);
+        null,
+        List.copyOf(inSessionZone),
+        false);
   }
 
   private void addUnit(String column) {
@@ -138,6 +141,9 @@ final class SchemaBuilder {
     Type inside = survey.storedType(column.name);
     Inferred inferred = column.inferred(inside);
     add(column.name, inferred, true);
+    if (column.isInSessionZone(inferred)) {
+      inSessionZone.add(column.name);
+    }
     String contradicting = survey.contradicting(column.name);
     boolean checked =
         spec.partitionColumns().stream().map(Field::name).noneMatch(NameCase.sameAs(column.name));

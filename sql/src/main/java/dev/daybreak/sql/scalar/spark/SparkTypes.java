@@ -142,6 +142,23 @@ public final class SparkTypes {
     throw mismatch(a, b);
   }
 
+  /** In VALUES, unlike in a UNION, text meets only text. */
+  public static void requireSameTexts(Expr written, Type common) {
+    requireSameTexts(of(written), common);
+  }
+
+  private static void requireSameTexts(Type own, Type common) {
+    if (own.nested()) {
+      IntStream.range(0, own.children().size())
+          .forEach(i -> requireSameTexts(own.child(i), common.child(i)));
+    } else if (!own.equals(Type.UNTYPED)
+        && own.equals(Type.VARCHAR) != common.equals(Type.VARCHAR)) {
+      throw new JobException(
+          ErrorCode.TYPE_MISMATCH,
+          "A column of VALUES cannot mix strings with another type. Add a CAST, or quotes.");
+    }
+  }
+
   private static Type widerNumber(Type a, Type b, boolean ansi) {
     if (a.floating() || b.floating()) {
       return !ansi && (a.integral() || b.integral()) ? (a.floating() ? a : b) : Type.DOUBLE;
