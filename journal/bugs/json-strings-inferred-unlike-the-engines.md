@@ -17,3 +17,6 @@ A field and a column each had a rule for blank strings. A field was typed as a c
 
 `TextValues` notes blank strings for both. Seventeen spellings of times were put to DuckDB 1.5.1. A field stays text where DuckDB's does and a type would move its day or its parts.
 A column with offsets is still `TIMESTAMPTZ`, as the manual has always said.
+
+The first version listed the spellings that stay text, and a second tester (a model) found `2026/01/14` missing. It now lists those that do not.
+It also gave Spark a case for numbers, and so missed `""` among objects. Spark's sample now passes over that string, as over null.

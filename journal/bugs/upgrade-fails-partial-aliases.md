@@ -18,3 +18,4 @@ Excusing every stored view would be shorter, but a table's new column could then
 That fix covered one new rule. Two more testers (models, of the operator's tools and of clients) found four others: a comment that ended in a backslash
 silently took in the view's `WHERE`; a subquery lacked `LATERAL`; a parameter was `NOT NULL`; and a division had another type than 0.4.0 had stored.
 The missing setting now selects all of 0.4.0's rules. `LenientText` blanks out what that release ignored, so the parser needs no second mode.
+Its first version took a default's `<` for a bracket and blanked its `IS NOT NULL`, as the next tester (a model) found.

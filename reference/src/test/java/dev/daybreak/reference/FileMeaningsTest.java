@@ -377,4 +377,23 @@ class FileMeaningsTest {
     assertThat(run("SELECT p.at::DATE, p.at LIKE '2026-01-05T%', p.due, p.on FROM t"))
         .isEqualTo("2026-01-05,true,1/14/2026,2026-01-14");
   }
+
+  @Test
+  void toSparkAnEmptyStringIsNullAmongNestedValuesAndASpaceIsText() throws IOException {
+    write(
+        "a.json",
+        """
+        {"x": {"a": 1}, "p": {"x": [2], "kg": 10}}
+        {"x": "", "p": {"x": "", "kg": " "}}
+        """);
+    assertThat(run(Language.SPARK, "SELECT count(x), count(p.x), count(p.kg) FROM t"))
+        .isEqualTo("1,1,2");
+    assertThat(run(Language.SPARK, "SELECT max(x.a), max(p.x[0]) FROM t")).isEqualTo("1,2");
+  }
+
+  @Test
+  void aNestedDateWithSlashesAfterItsYearIsText() throws IOException {
+    write("a.json", "{\"p\": {\"due\": \"2026/01/14\"}}\n");
+    assertThat(run("SELECT p.due FROM t")).isEqualTo("2026/01/14");
+  }
 }

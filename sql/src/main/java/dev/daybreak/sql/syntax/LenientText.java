@@ -44,15 +44,15 @@ public final class LenientText {
       Token token = tokens.get(i);
       int type = token.getType();
       inHead &= type != SqlParser.RETURN || depth > 0;
-      depth +=
-          switch (token.getText()) {
-            case "(", "<" -> 1;
-            case ")", ">", ">>", ">>>" -> -token.getText().length();
-            default -> 0;
-          };
+      depth += type == SqlParser.OPEN ? 1 : type == SqlParser.CLOSE ? -1 : 0;
+      Token before = tokens.get(Math.max(0, i - 1));
+      boolean field = before.getText().endsWith("<") || before.getText().equals(",");
       boolean ignored =
-          (type == SqlParser.LANGUAGE && depth == 0)
-              || (type == SqlParser.NOT && tokens.get(i + 1).getType() == SqlParser.NULL);
+          (type == SqlParser.LANGUAGE && depth == 0 && !field)
+              || (type == SqlParser.NOT
+                  && depth == 1
+                  && before.getType() != SqlParser.IS
+                  && tokens.get(i + 1).getType() == SqlParser.NULL);
       if (inHead && ignored) {
         Arrays.fill(strict, token.getStartIndex(), tokens.get(++i).getStopIndex() + 1, ' ');
       } else {

@@ -18,4 +18,13 @@ class LenientTextTest {
     assertThat(new StatementText(strict, 1, 1).parse(Language.SPARK, Map.of()))
         .isInstanceOf(Statement.ValueFunction.class);
   }
+
+  @Test
+  void defaultsAndFieldsStayAsTheyAre() {
+    String sql =
+        """
+        CREATE TEMPORARY FUNCTION f(x INT DEFAULT if(1 < 2, 1, 2), y BOOLEAN DEFAULT 1 IS NOT NULL)
+        RETURNS STRUCT<language INT, b STRUCT<a INT, language INT>> RETURN x IS NOT NULL""";
+    assertThat(LenientText.strict(sql, Language.SPARK)).isEqualTo(sql);
+  }
 }

@@ -78,13 +78,17 @@ final class JsonShape {
   private final Place root = new Place();
   private int places;
 
+  /** To Spark, an empty string says nothing of a type. */
+  private boolean emptyIsNull;
+
   /** Takes in a value of the column that is no JSON array or object. */
   void addScalar() {
     note(root, Kind.IRREGULAR);
   }
 
   /** Takes in an array or an object, which is known to be valid JSON. */
-  void add(byte[] bytes, int start, int length, Scalars scalars) {
+  void add(byte[] bytes, int start, int length, boolean spark, Scalars scalars) {
+    emptyIsNull = spark;
     if (root.kind != Kind.IRREGULAR) {
       try (JsonParser parser = NestedJson.parserOf(bytes, start, length)) {
         add(root, parser.nextToken(), parser, 0, scalars);
@@ -97,7 +101,10 @@ final class JsonShape {
     if (place != null && token.isStructStart() && depth == Type.MAX_DEPTH - 1) {
       note(place, Kind.IRREGULAR);
     }
-    if (place == null || place.kind == Kind.IRREGULAR || token == JsonToken.VALUE_NULL) {
+    if (place == null
+        || place.kind == Kind.IRREGULAR
+        || token == JsonToken.VALUE_NULL
+        || (emptyIsNull && NestedJson.isEmptyString(parser))) {
       parser.skipChildren();
     } else if (token == JsonToken.START_ARRAY) {
       note(place, Kind.ARRAY);
@@ -167,10 +174,7 @@ final class JsonShape {
     return isNested(root) ? typeOf(root, true, false) : null;
   }
 
-  /**
-   * The same, where no string is a date or a time. Spark also orders fields by name, and takes a
-   * blank string among numbers for null.
-   */
+  /** The same, where no string is a date or a time. Spark also orders fields by name. */
   @Nullable Type typeWithPlainStrings(boolean spark) {
     return isNested(root) ? typeOf(root, false, spark) : null;
   }
@@ -181,7 +185,6 @@ final class JsonShape {
         case STRING ->
             moments && !place.values().areTextToDuckDb() ? place.values().type() : Type.VARCHAR;
         case NUMBER_OR_BOOLEAN -> place.guess.type();
-        case SCALARS -> spark && !place.values().sawString() ? place.guess.type() : Type.VARCHAR;
         default -> Type.VARCHAR;
       };
     }

@@ -48,6 +48,7 @@ final class NestedJson {
   private final boolean inferred;
   private final boolean takesAny;
   private final boolean mixed;
+  private final boolean emptyIsNull;
   private final List<NestedJson> children;
   private final Map<String, Integer> positions = new HashMap<>();
   private final @Nullable TextColumn scalar;
@@ -65,6 +66,7 @@ final class NestedJson {
     inferred = request.inferred();
     takesAny = !inferred || request.schema().text().irregular().contains(path);
     mixed = isMixed(path, request);
+    emptyIsNull = type.nested() && request.schema().text().options().readBySpark();
     children =
         type.children().stream()
             .map(child -> new NestedJson(TextSchema.pathOf(path, child), child.type(), request))
@@ -97,7 +99,9 @@ final class NestedJson {
 
   private void read(JsonParser parser, NestedWriter out) {
     JsonToken token = parser.currentToken();
-    if (token == JsonToken.VALUE_NULL || type.equals(Type.UNTYPED)) {
+    if (token == JsonToken.VALUE_NULL
+        || type.equals(Type.UNTYPED)
+        || (emptyIsNull && isEmptyString(parser))) {
       parser.skipChildren();
       out.addNull();
       return;
@@ -163,6 +167,10 @@ final class NestedJson {
     } catch (JacksonException _) {
       return false;
     }
+  }
+
+  static boolean isEmptyString(JsonParser parser) {
+    return parser.currentToken() == JsonToken.VALUE_STRING && parser.getStringLength() == 0;
   }
 
   static String jsonOf(JsonParser parser) {

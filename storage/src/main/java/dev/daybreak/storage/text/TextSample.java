@@ -252,9 +252,11 @@ public record TextSample(
     private void takeIn(SampledColumn column, int start, int length, boolean string) {
       byte[] bytes = cells.bytes;
       if (csv || string || length == 0 || (bytes[start] != '[' && bytes[start] != '{')) {
-        column.values.nested.addScalar();
+        if (csv || length > 0 || !options.readBySpark()) {
+          column.values.nested.addScalar();
+        }
       } else {
-        column.values.nested.add(bytes, start, length, this::takeInLeaf);
+        column.values.nested.add(bytes, start, length, options.readBySpark(), this::takeInLeaf);
       }
       column.values.sawNonString |= !csv && !string && length > 0;
       byte[] name = column.nameBytes;

@@ -23,7 +23,9 @@ public final class TextValues {
 
   private static final int MAX_REMARKS = 2;
 
-  private static final Pattern OFFSET = Pattern.compile(":.*[+-]");
+  /** With hyphens, and no offset. */
+  private static final Pattern PLAIN_MOMENT =
+      Pattern.compile("(\\d+-\\d+-\\d+)?([ T]?\\d\\d?:[\\d:.]+Z?)?");
 
   /** A column with so many more words than numbers is text, whatever follows. */
   private static final int DECISIVE_WORDS = 1_000;
@@ -65,8 +67,7 @@ public final class TextValues {
   private int otherCommas;
   private boolean sawBlank;
   private boolean sawBlankString;
-  private boolean sawString;
-  private boolean sawOffset;
+  private boolean sawOtherSpelling;
   private boolean sawUnquoted;
   private long measureCount;
   private long quotedCount;
@@ -90,15 +91,7 @@ public final class TextValues {
 
   /** Whether DuckDB keeps these JSON strings as text, and as times they would read otherwise. */
   boolean areTextToDuckDb() {
-    return sawBlankString
-        || sawOffset
-        || dateSeparators.contains("/")
-        || dateSeparators.contains(".");
-  }
-
-  /** Whether some JSON string is neither blank nor stands for null. */
-  boolean sawString() {
-    return sawString;
+    return sawBlankString || sawOtherSpelling;
   }
 
   void addDumpedNull(String url) {
@@ -161,8 +154,7 @@ public final class TextValues {
     if (look == ApparentType.ODD_MOMENT) {
       own = guessDate(value, order);
     }
-    sawString |= string;
-    sawOffset |= string && look == ApparentType.MOMENT && OFFSET.matcher(value).find();
+    sawOtherSpelling |= string && order == null && !PLAIN_MOMENT.matcher(value).matches();
     sawUnquoted |= !string;
     if (string) {
       own = own.merge(TypeGuess.QUOTED);
@@ -266,8 +258,7 @@ public final class TextValues {
     addOtherCommas(other.otherCommas);
     sawBlank |= other.sawBlank;
     sawBlankString |= other.sawBlankString;
-    sawOffset |= other.sawOffset;
-    sawString |= other.sawString;
+    sawOtherSpelling |= other.sawOtherSpelling;
     sawUnquoted |= other.sawUnquoted;
     measureCount += other.measureCount;
     quotedCount += other.quotedCount;
