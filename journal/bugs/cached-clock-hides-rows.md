@@ -21,3 +21,6 @@ Moving the clock at the turn gives a retry the later time. Moving it whenever th
 
 The rows are still not kept, so another session's changes show. `ADD COLUMN` keeps the clock, as in Iceberg's catalog. Spark takes a cache of `SELECT * FROM v` for one of `v` too, and Daybreak does not.
 It costs `CACHE TABLE` a look at the catalog, and a session with a cached view one more parse of each write.
+
+A tester (a model) lost rows through the first version, which also watched the tables of an expression's subquery: cache `(SELECT max(ts) FROM archive), now()`, copy up to that time, delete up to it.
+Spark's own catalog does not look there. With Iceberg's, by that tester's run, it does and loses the rows too. Daybreak follows the first.

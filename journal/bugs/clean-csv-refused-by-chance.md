@@ -31,3 +31,5 @@ The others have the very form of a file that would be misread, so narrowing them
 | The flags `Read,4`, `Write,2`, `All,6` | [A margin](pandas-margin-is-summed.md) |
 
 Since margins are known, so is a tiny file such as `EU,2026` above `All,2026`: 4 of a tester's 396 random ones that end in `All`.
+
+In the second row of that table the bytes are the same, so no reader can be right for both. The first differs only in its words, and telling those apart would be one more guess.

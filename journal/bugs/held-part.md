@@ -22,3 +22,6 @@ With that the case passed on real processes (one run), and no upload was left.
 It was not kept. A worker cannot tell a held part from a dead connection, so every connection that dies after a part's last bytes, and every worker that is lost as it uploads,
 would hold its job for those minutes. The promises give a silent call 5 s, and have a job finish on any one worker. Without the reset, a partition that heals also delivers parts that are discarded today.
 Any shorter wait only moves the moment at which a part is too late. So the choice is between an unseen leftover in one old store, and stalled jobs in all.
+
+The two histories: a part's bytes have left and no answer comes, because the connection is dead, or because they are held on the way. The worker sees the same in both, for any length of time.
+An abort after the completion, which would serve both, is what that store ignores.

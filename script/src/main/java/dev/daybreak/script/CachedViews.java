@@ -37,13 +37,16 @@ public final class CachedViews {
       case UNCACHE ->
           binding.session().find(Kind.VIEW, table.toString()).orElse(null) instanceof Definition own
               ? changed(binding.session(), own::equals, Definition::uncached)
-              : withoutReadersOf(meaningOf(table, binding), binding.session());
+              : changed(
+                  binding.session(),
+                  view -> watches(view, meaningOf(table, binding)),
+                  Definition::uncached);
       case REFRESH -> refreshed(table, binding);
       case REFRESH_PATH ->
           refreshed(
               view ->
                   binding.resources().tableNames().stream()
-                      .filter(given -> reads(view, given))
+                      .filter(given -> watches(view, given))
                       .anyMatch(
                           given -> binding.resources().table(given).url().startsWith(table.last())),
               binding);
@@ -68,11 +71,18 @@ public final class CachedViews {
     if (used.inOrder().isEmpty()) {
       return session;
     }
-    return session.with(computed(view, used.names(), session, binding.environment().now()));
+    var watched =
+        new UsedDefinitions(session, binding.environment(), binding.resources())
+            .outsideSubqueries();
+    watched.addThoseOf(new Source.Named(table.at(), table), binding.origin());
+    List<String> unwatched =
+        used.names().stream().filter(Predicate.not(watched.names()::contains)).toList();
+    return session.with(
+        computed(view, used.names(), unwatched, session, binding.environment().now()));
   }
 
   static SessionState refreshed(Name table, Binding binding) {
-    return refreshed(view -> reads(view, meaningOf(table, binding)), binding);
+    return refreshed(view -> watches(view, meaningOf(table, binding)), binding);
   }
 
   private static SessionState refreshed(Predicate<Definition> which, Binding binding) {
@@ -97,7 +107,11 @@ public final class CachedViews {
         String name =
             written ? meaningOf(target.name(), binding) : binding.tableName(target.name());
         var due = new ViewCache.Due(number, written);
-        session = changed(session, view -> reads(view, name), view -> view.with(due));
+        session =
+            changed(
+                session,
+                view -> written ? watches(view, name) : reads(view, name),
+                view -> view.with(due));
       }
     }
     return session;
@@ -121,12 +135,17 @@ public final class CachedViews {
   private static SessionState computedAgain(
       SessionState session, Predicate<Definition> which, Instant now) {
     SessionState others = changed(session, which, Definition::uncached);
-    return changed(session, which, view -> computed(view, view.reads(), others, now));
+    return changed(
+        session, which, view -> computed(view, view.reads(), view.unwatched(), others, now));
   }
 
   /** The rows are made from those of the views that are cached at this moment. */
   private static Definition computed(
-      Definition view, List<String> reads, SessionState session, Instant now) {
+      Definition view,
+      List<String> reads,
+      List<String> unwatched,
+      SessionState session,
+      Instant now) {
     Map<String, Instant> within = new TreeMap<>();
     for (Definition other : session.definitions()) {
       if (other.clock() != null && reads.contains(other.name())) {
@@ -135,7 +154,7 @@ public final class CachedViews {
         within.put(other.name(), clock.now());
       }
     }
-    return view.cached(now, new ViewCache(reads, within, null));
+    return view.cached(now, new ViewCache(reads, unwatched, within, null));
   }
 
   private static SessionState changed(
@@ -151,6 +170,10 @@ public final class CachedViews {
 
   private static boolean reads(Definition view, String name) {
     return view.reads().contains(NameCase.fold(name));
+  }
+
+  private static boolean watches(Definition view, String name) {
+    return reads(view, name) && !view.unwatched().contains(NameCase.fold(name));
   }
 
   private static String meaningOf(Name table, Binding binding) {

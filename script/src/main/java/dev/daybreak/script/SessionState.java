@@ -134,7 +134,7 @@ public record SessionState(
     }
 
     Definition with(ViewCache.@Nullable Due due) {
-      return cached(clock, new ViewCache(reads(), within(), due));
+      return cached(clock, new ViewCache(reads(), unwatched(), within(), due));
     }
 
     ViewCache.@Nullable Due due() {
@@ -143,6 +143,10 @@ public record SessionState(
 
     List<String> reads() {
       return cache == null ? List.of(name) : cache.reads();
+    }
+
+    List<String> unwatched() {
+      return cache == null ? List.of() : cache.unwatched();
     }
 
     @Nullable ViewClock viewClock() {

@@ -1,16 +1,19 @@
 package dev.daybreak.script;
 
+import com.google.common.collect.Sets;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.bind.BuiltIns;
 import dev.daybreak.sql.scalar.Dialect;
+import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.Origin;
 import dev.daybreak.sql.syntax.Script;
+import dev.daybreak.sql.syntax.Source;
 import dev.daybreak.sql.syntax.SparkSettings;
 import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.Syntax;
@@ -47,11 +50,18 @@ final class UsedDefinitions {
   private final Set<Key> done = new HashSet<>();
   private final SequencedSet<Key> open = new LinkedHashSet<>();
   private final Set<String> names = new TreeSet<>();
+  private boolean skipsSubqueries;
 
   UsedDefinitions(SessionState session, Environment environment, Resources resources) {
     this.session = session;
     this.environment = environment;
     this.resources = resources;
+  }
+
+  /** Leaves out what only the subqueries of expressions use. */
+  UsedDefinitions outsideSubqueries() {
+    skipsSubqueries = true;
+    return this;
   }
 
   /** Stored definitions come first, so that none sees a temporary one. */
@@ -80,7 +90,24 @@ final class UsedDefinitions {
   }
 
   private void addThoseOf(Syntax user, Origin origin, Set<String> tables, Set<String> functions) {
+    Set<Syntax> skipped = Sets.newIdentityHashSet();
+    if (skipsSubqueries) {
+      SyntaxTrees.find(user, Expression.class)
+          .filter(part -> part instanceof Expression.Subquery || part instanceof Expression.Exists)
+          .flatMap(subquery -> SyntaxTrees.find(subquery, Source.class))
+          .forEach(
+              source ->
+                  skipped.add(
+                      switch (source) {
+                        case Source.Named table -> table.name();
+                        case Source.Generated rows -> rows.call();
+                        default -> source;
+                      }));
+    }
     for (Name name : TableNames.within(user, origin.text())) {
+      if (skipped.contains(name)) {
+        continue;
+      }
       if ((tables.contains(NameCase.fold(name.toString()))
               || !useTemporary(SessionState.Kind.VIEW, name.toString(), name, origin))
           && !TableNames.isOutside(name, resources.tableNames(), origin)) {
@@ -91,7 +118,8 @@ final class UsedDefinitions {
       }
     }
     Dialect dialect = BuiltIns.dialectOf(origin);
-    for (Invocation call : SyntaxTrees.find(user, Invocation.class).toList()) {
+    for (Invocation call :
+        SyntaxTrees.find(user, Invocation.class).filter(each -> !skipped.contains(each)).toList()) {
       if (functions.contains(NameCase.fold(call.name()))
           || !useTemporary(SessionState.Kind.FUNCTION, call.name(), call, origin)) {
         for (Invocation stored : BuiltIns.inCatalog(call, origin, dialect)) {

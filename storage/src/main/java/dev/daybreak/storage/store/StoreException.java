@@ -65,7 +65,9 @@ public final class StoreException extends RuntimeException {
   static StoreException changed(String url) {
     return new StoreException(
         Kind.CHANGED,
-        "%s was replaced or deleted after the job pinned it. Submit the job again.".formatted(url));
+        "%s was replaced or deleted after the job pinned it%s. Submit the job again."
+            .formatted(
+                url, ObjectStores.isLocal(url) ? ", or its mode, owner or links changed" : ""));
   }
 
   /** A local file may also be missing because this node lacks its mount. */

@@ -298,7 +298,7 @@ class TablesTest {
 
     assertThat(tables.pin(spec).schema().columns()).containsExactly(new Field("new", Type.BIGINT));
     assertThatThrownBy(() -> store.read(before.url(), before.etag(), 0, new byte[1], 0, 1))
-        .hasMessageContaining("was replaced");
+        .hasMessageContainingAll("was replaced", "mode, owner or links");
   }
 
   @Test
