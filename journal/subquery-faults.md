@@ -29,6 +29,7 @@ such an `EXISTS` counts, and such a lateral item is joined as by a left join.
 - **A search paired all rows of two tables,** even with no bad value, if the fault was the outer row's and the tables' key could fail too. It now keeps that key, and a table that it does not read shrinks to one row.
 - **The loops first took any bad row in an `IN` to decide it.** 11 of 2,000 queries answered where that row could not match, as the old binder did in 3 of them. The loops now test the match.
 - **`try_add((SELECT …), 1)` hid the subquery's error,** since the `RAISE` now stood within its `TRY`. `Raises.inline` raises such a fault again.
+- **A running total in a rare branch of a `CASE` paired all rows,** as a tester (a model) found: 1.2 s became endless. The guards had also spared work. `Reach` narrows a `Domain` by the cheap conditions, and no error depends on it.
 - **Five million bad values that no row asks for** took 19 s. Errors of values now have no stack trace, and a failing batch is cut into 32 parts, not two.
 
 ## Checks
@@ -51,5 +52,6 @@ A subquery over 10 million rows, for 500,000 outer rows, on four slots. Other wo
 | `max(text::INT)`, where half of the rows are bad and not asked for | 0.4-0.5 s | 2.8 s |
 | The same for 1% of the outer rows, whose keys filter the scan | 0.3 s | 0.2 s |
 
-A subquery in a `CASE` is now computed for all outer rows, as one that cannot fail always was. With a range for its correlation, that can be far more work.
-The code did not shrink: about 600 lines went, and 1,400 came.
+A `CASE` whose test is itself a subquery that may fail no longer spares a `Domain` any work.
+Each search counts towards the plan's depth: 100 subqueries with two each pass in one `SELECT`, and 150 do not, where 400 did.
+The code did not shrink: the first change removed about 600 lines, and added 1,400.

@@ -15,3 +15,6 @@ The use of the subquery raises its fault, and that use stood within the `TRY`.
 ## Fix
 
 `Raises.inline` raises the fault again if it is the error that the `TRY` caught. That computes the tried expression twice.
+
+The tester then found an older form, which 0.4.0 has: in `FROM (SELECT CAST(z AS INT) q …) WHERE try_add(q, 1) > 7`, `Pushdown` wrote the cast into the `TRY`, and the bad row was dropped.
+The same rule now covers any column that may fail. `GuardsTest.aRowThatReachesACastFailsItInEveryPlan` has it.

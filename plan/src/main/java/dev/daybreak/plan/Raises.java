@@ -2,7 +2,6 @@ package dev.daybreak.plan;
 
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /** Expressions that {@linkplain Function#RAISE raise} a subquery's fault where they read it. */
 public final class Raises {
@@ -30,20 +29,12 @@ public final class Raises {
     if (call.function() == Function.TRY && !Failures.hidesObjections(call)) {
       Expr caught = Call.of(Function.FAULT, Type.BINARY, args.getFirst());
       List<Expr> read = Exprs.substitute(List.copyOf(Exprs.symbols(call)), symbols, values);
-      for (Expr fault : read.stream().flatMap(Raises::faultsIn).distinct().toList()) {
+      for (Expr value : read.stream().filter(Failures::mayReject).toList()) {
+        Expr fault = Call.of(Function.FAULT, Type.BINARY, value);
         result = of(onlyIf(Exprs.test(Function.EQUAL, caught, fault), fault), result);
       }
     }
     return result;
-  }
-
-  private static Stream<Expr> faultsIn(Expr expr) {
-    if (!(expr instanceof Call call)) {
-      return Stream.of();
-    }
-    return call.function() == Function.RAISE
-        ? call.args().stream()
-        : call.args().stream().flatMap(Raises::faultsIn);
   }
 
   private static Expr onlyIf(Expr condition, Expr value) {

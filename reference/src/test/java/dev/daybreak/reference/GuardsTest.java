@@ -10,6 +10,7 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.planner.stage.Sizing;
 import dev.daybreak.testkit.DuckDb;
+import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -113,6 +114,17 @@ class GuardsTest extends StagedQueries {
   }
 
   @Test
+  void aRangeGuardsAJoinThatALateralItemCopies() {
+    String sql =
+        """
+        SELECT (SELECT count(*) FROM events e JOIN tied ON CAST(body AS INT) = a, unnest([a, b])
+                WHERE e.device <= d.device) AS x
+        FROM devices d WHERE device < 2""";
+    check(sql.replace(", unnest([a, b])", ""), SMALL);
+    KnownIssue.shows("copied-join-unguarded", "n/a", () -> check(sql, SMALL));
+  }
+
+  @Test
   void aCastOfAConstantCostsASubqueryNoSecondScan() {
     String sql =
         "SELECT device FROM devices d WHERE EXISTS (FROM events e WHERE e.device = d.device AND id > CAST('5900' AS INT))";
@@ -213,6 +225,8 @@ class GuardsTest extends StagedQueries {
         "SELECT (SELECT max(q) FROM events e, LATERAL (SELECT CAST(e.body AS INT) AS q) WHERE e.device = d.device) AS x FROM devices d WHERE used",
         "SELECT (SELECT max(q) FROM events e, unnest([CAST(e.body AS INT)]) u(q) WHERE e.device = d.device) AS x FROM devices d WHERE used",
         "SELECT (SELECT count(*) FROM events e JOIN tied ON a IN (SELECT n FROM devices) AND CAST(body AS INT) = a WHERE e.device = d.device) AS x FROM devices d WHERE used",
+        "SELECT (SELECT count(*) FROM events e JOIN tied ON CAST(body AS INT) = a, unnest([a, b]) WHERE e.device = d.device) AS x FROM devices d WHERE used",
+        "SELECT (SELECT count(*) FROM events e JOIN tied ON CAST(body AS INT) = a AND (b = 9 OR a IN (SELECT n FROM devices)) WHERE e.device = d.device) AS x FROM devices d WHERE used",
         "SELECT device, x FROM (FROM devices WHERE used) d, LATERAL (SELECT CAST(body AS INT) AS x FROM events e WHERE e.device = d.device)",
         "SELECT (SELECT count(*) FROM (FROM events e WHERE e.kind = k.kind) e JOIN devices d ON CAST(body AS INT) = d.n) AS x FROM kinds k",
         "SELECT id, (SELECT count(*) FROM devices d WHERE e.kind <> 'note' AND d.n = CAST(e.body AS INT)) AS c FROM events e",
@@ -254,6 +268,7 @@ class GuardsTest extends StagedQueries {
         "SELECT CASE WHEN NOT used THEN (SELECT max(CAST(body AS INT)) FROM events e WHERE e.device = d.device) END FROM devices d",
         "SELECT device FROM devices d WHERE EXISTS (FROM events e WHERE e.device = d.device AND CAST(body AS INT) > 99)",
         "SELECT c FROM devices d, LATERAL (SELECT kind, count(*) AS c FROM events e WHERE e.device = d.device AND CAST(body AS INT) > 3 GROUP BY kind) WHERE c > 0",
+        "SELECT v FROM (SELECT CAST(body AS INT) AS v FROM events) WHERE try(v + 1) > 3",
         "SELECT sum(v) FROM (SELECT device, CAST(body AS INT) AS v FROM events) JOIN devices USING (device) WHERE used AND n = 1",
         "SELECT count(*) FROM (SELECT device FROM events WHERE CAST(body AS INT) > 0) JOIN devices USING (device) WHERE used AND n = 1"
       })

@@ -295,6 +295,21 @@ class JoinKeysTest extends StagedQueries {
     joinsOfCount(from, 63_000);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "CASE WHEN id %% 30000 = 7 THEN %s END > 0 | 3",
+        "id %% 30000 <> 7 OR %s > 28 | 69999",
+        "coalesce(nullif(id %% 30000, 7), %s) > 30000 | 2"
+      })
+  void aSubqueryThatMayFailRunsOnlyForTheRowsOfItsBranch(String test, int count)
+      throws IOException {
+    String from = "a WHERE " + test.formatted("(SELECT sum(code::INT) FROM b WHERE b.id <= a.id)");
+    assertThat(explain(from)).containsPattern("Scan a \\[id] where .*30000");
+    joinsOfCount(from, count);
+  }
+
   @Test
   void aChainOfNextRowsWithCastsIsNotRefused() throws IOException {
     String next =

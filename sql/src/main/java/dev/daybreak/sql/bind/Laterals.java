@@ -98,12 +98,14 @@ final class Laterals {
 
   /**
    * An item that reads an outer query's row meets that row's values only after it has met those of
-   * the rows before it. So these need their keys to the outer row first.
+   * the rows before it. So these need their keys to the outer row first. They do too if their joins
+   * may fail, since the item may copy those.
    */
   private Set<Symbol> outerColumnsOfKeys(Node from, List<Expr> conditions) {
     if (!Nodes.find(from, Node.class).stream()
         .flatMap(node -> Stream.ofNullable(items.get(node)))
-        .allMatch(item -> hasKeyOnlyFurtherOut(item, from))) {
+        .allMatch(
+            item -> hasKeyOnlyFurtherOut(item, from) || !marked(item.left).equals(item.left))) {
       return Set.of();
     }
     Set<Symbol> columns =
@@ -151,7 +153,8 @@ final class Laterals {
     Node rest =
         item == null
             ? Nodes.mapInputs(node, narrow)
-            : Nodes.select(rejoined(item, narrow.apply(item.left), safe, where), node.outputs());
+            : Nodes.select(
+                rejoined(item, marked(narrow.apply(item.left)), safe, where), node.outputs());
     return Nodes.filter(
         rest,
         safe.stream()
@@ -198,6 +201,10 @@ final class Laterals {
       case RIGHT, FULL -> hasItem(join);
       default -> false;
     };
+  }
+
+  private Node marked(Node left) {
+    return correlated ? QuietRows.withJoinsMarked(left) : left;
   }
 
   private Node rejoined(Item item, Node left, List<Expr> safe, @Nullable List<Expr> where) {

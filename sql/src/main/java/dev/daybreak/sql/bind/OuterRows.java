@@ -28,6 +28,9 @@ final class OuterRows {
   /** Equalities between its tables that may reject a value, and so come after their guards. */
   private final List<Expr> awaited = new ArrayList<>();
 
+  /** Holds for the rows that need the subquery which is being joined. */
+  private Expr wanted = Exprs.TRUE;
+
   OuterRows(Context context, Node node) {
     this.context = context;
     this.node = node;
@@ -67,9 +70,25 @@ final class OuterRows {
   void forgetDropped() {
     if (awaited.isEmpty()
         && LeanCopies.size(node) <= LeanCopies.SMALL
-        && Trees.freeSymbols(node).isEmpty()) {
+        && Trees.freeSymbols(node).isEmpty()
+        && !QuietRows.failsWithin(node)) {
       base = node;
     }
+  }
+
+  /**
+   * Joins a subquery for only the rows in which the values read its results.
+   *
+   * @return whether that leaves any row out
+   */
+  boolean joinFor(List<? extends Expr> values, List<Symbol> results, Runnable join) {
+    boolean closed = !values.isEmpty() && Trees.freeSymbols(node).isEmpty();
+    Expr reach =
+        closed ? new Reach(results, each -> Exprs.within(each, base)).in(values) : Exprs.TRUE;
+    wanted = reach;
+    join.run();
+    wanted = Exprs.TRUE;
+    return !reach.equals(Exprs.TRUE);
   }
 
   /** No copy goes back behind a key that may reject a value, whose lenient form is no key. */
@@ -100,22 +119,24 @@ final class OuterRows {
   OuterValues valuesFor(Node subquery) {
     List<Symbol> used =
         Trees.freeSymbols(subquery).stream().filter(node.outputs()::contains).toList();
+    List<Symbol> read = List.copyOf(Exprs.symbols(Nodes.concat(used, List.of(wanted))));
     if (awaited.size() <= MAX_EARLY_KEYS
-        && awaited.stream().anyMatch(key -> Links.needsPairs(key, node, used))) {
+        && awaited.stream().anyMatch(key -> Links.needsPairs(key, node, read))) {
       awaited.forEach(key -> node = joinedBy((Call) key));
       awaited.clear();
       startFrom(node);
     }
-    Node source = LeanCopies.of(base.outputs().containsAll(used) ? base : node, used, context);
+    Node source = LeanCopies.of(base.outputs().containsAll(read) ? base : node, read, context);
     if (Trees.breaksTies(source)) {
       node = withTiesShared(node);
-      source = LeanCopies.of(node, used, context);
+      source = LeanCopies.of(node, read, context);
       if (Trees.breaksTies(base)) {
         base = node;
       }
     }
-    List<Expr> uses = Trees.allExprs(subquery);
-    return OuterValues.of(withLenientFilters(belowLeftJoins(source, used)), used, uses, context);
+    Node all = withLenientFilters(belowLeftJoins(source, read));
+    Node rows = wanted.equals(Exprs.TRUE) ? all : Nodes.filter(all, List.of(wanted));
+    return OuterValues.of(rows, used, Trees.allExprs(subquery), context);
   }
 
   /**

@@ -92,6 +92,18 @@ final class QuietRows {
     };
   }
 
+  /** The same for a FROM. An ON with a subquery is filters and added columns above its join. */
+  static Node withJoinsMarked(Node from) {
+    List<Node.Join> joins = Nodes.find(from, Node.Join.class);
+    boolean isAboveJoin =
+        (from instanceof Node.Filter || from instanceof Node.Project)
+            && !joins.isEmpty()
+            && from.outputs().containsAll(joins.getFirst().left().outputs());
+    return from instanceof Node.Join || isAboveJoin
+        ? marked(Nodes.mapInputs(from, QuietRows::withJoinsMarked))
+        : from;
+  }
+
   /** The same rows. All that is later built on them counts as {@link #marked}. */
   static Node belowMark(Node rows) {
     return Nodes.filter(rows, List.of(MARK));

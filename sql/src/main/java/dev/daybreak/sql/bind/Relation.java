@@ -86,7 +86,7 @@ final class Relation {
   void where(Expr condition) {
     boolean correlated = readsOuterRow(condition);
     Node from = context.laterals.narrowed(node(), condition, correlated);
-    set(correlated ? withJoinsMarked(from) : from);
+    set(correlated ? QuietRows.withJoinsMarked(from) : from);
     if (!condition.equals(Exprs.TRUE)) {
       filter(condition);
     }
@@ -94,14 +94,6 @@ final class Relation {
 
   private boolean readsOuterRow(Expr condition) {
     return !node().outputs().containsAll(context.subqueries.inputsOf(condition));
-  }
-
-  private static Node withJoinsMarked(Node from) {
-    // An ON with a subquery is a filter above its join.
-    boolean joins =
-        from instanceof Node.Join
-            || (from instanceof Node.Filter && !Nodes.find(from, Node.Join.class).isEmpty());
-    return joins ? QuietRows.marked(Nodes.mapInputs(from, Relation::withJoinsMarked)) : from;
   }
 
   /**
@@ -221,37 +213,62 @@ final class Relation {
 
   /** Joins the values' subqueries in, and gives the values in terms of the tree's columns. */
   List<Expr> withSubqueries(List<? extends Expr> values) {
-    return withSubqueries(values, Exprs.symbols(values));
+    return withResults(values, Exprs.symbols(values));
   }
 
-  /** The same for only these results, as one side of a join has them. */
-  List<Expr> withSubqueries(List<? extends Expr> values, Collection<Symbol> results) {
-    results.forEach(this::joinSubqueryOf);
-    return values.stream().map(each -> uses.isEmpty() ? each : Raises.inline(each, uses)).toList();
+  /** The same for the conditions of a join, of which this side has only these results. */
+  List<Expr> withSubqueries(List<Expr> conditions, List<Symbol> results) {
+    List<Expr> all = List.of(Exprs.connect(Function.AND, conditions));
+    return results.isEmpty()
+        ? conditions
+        : Exprs.operands(Function.AND, withResults(all, results).getFirst());
   }
 
   /** The same for the results that a tree reads. */
   private Node withSubqueries(Node tree) {
     Set<Symbol> read = Trees.freeSymbols(tree);
-    read.forEach(this::joinSubqueryOf);
+    read.forEach(result -> joinSubqueryOf(result, List.of()));
     return Collections.disjoint(read, uses.keySet())
         ? tree
         : Trees.mapAllExprs(tree, each -> Raises.inline(each, uses));
   }
 
-  private void joinSubqueryOf(Symbol result) {
+  private List<Expr> withResults(List<? extends Expr> values, Collection<Symbol> results) {
+    Map<Symbol, Expr> own = new HashMap<>();
+    for (Symbol result : results) {
+      if (!own.containsKey(result)) {
+        own.putAll(joinSubqueryOf(result, values));
+      }
+    }
+    own.putAll(uses);
+    return values.stream().map(each -> own.isEmpty() ? each : Raises.inline(each, own)).toList();
+  }
+
+  /**
+   * @param readers all that will read it, or nothing if every row needs it
+   * @return the uses that only those readers may have, since other rows lack the result
+   */
+  private Map<Symbol, Expr> joinSubqueryOf(Symbol result, List<? extends Expr> readers) {
     Node written = context.subqueries.rowOf(result);
     if (written == null || uses.containsKey(result) || node().outputs().contains(result)) {
-      return;
+      return Map.of();
     }
     Node row = withSubqueries(written);
-    if (QuietRows.areNeeded(row)) {
-      QuietRows quiet = quiet(row);
-      joinOneRow(quiet.node());
-      uses.putAll(usesOf(row, quiet, joinSearches(quiet)));
-    } else {
+    if (!QuietRows.areNeeded(row)) {
       joinOneRow(row);
+      return Map.of();
     }
+    QuietRows quiet = quiet(row);
+    Map<Symbol, Expr> own = new HashMap<>();
+    Runnable join =
+        () -> {
+          joinOneRow(quiet.node());
+          own.putAll(usesOf(row, quiet, joinSearches(quiet)));
+        };
+    if (!rows.joinFor(readers, row.outputs(), join)) {
+      uses.putAll(own);
+    }
+    return own;
   }
 
   /** Its columns have new symbols, since the subquery's own stand for their uses. */
