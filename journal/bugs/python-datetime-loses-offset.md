@@ -17,3 +17,8 @@ Parameters travel as text, and [text now becomes a time as in DuckDB](text-as-ti
 The client names a datetime's type in a further parameter, and `$name` is then a literal of that type, as with DuckDB's own client. A key does not depend on that parameter, so a retry across an upgrade finds its job.
 Moving the value to UTC in the client would not have mended a `DATE` beside it. Typing every parameter that looks like a time would have broken comparisons with text.
 The cost is that a datetime beside a text column needs a cast, and that the client must be upgraded with the pool.
+
+The next tester (a model) found that `TIMESTAMP $name` still read the text, which `TimeParametersTest` now covers.
+
+**Open** as `old-clients-datetime-loses-offset`: an old client's value, and one that was logged before the upgrade, have no type.
+A parameter could keep its offset wherever it becomes a `TIMESTAMP`, but coercions cannot tell it from a literal. That has not been tried.
