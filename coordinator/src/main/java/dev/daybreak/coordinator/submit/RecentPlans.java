@@ -56,6 +56,14 @@ final class RecentPlans implements UnloggedPlans {
           return result;
         }
         made.invalidateAll(queries);
+      } catch (RuntimeException e) {
+        end(own);
+        // The deletion may have taken a file that it was about to read.
+        if (own.passedOver.isEmpty()
+            || (e instanceof JobException failure
+                && failure.code() == ErrorCode.STORE_UNAVAILABLE)) {
+          throw e;
+        }
       } finally {
         end(own);
       }

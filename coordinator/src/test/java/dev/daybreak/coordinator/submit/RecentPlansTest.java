@@ -1,7 +1,10 @@
 package dev.daybreak.coordinator.submit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Query;
@@ -44,5 +47,23 @@ class RecentPlansTest {
             List::of);
     assertThat(made).hasValue(tries);
     assertThat(plans.await(folder, Duration.ZERO).made()).containsExactly(query);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,INPUT_CHANGED,2", "false,INPUT_CHANGED,1", "true,STORE_UNAVAILABLE,1"})
+  void aFailureCountsUnlessADeletionMayHaveCausedIt(boolean deletes, ErrorCode code, int tries) {
+    var plans = new RecentPlans();
+    var made = new AtomicInteger();
+    assertThatThrownBy(
+            () ->
+                plans.<Query>planning(
+                    () -> {
+                      if (made.incrementAndGet() == 1 && deletes) {
+                        assertThat(plans.await("/lake/read", Duration.ZERO).made()).isEmpty();
+                      }
+                      throw new JobException(code, "Try " + made);
+                    },
+                    List::of))
+        .hasMessage("Try " + tries);
   }
 }
