@@ -16,5 +16,5 @@ The tests' rows follow from that rule, and were not compared with Spark's.
 
 The first try lost rows, as its test showed: what is left of a small file joins the new rows, and so its partitions were overwritten too. Such a file is now always copied.
 
-While such files are left, it computes its partition columns twice and reads theirs, also where no row matches. That was not timed.
+While such files are left, it stores its rows before writing them and reads those files' partition columns, also where no row matches. That was not timed.
 A compaction before the overwrite would avoid that, but rewrites the whole table for one day's rows, and gives a statement two commits. A job's `--overwrite-partitions` is still refused.

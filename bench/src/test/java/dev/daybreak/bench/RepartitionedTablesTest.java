@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A dynamic overwrite replaces today's partitions, whatever files their rows lie in. */
 class RepartitionedTablesTest {
@@ -65,6 +66,33 @@ CALL system.rewrite_data_files('lake.t') | 2 4 9
       Interrupted.run(
           rig, OVERWRITE + "VALUES (9, 0, 'a')", Interrupted.COMMIT, Interrupted.after(rig, rival));
       assertThat(keys(rig)).isEqualTo(left);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT v, p FROM lake.src LIMIT 5",
+        "SELECT v, p FROM lake.src ORDER BY g LIMIT 5",
+        "SELECT v, p FROM lake.src ORDER BY g OFFSET 35",
+        "SELECT v, CAST(CAST(p AS STRING) AS BIGINT) FROM (SELECT v, p FROM lake.src LIMIT 5)",
+        "SELECT max(v), p FROM lake.src GROUP BY p ORDER BY count(*) LIMIT 5",
+        "SELECT v, p FROM (SELECT *, row_number() OVER (ORDER BY g) n FROM lake.src) WHERE n <= 5",
+        "WITH few AS (SELECT v, p FROM lake.src LIMIT 5) SELECT * FROM few UNION SELECT * FROM few",
+        "SELECT md5(CAST(p AS STRING)), p FROM lake.t LIMIT 5"
+      })
+  void itEmptiesJustThePartitionsThatItFillsThoughItsQueryHasTies(String query) throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.WAREHOUSE, scratch)) {
+      rig.run(
+"""
+CREATE TABLE lake.src AS SELECT md5(CAST(id AS STRING)) v, id p, id % 3 g FROM range(40);
+CREATE TABLE lake.t AS SELECT 'old' v, id p FROM range(40);
+ALTER TABLE lake.t ADD PARTITION FIELD p;
+"""
+              + OVERWRITE
+              + query);
+      assertThat(rig.run("SELECT count(*), count(DISTINCT p), count_if(v <> 'old') FROM lake.t"))
+          .containsExactly("40,40,5");
     }
   }
 }

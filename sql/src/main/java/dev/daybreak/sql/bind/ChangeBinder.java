@@ -42,9 +42,19 @@ record ChangeBinder(Context context, ChangedTable target, Scope scope, boolean d
             rows.node(), Nodes.concat(replaces ? ChangedTable.adding(values) : values, sortedBy));
     if (replaces) {
       ChangedTable.Rows old = target.scan(null);
+      Node replaced =
+          insert.replaced() == null
+              ? Nodes.filter(old.node(), List.of(target.has(old, constants)))
+              : where(old, insert.replaced()).node();
+      if (dynamic && insert.replaced() == null) {
+        // The rows are computed once. Two copies of the query could break the ties of a LIMIT
+        // differently, and so empty partitions that get no row.
+        all = new Node.Shared(context.ids.fresh(), all, context.symbolsLike(all.outputs()));
+        replaced = inPartitionsOf(Trees.copy(all, context), replaced, old);
+      }
       Node removed =
           context.project(
-              replaced(old, insert, constants),
+              replaced,
               Nodes.concat(
                   target.removing(old.number()),
                   sortedBy.stream().map(key -> new Literal.Null(key.type())).toList()));
@@ -56,19 +66,10 @@ record ChangeBinder(Context context, ChangedTable target, Scope scope, boolean d
         all, replaces, Streams.zip(added.order().stream(), keys.stream(), SortKey::on).toList());
   }
 
-  private Node replaced(
-      ChangedTable.Rows old, Change.Insert insert, Map<TargetTable.Column, Literal> constants) {
-    if (insert.replaced() != null) {
-      return where(old, insert.replaced()).node();
-    }
-    Node named = Nodes.filter(old.node(), List.of(target.has(old, constants)));
-    if (!dynamic) {
-      return named;
-    }
-    // Only the rows of the partitions that get new ones.
-    Table added = new InsertedRows(context, target, scope, insert, constants).bind();
+  /** Those of the named old rows whose partition gets a new one. */
+  private Node inPartitionsOf(Node added, Node named, ChangedTable.Rows old) {
     Relation left = new Relation(context, named);
-    Relation right = new Relation(context, added.node());
+    Relation right = new Relation(context, added);
     List<Node.Join.Key> keys =
         Streams.zip(
                 target
@@ -76,7 +77,9 @@ record ChangeBinder(Context context, ChangedTable target, Scope scope, boolean d
                         left,
                         target.columns.stream().map(column -> target.valueOf(column, old)).toList())
                     .stream(),
-                target.partitionOf(right, added.values()).stream(),
+                target
+                    .partitionOf(right, added.outputs().subList(0, target.columns.size()))
+                    .stream(),
                 (was, is) -> new Node.Join.Key(was, is, true))
             .toList();
     return new Node.Join(
