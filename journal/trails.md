@@ -11,6 +11,7 @@ The pool's own bytes are the same in both cases. So some record must lie where a
 ## The rule
 
 A job has a *trail* of empty objects outside `state`. The first is written before the job is logged. Each commit, and each change of the catalog, adds one after the witness holds its decision and before its first request.
+So does each other turn of a script, and its end, with one try that only a success waits for.
 A job that is older than the last cold start reads its trail before it commits or ends.
 
 | The trail | Means | The job |
@@ -18,6 +19,7 @@ A job that is older than the last cold start reads its trail before it commits o
 | Has its first object, and the log knows all others | Nothing was forgotten | Goes on as after a failover |
 | Has a commit of this very job that the log lacks | It may have published | Succeeds if the output shows that. Goes on if the table, or an upload that is still open, proves otherwise. Else `OUTCOME_UNKNOWN` |
 | Has another of the script's, or of its key | The script went on | `OUTCOME_UNKNOWN` |
+| Has only a turn that the log lacks | There was a restore, and statements may have run to no effect | Needs its outputs' proof |
 | Is missing | Nothing | Needs its outputs' proof, as before |
 
 Scripts with one team, key and text share a folder, and a keyed script lists it before its first statement.
@@ -51,10 +53,13 @@ With a trail it no longer looks at any name in the catalog.
 
 ## What it costs
 
-One small write at each submission that may change something, and one before each commit. A keyed script lists two folders. None of this was timed.
+One small write at each submission that may change something, one before each commit, and one for each of a script's turns and its end. A keyed script lists two folders. None of this was timed.
 A commit now waits while its trail's store is down, and fails unsent if that store keeps refusing it.
 After a true restore, a script that had announced a later statement stops even if that statement had no effect.
 
-## A wrong step
+## Wrong steps
 
 The first version announced only a script's first change under each leader, since a flag outlived its turn. The test that restores at every step showed it: a restored script dropped a newer table.
+
+The next announced only effects. But a `DROP TABLE IF EXISTS` that finds no table has none, and after a restore it dropped a newer one. The Python client's test of restores gave the lead.
+Hence turns are announced too. If that one write is lost, and no later one is made, such a statement still runs again.

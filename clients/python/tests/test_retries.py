@@ -77,6 +77,9 @@ class Pool:
         self.awaited.append(job_id)
         return next(job for job in self.by_key.values() if job.id == job_id)
 
+    def _send_cancel(self, job_id: str) -> Job:
+        return self.cancel(job_id)
+
     def cancel(self, job_id: str) -> Job:
         self.cancelled.append(job_id)
         for key, job in self.by_key.items():

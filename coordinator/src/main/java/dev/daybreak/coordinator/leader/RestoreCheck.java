@@ -55,9 +55,10 @@ final class RestoreCheck {
   }
 
   void trailRead(Trails.Reading reading, LoggedJob job, JobLog log) {
-    forgotten = Announcement.forgotten(reading.announced(), job, log);
+    List<Announcement> unknown = Announcement.forgotten(reading.announced(), job, log);
+    forgotten = unknown.stream().filter(each -> !each.isProgress()).toList();
     cleared =
-        forgotten.isEmpty()
+        unknown.isEmpty()
             && reading.whole()
             && requireNonNull(job.submitted().trail()).vouchesFor(job.output());
     state = State.DUE;

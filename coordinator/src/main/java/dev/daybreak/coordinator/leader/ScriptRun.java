@@ -58,6 +58,18 @@ final class ScriptRun extends JobRun {
   /** Whether this leader has added the turn's change to the trail. */
   private boolean announced;
 
+  /** How far the announcement of a turn that is no change has got. It gets one try. */
+  private enum Progress {
+    DUE,
+    UNDER_WAY,
+    TRIED
+  }
+
+  private Progress progress;
+
+  /** Whether an earlier leader may have reported its end. */
+  private final boolean inheritedEnd;
+
   /** Whether a change is on its way to the log, before which the next move cannot be chosen. */
   private boolean proposing;
 
@@ -88,8 +100,42 @@ final class ScriptRun extends JobRun {
                 && last > restoredUpTo);
     trailDue = !accountedFor && job.submitted().trail() != null;
     inDoubt = inherited;
+    inheritedEnd = job.ending() != null;
+    progress = progressOf(job);
     place = leader.reruns().placeFor(id);
     cleanup = new ScriptCleanup(job, calls, leader);
+  }
+
+  private static Progress progressOf(LoggedJob script) {
+    return script.submitted().trail() != null
+            && script.cursor() instanceof Cursor cursor
+            && cursor.turn() instanceof Turn turn
+            && turn.intent() == null
+        ? Progress.DUE
+        : Progress.TRIED;
+  }
+
+  /** A DROP TABLE IF EXISTS that found no table must not drop a newer one after a restore. */
+  private void announceProgress(LoggedJob job) {
+    if (progressOf(job) == Progress.TRIED) {
+      // The history has stripped it.
+      progress = Progress.TRIED;
+    } else if (turnVersion > leader.witnessed()) {
+      leader.awaitWitness(this);
+    } else {
+      progress = Progress.UNDER_WAY;
+      Turn turn = requireNonNull(requireNonNull(job.cursor()).turn());
+      calls.run(
+          new BlockingCall.Announce(
+              id, requireNonNull(job.submitted().trail()), Announcement.ofProgress(id, turn)));
+    }
+  }
+
+  /** A success also waits for its announcement, since its client may then reuse its names. */
+  @Override
+  boolean endStands() {
+    return super.endStands()
+        && (progress == Progress.TRIED || inheritedEnd || logged().state() != JobState.SUCCEEDED);
   }
 
   @Override
@@ -97,6 +143,9 @@ final class ScriptRun extends JobRun {
     LoggedJob job = logged();
     if (proposing) {
       return;
+    }
+    if (progress == Progress.DUE) {
+      announceProgress(job);
     }
     if (job.ending() != null) {
       windUp();
@@ -269,6 +318,10 @@ final class ScriptRun extends JobRun {
   @Override
   void callDone(BlockingCall call, BlockingCall.Result result) {
     calls.returned(result);
+    if (call instanceof BlockingCall.Announce note && note.commit().isProgress()) {
+      progress = progress == Progress.UNDER_WAY ? Progress.TRIED : progress;
+      return;
+    }
     if (call instanceof BlockingCall.SweepCatalog) {
       cleanup.swept(result);
     } else if (call instanceof BlockingCall.ChangeCatalog change) {
@@ -299,7 +352,13 @@ final class ScriptRun extends JobRun {
     if (result instanceof BlockingCall.TrailRead(Trails.Reading reading)) {
       List<Announcement> unknown =
           Announcement.forgotten(reading.announced(), logged(), leader.log());
-      forgotten = unknown.isEmpty() ? null : ScriptCalls.goneOnTo(unknown);
+      // Each of its jobs finds out for itself what became of its own commits.
+      List<String> jobs = requireNonNull(logged().cursor()).jobs().toList();
+      List<Announcement> others =
+          unknown.stream()
+              .filter(each -> !each.isProgress() && jobs.stream().noneMatch(each::isCommitOf))
+              .toList();
+      forgotten = others.isEmpty() ? null : ScriptCalls.goneOnTo(others);
       cleared = unknown.isEmpty() && reading.whole();
       failedChanges = 0;
     } else if (result instanceof BlockingCall.Failed cause && givesUpTrail(cause)) {
@@ -518,6 +577,7 @@ final class ScriptRun extends JobRun {
     proposing = false;
     if (accepted && change instanceof Change.Turned) {
       turnVersion = logged().version();
+      progress = progressOf(logged());
       announced = false;
       inDoubt = false;
       failedChanges = 0;

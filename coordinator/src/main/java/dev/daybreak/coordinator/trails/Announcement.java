@@ -13,20 +13,39 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * A commit, or a change of the catalog, that a leader was about to send.
+ * A commit, or a change of the catalog, that a leader was about to send; or a script's progress.
  *
  * @param tag sets it apart from one with the same numbers in a time that a restore has forgotten
  */
 public record Announcement(String job, int attempt, String tag) {
   private static final int TAG_CHARS = 16;
+  private static final String CHANGE = "at";
+  private static final String PROGRESS = "to";
 
   public static Announcement of(String job, Upload decided) {
     return new Announcement(job, decided.attempt(), tagOf(requireNonNull(decided.id())));
   }
 
   public static Announcement of(String script, Turn change) {
+    return ofTurn(script, change, CHANGE);
+  }
+
+  /** It sends nothing, but the statements before it have run, if only to find nothing to do. */
+  public static Announcement ofProgress(String script, Turn turn) {
+    return ofTurn(script, turn, PROGRESS);
+  }
+
+  private static Announcement ofTurn(String script, Turn turn, String kind) {
     return new Announcement(
-        script + "-" + (change.statement() + 1), 0, "at" + change.at().toEpochMilli());
+        script + "-" + (turn.statement() + 1), 0, kind + turn.at().toEpochMilli());
+  }
+
+  public boolean isProgress() {
+    return tag.startsWith(PROGRESS);
+  }
+
+  public boolean isCommitOf(String sender) {
+    return job.equals(sender) && !isProgress() && !tag.startsWith(CHANGE);
   }
 
   private static String tagOf(String uploadId) {
@@ -44,6 +63,7 @@ public record Announcement(String job, int attempt, String tag) {
     Set<String> jobs = new HashSet<>(Set.of(job.id()));
     if (script != null && script.cursor() instanceof Cursor cursor) {
       cursor.turns().forEach(turn -> changes.add(of(script.id(), turn)));
+      cursor.turns().forEach(turn -> changes.add(ofProgress(script.id(), turn)));
       cursor.jobs().forEach(jobs::add);
     }
     return all.stream()

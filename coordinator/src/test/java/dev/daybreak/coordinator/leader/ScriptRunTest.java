@@ -200,6 +200,23 @@ class ScriptRunTest {
     return HexFormat.of().formatHex(bytes);
   }
 
+  @ParameterizedTest
+  @CsvSource({"DROP TABLE IF EXISTS t", "DROP TABLE t"})
+  void aStatementThatFoundNoTableDoesNotDropANewerOneAfterARestore(String sql) {
+    world.hangs = _ -> true;
+    world.propose(real.submitted("s", sql));
+    Snapshot backup = world.backUp();
+    world.hangs = _ -> false;
+    world.runUntil(() -> world.status("s").state().ended());
+    assertThat(run("newer", "CREATE TABLE t (n INT)", null)).isNull();
+
+    world.reported.clear();
+    world.restore(backup);
+    world.settle();
+    assertThat(world.status("s").errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+    assertThat(run("check", "DROP TABLE t", null)).isNull();
+  }
+
   private String run(String id, String sql, String key) {
     world.propose(real.submitted(id, sql, key));
     world.runUntil(() -> world.status(id).state().ended());
