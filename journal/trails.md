@@ -63,3 +63,5 @@ The first version announced only a script's first change under each leader, sinc
 
 The next announced only effects. But a `DROP TABLE IF EXISTS` that finds no table has none, and after a restore it dropped a newer one. The Python client's test of restores gave the lead.
 Hence turns are announced too. If that one write is lost, and no later one is made, such a statement still runs again.
+
+The first object had one try in each place. Under the check of scripts, with spoilt writes, both failed, and a restart then failed that script. It now has five.

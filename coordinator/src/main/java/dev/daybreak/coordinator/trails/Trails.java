@@ -30,6 +30,8 @@ public final class Trails {
   /** As long as the history keeps a key. */
   static final Duration KEPT_FOR = Duration.ofDays(35);
 
+  private static final int MAX_TRIES = 5;
+  private static final Duration RETRIED_FOR = Duration.ofSeconds(3);
   private static final Logger LOG = LoggerFactory.getLogger(Trails.class);
 
   /**
@@ -67,7 +69,7 @@ public final class Trails {
         usesCatalog || ObjectStores.isLocal(places.state()) ? choices : choices.reversed()) {
       try {
         if (choice.get().orElse(null) instanceof Trail trail) {
-          var _ = store.put(urlOf(trail), new byte[0], Condition.ALWAYS);
+          add(urlOf(trail));
           return trail;
         }
       } catch (StoreException | JobException e) {
@@ -89,11 +91,31 @@ public final class Trails {
   public void announce(Trail trail, Announcement commit) {
     String url = TrailObject.urlOf(urlOf(trail), commit);
     try {
-      var _ = store.put(url, new byte[0], Condition.ALWAYS);
+      add(url);
     } catch (StoreException e) {
       // An earlier leader's will do.
       if (store.head(url).isEmpty()) {
         throw e;
+      }
+    }
+  }
+
+  /**
+   * A store repeats no write by itself. These are harmless to repeat, and one that hangs is not
+   * waited for twice.
+   */
+  private void add(String url) {
+    long start = System.nanoTime();
+    for (int tries = 1; ; tries++) {
+      try {
+        var _ = store.put(url, new byte[0], Condition.ALWAYS);
+        return;
+      } catch (StoreException e) {
+        if (e.kind() == StoreException.Kind.REFUSED
+            || tries == MAX_TRIES
+            || System.nanoTime() - start > RETRIED_FOR.toNanos()) {
+          throw e;
+        }
       }
     }
   }

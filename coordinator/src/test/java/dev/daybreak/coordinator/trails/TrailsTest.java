@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.api.Submission;
+import dev.daybreak.coordinator.FaultyStore;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Trail;
 import dev.daybreak.coordinator.submit.PathGuard;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.storage.store.StoreException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +19,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -103,6 +106,23 @@ class TrailsTest {
     assertThat(jobs.stream().map(job -> trails.read(job).whole()))
         .containsExactly(false, true, true);
     assertThat(store.list(root + "/lake", 10)).hasSize(2);
+  }
+
+  @Test
+  void aPassingFaultCostsNoJobItsTrail() {
+    var faults = new AtomicInteger(2);
+    ObjectStore faulty =
+        FaultyStore.of(
+            store,
+            (_, _, real) -> {
+              if (faults.getAndDecrement() > 0) {
+                throw new StoreException(StoreException.Kind.DOUBTFUL, "504");
+              }
+              return real.get();
+            });
+    assertThat(script(new Trails(faulty, places("/lake")), "s", 0).trail())
+        .extracting(Trail::place)
+        .isEqualTo(root + "/lake");
   }
 
   @Test
