@@ -27,3 +27,6 @@ Still lost is the tag, but not its files, if the metadata files are out of reach
 It costs one listing of the metadata folder.
 
 A wrong guess: that the test server writes metadata files. It keeps them in memory, so the test copies them to the folder.
+
+A tester (a model) found that a later sweep put back a tag that had been put back, dropped and expired, and so had no files.
+A successor in any version that the search reads now ends the duty: `aSweepRevivesNoTag…`.

@@ -189,15 +189,7 @@ class RacingTagsTest {
   void aFileThatIsPinnedDuringTheCommitIsSweptOnceItsReaderHasEnded() throws Exception {
     start(2);
     follow(StoreRequest::pass);
-    var reader =
-        (Bound.Rows)
-            rig.bind("SELECT * FROM lake.t VERSION AS OF " + table.currentSnapshot().parentId());
-    var asked = new AtomicInteger();
-    Function<String, TableNeeds> use =
-        folder ->
-            asked.incrementAndGet() == 1
-                ? TableNeeds.NONE
-                : TableNeeds.of(Stream.of(reader.query()), folder);
+    Function<String, TableNeeds> use = pinnedDuringTheCommit();
     var attempt = new Attempt("job", false);
     var resources = rig.resourcesOver(rig.stores);
     CatalogChanges.apply(expiry, attempt, resources, use);
@@ -206,5 +198,38 @@ class RacingTagsTest {
     assertThat(dataFiles()).isEqualTo(2);
     assertThat(CatalogChanges.sweep(expiry, "job", resources, _ -> TableNeeds.NONE)).isFalse();
     assertThat(dataFiles()).isEqualTo(1);
+  }
+
+  private Function<String, TableNeeds> pinnedDuringTheCommit() {
+    var reader =
+        (Bound.Rows)
+            rig.bind("SELECT * FROM lake.t VERSION AS OF " + table.currentSnapshot().parentId());
+    var asked = new AtomicInteger();
+    return folder ->
+        asked.incrementAndGet() == 1
+            ? TableNeeds.NONE
+            : TableNeeds.of(Stream.of(reader.query()), folder);
+  }
+
+  @Test
+  void aSweepRevivesNoTagThatWasPutBackAndThenDropped() throws Exception {
+    start(2);
+    var posts = new AtomicInteger();
+    follow(
+        request -> {
+          if (request.method().equals("POST") && posts.incrementAndGet() == 1) {
+            tag();
+          }
+          return request.pass();
+        });
+    Function<String, TableNeeds> use = pinnedDuringTheCommit();
+    var resources = rig.resourcesOver(rig.stores);
+    CatalogChanges.apply(expiry, new Attempt("job", false), resources, use);
+    table.refresh();
+    table.manageSnapshots().removeTag("first").removeTag("same").removeBranch("second").commit();
+    rig.run(EXPIRE);
+    var _ = CatalogChanges.sweep(expiry, "job", resources, use);
+    table.refresh();
+    assertThat(table.refs()).containsOnlyKeys("main");
   }
 }

@@ -30,6 +30,12 @@ final class RacingTags {
   private final TableMetadata table;
   private final Map<String, Lost> lost = new TreeMap<>();
 
+  /**
+   * The snapshots of the earlier versions. A tag that was put back once may have been dropped
+   * since.
+   */
+  private final Set<Long> earlier = new HashSet<>();
+
   RacingTags(StoreIo io, TableMetadata table) {
     this.io = io;
     this.table = table;
@@ -52,6 +58,7 @@ final class RacingTags {
       if (!Receipts.of(older).equals(Receipts.of(newer))) {
         noteLosses(older, newer);
       }
+      older.snapshots().forEach(snapshot -> earlier.add(snapshot.snapshotId()));
       newer = older;
     }
     return true;
@@ -99,7 +106,7 @@ final class RacingTags {
           long id =
               NextVersion.uuidOf("after " + each.ref.snapshotId()).getLeastSignificantBits()
                   & Long.MAX_VALUE;
-          if (table.ref(name) == null && table.snapshot(id) == null) {
+          if (table.ref(name) == null && table.snapshot(id) == null && !earlier.contains(id)) {
             if (added.add(id)) {
               next.addSnapshot(successor(each.snapshot, id, added.size(), nowMillis));
             }
