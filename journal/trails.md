@@ -65,3 +65,6 @@ The next announced only effects. But a `DROP TABLE IF EXISTS` that finds no tabl
 Hence turns are announced too. If that one write is lost, and no later one is made, such a statement still runs again.
 
 The first object had one try in each place. Under the check of scripts, with spoilt writes, both failed, and a restart then failed that script. It now has five.
+
+An independent tester (a model) erased rows by restoring `state` under another path, which was part of a key's folder. It no longer is, so pools that share a place also share their scripts' keys.
+The same tester failed jobs with a store that took trails but refused their listing. A leader now lists a place once before it uses it.

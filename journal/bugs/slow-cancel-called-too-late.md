@@ -3,6 +3,7 @@
 - **Harm:** a false statement
 - **Found by:** the author of [the earlier fix](cancel-reply-says-too-late.md)
 - **Test:** `ScriptsInCatalogTest.theReplyToACancellationSaysHowTheScriptEnds`, `test_slow_cancel.py`
+- **Open:** for callers of the HTTP API itself
 
 ## Cause
 The leader's reply waits 3 s for a statement that is committing, and then says `running`. The command took any state but `cancelled` for too late.

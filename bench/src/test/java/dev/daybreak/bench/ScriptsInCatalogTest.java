@@ -160,11 +160,16 @@ class ScriptsInCatalogTest {
         });
     JobStatus job = submit("INSERT INTO lake.held VALUES (1); INSERT INTO lake.held VALUES (2)");
     Waiting.until(asked::get);
+    JobState replied = cluster.client().cancel(job.id()).state();
     // The leader's reply waits 3 s.
     CompletableFuture.delayedExecutor(6, TimeUnit.SECONDS).execute(() -> go.set(true));
     JobState said = cluster.client().cancelAndWait(job.id()).state();
     assertThat(Waiting.forEnd(cluster.client(), job).state()).isEqualTo(JobState.CANCELLED);
     assertThat(said).isEqualTo(JobState.CANCELLED);
+    KnownIssue.shows(
+        "slow-cancel-called-too-late",
+        "(?i)but was: running",
+        () -> assertThat(replied).isEqualTo(JobState.CANCELLED));
   }
 
   @Test

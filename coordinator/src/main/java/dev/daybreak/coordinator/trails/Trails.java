@@ -16,6 +16,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,7 @@ public final class Trails {
 
   private final ObjectStore store;
   private final TrailPlaces places;
+  private final Set<String> listable = ConcurrentHashMap.newKeySet();
 
   public Trails(ObjectStore store, TrailPlaces places) {
     this.store = store;
@@ -69,6 +72,7 @@ public final class Trails {
         usesCatalog || ObjectStores.isLocal(places.state()) ? choices : choices.reversed()) {
       try {
         if (choice.get().orElse(null) instanceof Trail trail) {
+          requireListable(trail);
           add(urlOf(trail));
           return trail;
         }
@@ -79,13 +83,25 @@ public final class Trails {
     return null;
   }
 
-  /** The runs of one script under one key share a folder, so that each sees the others. */
-  private String scopeOf(Change.Submitted job) {
+  /**
+   * The runs of one script under one key share a folder, so that each sees the others, wherever the
+   * state has been restored.
+   */
+  private static String scopeOf(Change.Submitted job) {
     Submission asked = job.submission();
     return Stored.digest(
         job.script() == null || asked.key() == null
             ? job.job()
-            : String.join(" ", places.state(), asked.team(), job.fingerprint(), asked.key()));
+            : String.join(" ", asked.team(), job.fingerprint(), asked.key()));
+  }
+
+  /** A store may take objects where it refuses a listing. Each place is asked once. */
+  private void requireListable(Trail trail) {
+    String place = String.valueOf(trail.place());
+    if (!listable.contains(place)) {
+      var _ = beside(urlOf(trail), Instant.EPOCH);
+      listable.add(place);
+    }
   }
 
   public void announce(Trail trail, Announcement commit) {

@@ -114,8 +114,8 @@ class TrailsTest {
     ObjectStore faulty =
         FaultyStore.of(
             store,
-            (_, _, real) -> {
-              if (faults.getAndDecrement() > 0) {
+            (_, url, real) -> {
+              if (!url.endsWith("/") && faults.getAndDecrement() > 0) {
                 throw new StoreException(StoreException.Kind.DOUBTFUL, "504");
               }
               return real.get();
@@ -123,6 +123,32 @@ class TrailsTest {
     assertThat(script(new Trails(faulty, places("/lake")), "s", 0).trail())
         .extracting(Trail::place)
         .isEqualTo(root + "/lake");
+  }
+
+  @Test
+  void aKeyIsFoundAfterTheStateHasMoved() {
+    var trails = new Trails(store, places("/lake"));
+    trails.announce(script(trails, "s", 0).trail(), COMMIT);
+    var moved =
+        new Trails(
+            store,
+            new TrailPlaces(
+                root + "/other/state", Catalog.warehouse(store, root + "/lake"), url -> url));
+    assertThat(moved.underKeyOf(script(moved, "again", 1))).containsExactly(COMMIT);
+  }
+
+  @Test
+  void aPlaceThatMayNotBeListedGetsNoTrail() {
+    ObjectStore faulty =
+        FaultyStore.of(
+            store,
+            (_, url, real) -> {
+              if (url.endsWith("/")) {
+                throw new StoreException(StoreException.Kind.REFUSED, "403");
+              }
+              return real.get();
+            });
+    assertThat(script(new Trails(faulty, places("/lake")), "s", 0).trail()).isNull();
   }
 
   @Test
