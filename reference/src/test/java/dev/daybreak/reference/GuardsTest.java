@@ -125,6 +125,19 @@ class GuardsTest extends StagedQueries {
   }
 
   @Test
+  void aListThatNoRowAsksForMayBeTooLong() {
+    String sql =
+        """
+        SELECT (SELECT max(len(range(CAST(replace(body, 'n/a', '9000000000') AS BIGINT))))
+                FROM events e WHERE e.kind = k.kind) AS x FROM kinds k""";
+    check(sql.replace("9000000000", "9"), SMALL);
+    KnownIssue.shows(
+        "unasked-value-too-large",
+        "elements at most",
+        () -> write(sql, "csv", Sizing.DEFAULT, new ArrayList<>()));
+  }
+
+  @Test
   void aCastOfAConstantCostsASubqueryNoSecondScan() {
     String sql =
         "SELECT device FROM devices d WHERE EXISTS (FROM events e WHERE e.device = d.device AND id > CAST('5900' AS INT))";

@@ -8,6 +8,7 @@ import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.planner.stage.Sizing;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.testkit.DuckDb;
@@ -308,6 +309,28 @@ class JoinKeysTest extends StagedQueries {
     String from = "a WHERE " + test.formatted("(SELECT sum(code::INT) FROM b WHERE b.id <= a.id)");
     assertThat(explain(from)).containsPattern("Scan a \\[id] where .*30000");
     joinsOfCount(from, count);
+  }
+
+  @Test
+  void totalsThatEachReadTheTwoBeforeAreNotRefused() throws IOException {
+    String from = itemsThatReadTwo("max(code::INT)", "");
+    Path output =
+        write("SELECT count(*) AS n FROM " + from, "csv", Sizing.DEFAULT, new ArrayList<>());
+    assertThat(Files.readAllLines(output)).containsExactly("n", "98");
+  }
+
+  @Test
+  void limitsThatEachReadTheTwoBeforeAreNotRefused() {
+    String from = itemsThatReadTwo("id", "ORDER BY id DESC LIMIT 1");
+    KnownIssue.shows("chained-limits-too-large", "more than 1000000 parts", () -> explain(from));
+  }
+
+  private static String itemsThatReadTwo(String value, String end) {
+    String item =
+        " LEFT JOIN LATERAL (SELECT %s AS id FROM few WHERE few.id <= coalesce(t%d.id, t%d.id) AND code::INT >= 2 %s) t%d ON true";
+    return IntStream.range(0, 9)
+        .mapToObj(i -> item.formatted(value, i, Math.max(i - 1, 0), end, i + 1))
+        .collect(Collectors.joining("", "few t0", " WHERE t9.id = t0.id"));
   }
 
   @Test

@@ -30,7 +30,7 @@ final class LeanCopies {
     if (Trees.allExprs(tree).stream().noneMatch(each -> Exprs.calls(each, Function.FAULT))) {
       return tree;
     }
-    Node exact = Trees.pruned(tree, columns);
+    Node exact = Trees.pruned(withoutRaisingColumns(tree), columns);
     if (size(exact) <= LARGE) {
       return exact;
     }
@@ -52,6 +52,22 @@ final class LeanCopies {
   /** Whether it needs nothing that was left out, to break its ties or to guard it. */
   private static boolean standsAlone(Node rows) {
     return !Trees.breaksTies(rows) && !Trees.mayReject(rows);
+  }
+
+  /**
+   * The outer rows raise a lateral item's faults themselves, so a copy needs no search for them.
+   */
+  private static Node withoutRaisingColumns(Node tree) {
+    return switch (tree) {
+      case Node.Project _ ->
+          Trees.mapExprs(
+              Nodes.mapInputs(tree, LeanCopies::withoutRaisingColumns),
+              each -> Exprs.calls(each, Function.RAISE) ? Faults.quiet(each) : each);
+      case Node.Filter _ -> Nodes.mapInputs(tree, LeanCopies::withoutRaisingColumns);
+      case Node.Join join when join.kind().mayCopyRight() ->
+          Nodes.withInputs(join, List.of(withoutRaisingColumns(join.left()), join.right()));
+      default -> tree;
+    };
   }
 
   private static Node withoutFailingFilters(Node tree) {
