@@ -9,10 +9,12 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Query;
 import dev.daybreak.storage.iceberg.TableNeeds;
+import dev.daybreak.storage.store.HeapBudget;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -40,34 +42,38 @@ final class RecentPlans implements UnloggedPlans {
 
   @Override
   public <T> T planning(Supplier<T> work, Function<T, List<Query>> plans) {
-    for (boolean first = true; ; first = false) {
-      var own = new Try(first, new CompletableFuture<>(), new ArrayList<>());
-      synchronized (this) {
-        underWay.add(own);
-      }
-      try {
-        T result = work.get();
-        List<Query> queries = plans.apply(result);
-        queries.forEach(query -> made.put(query, true));
-        end(own);
-        if (own.passedOver.stream()
-            .distinct()
-            .allMatch(folder -> TableNeeds.of(queries.stream(), folder).equals(TableNeeds.NONE))) {
-          return result;
-        }
-        made.invalidateAll(queries);
-      } catch (RuntimeException e) {
-        end(own);
-        // The deletion may have taken a file that it was about to read.
-        if (own.passedOver.isEmpty()
-            || (e instanceof JobException failure
-                && failure.code() == ErrorCode.STORE_UNAVAILABLE)) {
-          throw e;
-        }
-      } finally {
-        end(own);
-      }
+    return HeapBudget.tentatively(() -> tryOnce(true, work, plans))
+        .orElseGet(() -> tryOnce(false, work, plans).orElseThrow());
+  }
+
+  /** Empty if a deletion may have spoilt it. */
+  private <T> Optional<T> tryOnce(boolean first, Supplier<T> work, Function<T, List<Query>> plans) {
+    var own = new Try(first, new CompletableFuture<>(), new ArrayList<>());
+    synchronized (this) {
+      underWay.add(own);
     }
+    try {
+      T result = work.get();
+      List<Query> queries = plans.apply(result);
+      queries.forEach(query -> made.put(query, true));
+      end(own);
+      if (own.passedOver.stream()
+          .distinct()
+          .allMatch(folder -> TableNeeds.of(queries.stream(), folder).equals(TableNeeds.NONE))) {
+        return Optional.of(result);
+      }
+      made.invalidateAll(queries);
+    } catch (RuntimeException e) {
+      end(own);
+      // The deletion may have taken a file that it was about to read.
+      if (own.passedOver.isEmpty()
+          || (e instanceof JobException failure && failure.code() == ErrorCode.STORE_UNAVAILABLE)) {
+        throw e;
+      }
+    } finally {
+      end(own);
+    }
+    return Optional.empty();
   }
 
   private synchronized void end(Try planning) {

@@ -12,10 +12,12 @@ import dev.daybreak.plan.Select;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.storage.store.HeapBudget;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -65,5 +67,32 @@ class RecentPlansTest {
                     },
                     List::of))
         .hasMessage("Try " + tries);
+  }
+
+  @Test
+  void aTryThatIsRepeatedGivesBackItsMemory() {
+    var plans = new RecentPlans();
+    var made = new AtomicInteger();
+    boolean hasRoom =
+        new HeapBudget(1000, 100)
+            .keeping(
+                "team",
+                () -> {
+                  int tries =
+                      plans.planning(
+                          () -> {
+                            HeapBudget.current().take(60);
+                            if (made.incrementAndGet() == 1) {
+                              assertThat(plans.await("/lake/read", Duration.ZERO).made()).isEmpty();
+                              throw new JobException(
+                                  ErrorCode.INPUT_CHANGED, "A manifest is gone.");
+                            }
+                            return made.get();
+                          },
+                          _ -> List.of());
+                  assertThat(tries).isEqualTo(2);
+                  return HeapBudget.current().tryTake(40);
+                });
+    assertThat(hasRoom).isTrue();
   }
 }

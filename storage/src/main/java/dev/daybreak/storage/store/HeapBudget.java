@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
@@ -87,6 +88,19 @@ public final class HeapBudget {
     return ScopedValue.where(CURRENT, share).call(work::get);
   }
 
+  /** Runs work in the thread's share, if any. What it took is given back if it has no result. */
+  public static <T> Optional<T> tentatively(Supplier<Optional<T>> work) {
+    if (!CURRENT.isBound()) {
+      return work.get();
+    }
+    var part = new Part(current(), new AtomicLong());
+    Optional<T> result = within(part, work);
+    if (result.isEmpty()) {
+      part.give(part.held.get());
+    }
+    return result;
+  }
+
   /** Runs work in the thread's share, which keeps what it takes, or else in a lease of its own. */
   public <T extends @Nullable Object> T keeping(String owner, Supplier<T> work) {
     if (CURRENT.isBound()) {
@@ -131,6 +145,13 @@ public final class HeapBudget {
     public void take(long bytes) {
       whole.take(bytes);
       held.addAndGet(bytes);
+    }
+
+    @Override
+    public boolean tryTake(long bytes) {
+      boolean fits = whole.tryTake(bytes);
+      held.addAndGet(fits ? bytes : 0);
+      return fits;
     }
 
     @Override
