@@ -54,6 +54,10 @@ record ReplacedRows(
 
   /** Takes files of the table's current partitioning. */
   static ReplacedRows inPartitionsOf(List<DataFile> written, StoreIo io, TableMetadata table) {
+    if (table.spec().isUnpartitioned()) {
+      // In format 1 it may have void fields, for which the library gives a new file no values.
+      return all(io, table);
+    }
     var partitions = new WrittenPartitions(written, table);
     List<Pair<Integer, StructLike>> values =
         written.stream().map(file -> Pair.of(file.specId(), file.partition())).toList();
