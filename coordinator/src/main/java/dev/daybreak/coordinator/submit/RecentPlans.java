@@ -43,7 +43,8 @@ final class RecentPlans implements UnloggedPlans {
   @Override
   public <T> T planning(Supplier<T> work, Function<T, List<Query>> plans) {
     return HeapBudget.tentatively(() -> tryOnce(true, work, plans))
-        .orElseGet(() -> tryOnce(false, work, plans).orElseThrow());
+        .or(() -> tryOnce(false, work, plans))
+        .orElseThrow();
   }
 
   /** Empty if a deletion may have spoilt it. */
