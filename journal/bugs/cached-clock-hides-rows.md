@@ -24,3 +24,5 @@ It costs `CACHE TABLE` a look at the catalog, and a session with a cached view o
 
 A tester (a model) lost rows through the first version, which also watched the tables of an expression's subquery: cache `(SELECT max(ts) FROM archive), now()`, copy up to that time, delete up to it.
 Spark's own catalog does not look there. With Iceberg's, by that tester's run, it does and loses the rows too. Daybreak follows the first.
+
+The next tester (a model) lost rows in the same way through `LATERAL`, which Spark also holds as an expression. It now counts as one: `SessionAnswersTest`.

@@ -171,3 +171,9 @@ def test_one_statement_at_a_time_overwrites_a_directory(cluster: Cluster) -> Non
     assert client.wait(overtaken.id).error_code == "OUTPUT_EXISTS"
     assert [each.changed for each in client.statements(first.id)] == [True, True]
     assert (folder / "part-00000.csv").read_text() == "0\n1\n"
+
+
+def test_a_write_has_a_later_clock_than_the_declaration_before_it(cluster: Cluster) -> None:
+    sql = """CREATE TABLE lake.clocked AS SELECT 1 id, now() ts; DECLARE started = now();
+        INSERT INTO lake.clocked SELECT 2, now(); SELECT id FROM lake.clocked WHERE ts <= started"""
+    assert list(cluster.client.query(sql, dialect="spark")) == [(1,)]

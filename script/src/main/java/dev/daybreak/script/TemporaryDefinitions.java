@@ -106,6 +106,8 @@ final class TemporaryDefinitions {
         : names
             .map(Names::fold)
             .distinct()
+            // Stored definitions go by qualified names, which no later temporary one can take.
+            .filter(name -> !name.contains(".") || name.startsWith("global_temp."))
             .filter(name -> binding.session().find(kind, name).isEmpty())
             .toList();
   }

@@ -32,6 +32,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Collects the views and functions that a statement uses, each after those that it uses itself. The
@@ -58,7 +59,7 @@ final class UsedDefinitions {
     this.resources = resources;
   }
 
-  /** Leaves out what only the subqueries of expressions use. */
+  /** Leaves out what only lateral subqueries, and those of expressions, use. */
   UsedDefinitions outsideSubqueries() {
     skipsSubqueries = true;
     return this;
@@ -92,8 +93,14 @@ final class UsedDefinitions {
   private void addThoseOf(Syntax user, Origin origin, Set<String> tables, Set<String> functions) {
     Set<Syntax> skipped = Sets.newIdentityHashSet();
     if (skipsSubqueries) {
-      SyntaxTrees.find(user, Expression.class)
-          .filter(part -> part instanceof Expression.Subquery || part instanceof Expression.Exists)
+      Stream.<Syntax>concat(
+              SyntaxTrees.find(user, Expression.class)
+                  .filter(
+                      part ->
+                          part instanceof Expression.Subquery || part instanceof Expression.Exists),
+              SyntaxTrees.find(user, Source.Join.class)
+                  .filter(join -> join.seesLeft() && origin.spark() != null)
+                  .map(Source.Join::right))
           .flatMap(subquery -> SyntaxTrees.find(subquery, Source.class))
           .forEach(
               source ->

@@ -106,10 +106,11 @@ public final class ScriptCalls {
       try {
         StatementText statement = statements.get(n);
         SessionState before = session;
+        ScriptPlanning.Job turn = job.after(n - from);
         Bound bound =
             plans
                 .unlogged()
-                .planning(() -> planning.bind(job, statement, before), ScriptCalls::queriesOf);
+                .planning(() -> planning.bind(turn, statement, before), ScriptCalls::queriesOf);
         switch (wanted ? bound : Discarded.rowsOf(bound, session)) {
           case Bound.SessionChange(SessionState next) -> {
             HeapBudget.current()
@@ -118,7 +119,7 @@ public final class ScriptCalls {
             session = next;
           }
           case Bound.Writes _, Bound.CatalogChange _ -> {
-            return new Next(n, planning.during(job, statement, n + 1, session), bound, null);
+            return new Next(n, planning.during(turn, statement, n + 1, session), bound, null);
           }
           case Bound work -> {
             return new Next(n, session, work, null);

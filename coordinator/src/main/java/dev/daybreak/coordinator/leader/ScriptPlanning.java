@@ -21,6 +21,7 @@ import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.storage.iceberg.Attempt;
 import dev.daybreak.storage.iceberg.TableNeeds;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,12 @@ public interface ScriptPlanning {
         @Nullable Inserts begun) {
       this(
           submission, at, namedTables, grants, Collections.synchronizedMap(new TreeMap<>()), begun);
+    }
+
+    /** For a later statement of the same turn, whose clock must be later too. */
+    Job after(int statements) {
+      return new Job(
+          submission, at.plus(statements, ChronoUnit.MICROS), namedTables, grants, listed, begun);
     }
 
     public String team() {
