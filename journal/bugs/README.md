@@ -11,6 +11,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A link in the output's path hid a task's job from its retry](airflow-link-appends-twice.md)
 - [A DAG run that was made again ran nothing](airflow-new-run-runs-nothing.md)
 - [An Airflow task took another Airflow's job for its own](airflow-takes-like-output.md)
+- [`ALTER VIEW … AS` replaced the stored view that a temporary one hid](alter-view-overwrites-hidden-view.md)
 - [ALTER VIEW wrote its definition again](alter-view-rewrites-definition.md)
 - [A backup without metadata was restored as a nearly empty pool](backup-loses-checkpoint.md)
 - [After `disks` was deleted, a follower's bare folder was noted in place of the disk](bare-follower-deposes-healthy.md)
@@ -18,6 +19,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [After `disks` is deleted, a bare volume at an allowed mount point can be noted first](bare-volume-is-noted-first.md)
 - [A container's bare mount point passes for an empty disk](bare-volume-passes-for-empty-disk.md)
 - [A bucket's folder with brackets in its name was read as a glob](bucket-folder-taken-for-glob.md)
+- [A cached view keeps its clock, but not its rows](cached-view-keeps-no-rows.md) (open)
 - [A cancellation was given up during a long outage](cancel-given-up-in-long-outage.md)
 - [A cancelled call's USE undid a later one](cancelled-cell-undoes-next-use.md)
 - [A cancellation missed a submission that was under way](cancelled-statement-runs-later.md)
@@ -56,6 +58,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A container's empty volume passed for a disk that is mounted further up](empty-volume-replaces-disk-further-up.md)
 - [Schema evolution rounded values](evolution-rounds-values.md)
 - [A time in milliseconds expired all history](expiry-by-a-number.md)
+- [An expiry took a tag that was made during its commit](expiry-takes-racing-tag.md)
 - [A failed call forgot its settings](failed-cell-forgets-its-settings.md)
 - [A failed Airflow trigger cancelled its script](failed-trigger-cancels-script.md)
 - [A disk that was empty at the start stayed noted as empty](filled-disk-stays-noted-as-empty.md)
@@ -89,8 +92,10 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Reading and writing lake.Totals meant two tables](output-case-forks.md)
 - [An output took the name of a folder in a bucket](output-hides-folder.md)
 - [An output that left out a nested column erased it](overwrite-nulls-nested-column.md)
+- [A dynamic overwrite with a LIMIT emptied the wrong partitions](overwrite-with-limit-loses-rows.md)
 - [A parameter added a clause](parameter-adds-clause.md)
 - [Overwriting partitions put back rows that pyiceberg had deleted](pyiceberg-delete-undone.md)
+- [A Python datetime lost its zone or its time of day](python-datetime-loses-offset.md) (open)
 - [The Python client sent an enum's name for its value](python-enum-parameter.md)
 - [A quoted name with a dot dropped a field of a struct](quoted-name-drops-field.md)
 - [A restored job adds its rows again to a rebuilt table that it had created](rebuilt-new-table-doubles.md)
@@ -103,7 +108,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A replacement committed metadata that nobody could read](replace-destroys-table.md)
 - [A replacement in format 1 swapped two columns](replace-in-version-1-swaps-columns.md)
 - [Overwriting partitions put back rows that CREATE OR REPLACE had removed](replaced-table-unnoticed.md)
-- [A script that was sent again after a restore erased its own rows](resent-script-erases-its-rows.md) (open)
+- [A replacement cut a view's history to one version](replaced-view-loses-history.md)
+- [A script that was sent again after a restore erased its own rows](resent-script-erases-its-rows.md)
 - [A restored job succeeded on the catalog's old reply, with no table](restored-creation-succeeds-without-table.md)
 - [After a restore, a job overwrote its own committed file](restored-job-destroys-table.md)
 - [After a restore, a job committed the file of its earlier input](restored-job-keeps-old-file.md)
@@ -124,6 +130,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An expiry deleted live files on a stale reply](stale-reply-makes-expiry-delete-live-files.md)
 - [The first leader deleted a stranger's files under `plans` in its state folder](state-deletes-plans-folder.md)
 - [A state that was restored without its witness began an empty pool](state-without-witness-is-new-pool.md)
+- [A write had the clock of the declaration before it](statements-share-a-clock.md)
 - [Every -0.0 became 0.0](stored-negative-zero.md)
 - [A file in a bare mount point made the pool refuse the real, empty disk](stray-file-passes-for-empty-disk.md)
 - [A write swapped the values of two columns that had just swapped names](swapped-names-swap-values.md)
@@ -162,22 +169,27 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A table that takes columns by name took them by position](any-schema-ignored.md)
 - [ARRAY of a subquery was a list of one item](array-of-subquery-has-one-item.md)
 - [query_arrow gave an interval as raw bytes](arrow-interval-is-bytes.md)
+- [`BETWEEN` dropped the offset of a text](between-drops-offset.md)
+- [An overwrite kept a day's other buckets in a Parquet table](bucket-keeps-old-rows.md)
 - [EXCEPT ALL BY NAME was a union](by-name.md)
+- [A cached view's clock hid rows that its script had written](cached-clock-hides-rows.md)
 - [A late column's namesake kept its table from being read](captured-name-skips-its-scan.md)
 - [Tables and schemas got twins in another letter case](case-twins.md)
 - [A column that the catalog masks was read unmasked](catalog-restrictions-ignored.md)
 - [Deleted rows returned where a lake table's log could not be read](closed-log-returns-deleted-rows.md)
 - [`max` of a column of parameters took 9 over 10](column-of-parameters-is-text.md)
 - [Tables before a comma took part in a later join](comma-before-a-lateral.md)
+- [A statement's own settings were ignored](conf-overlay-ignored.md)
 - [A connection's settings were pasted into SQL](connection-settings-pasted-into-sql.md)
 - [After a pool's whole folder was put back, an append could be committed twice](copied-folder-appends-twice.md)
-- [`CREATE TABLE AS` loses the length of a `VARCHAR(n)`](copy-loses-varchar-length.md) (open)
+- [`CREATE TABLE AS` lost the length of a `VARCHAR(n)`](copy-loses-varchar-length.md)
 - [Two uses of a correlated WITH kept different rows](correlated-with.md)
 - [A disk that a later mount hid was not missed](covered-mount-drops-rows.md)
 - [A file that Databricks replaced is read if it is named alone](databricks-file-named-alone.md)
 - [strptime took day 366 of a common year](day-366.md)
 - [dbt's retry was missed if its comment came last](dbt-appended-comment-doubles-rows.md)
 - [dbt's retry of a statement with no node_id ran twice](dbt-hook-retry-doubles-rows.md)
+- [A request that arrived after dbt's next statement ran again](dbt-late-request-inserts-twice.md)
 - [Snapshots shared a staging view](dbt-snapshots-share-staging-view.md)
 - [`1.200` was read as 1.2 beside decimal commas that come late or have a unit](decimal-commas-unseen.md)
 - [`decimal_mark` made numbers of addresses, and merged versions](decimal-mark.md)
@@ -214,8 +226,10 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A filter hid a finer type in a file that was not examined](finer-type.md)
 - [A record above an empty column was taken for a header](first-line.md)
 - [A job succeeded though it could not move the table's hint](first-refused-hint-stays-behind.md)
+- [`f OR NOT f` is true for a null in more shapes than in Spark](flag-cancels-too-much.md) (open)
 - [A floating value gained digits in a cast to a decimal](float-gains-digits-in-decimal.md)
 - [A partition folder overrode other values in its file](folder.md)
+- [Partition folders did not have Spark's types in its dialect](folders-lack-sparks-types.md)
 - [A chunk of another physical type than its schema's was read as garbage](footer.md)
 - [`strptime` took 26 for a year, and 130 for 13:00](format-reads-short-fields.md)
 - [A computed fraction picked the next row](fraction-of-a-quantile.md)
@@ -239,12 +253,14 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Trino's instants were times on a clock](instant-of-trino.md)
 - [Polars' Int128 was read as text](int128-read-as-text.md)
 - [`INTERVAL (1.5) HOUR` was one hour](interval-drops-fraction.md)
+- [A JDBC request that arrived over 32 calls late ran again](jdbc-late-request-inserts-twice.md)
 - [JDBC's repeated calls acted twice](jdbc-lost-reply-acts-twice.md)
 - [A join lost the order of a list's items](join-loses-list-order.md)
 - [`array_to_string` of an emptied list was null](joined-empty-list-is-null.md)
 - [Spark's JSON functions dropped or changed some values](json-functions-differ-from-spark.md)
 - [One use of a JSON array as text made it text for the whole query](json-list-read-as-text.md)
-- [`->>` parses a string that lies among objects](json-string-read-as-object.md) (open)
+- [`->>` parsed a string that lay among objects](json-string-read-as-object.md)
+- [JSON strings got other types than the dialect's engine gives](json-strings-inferred-unlike-the-engines.md)
 - [A null hid a key that came twice](json.md)
 - [`k` and `t.k` were different keys of grouping sets](key-depends-on-spelling.md)
 - [A repeated column took another's name](label-names-another-column.md)
@@ -256,6 +272,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A column whose sample was all NA counted each as a value](late-numbers-count-na.md)
 - [A late `N/A` among padded ids was their maximum](late-stand-in-is-greatest.md)
 - [An ASOF join lost its right side's dependence on the left](lateral-asof.md)
+- [A condition with `text::TIMESTAMP::DATE` lost rows beside a join](lenient-cast-reads-its-flag.md)
 - [Five of Spark's functions gave other values on less common arguments](lesser-spark-functions.md)
 - [`levenshtein` counted bytes](levenshtein-counts-bytes.md)
 - [LIKE ANY dropped its ESCAPE](like-any-drops-escape.md)
@@ -284,6 +301,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A night took a query for a script, and wrote nothing](night-query-writes-nothing.md)
 - [A file with no ETag that was written twice in a second kept its old footer](no-etag-keeps-old-footer.md)
 - [An interval with a null number of months was only half null](null-months.md)
+- [A variable of no type became an `INT` on a pool](null-variable-is-int.md)
 - [1.200 between semicolons was compared as 1.2](number-beside-doubtful-text.md)
 - [A number parameter missed 09 in other text than folders of one width](number-parameter-is-text.md)
 - [A number as a parameter was compared as text with folders such as month=09](number-parameter-misses-month-folders.md)
@@ -296,8 +314,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A disk that is mounted instead of another passes for it](other-disk-passes.md)
 - [An aggregate of the outer query was computed in the subquery](outer-aggregate.md)
 - [A subquery read an outer table's column in place of its own struct's field](outer-table-hides-inner-struct.md)
-- [An outer -0.0 is 0.0 within a correlated subquery](outer-zero-loses-sign.md) (open)
+- [An outer -0.0 is 0.0 within a correlated subquery](outer-zero-loses-sign.md)
 - [An output below the name of an object was hidden from listings](output-hidden-below-object.md)
+- [A dynamic overwrite kept rows once the last partition field was dropped](overwrite-keeps-rows-in-format-1.md)
 - [Daybreak's own CSV read back with doubled backslashes](own-csv-doubles-backslashes.md)
 - [A machine that never had a mount point forgot its disk](own-parent-without-mount-point.md)
 - [Padded ids that outgrew their width after the sample were ordered as text](padded-ids-outgrow-sample.md)
@@ -315,6 +334,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Paths into JSON missed values in Trino's and Spark's functions](path-into-json.md)
 - [Trino's patterns missed POSIX classes and Unicode's cases](pattern-of-trino.md)
 - [pandas' periods of different frequencies are mixed as plain counts](periods-mix-frequencies.md)
+- [DuckDB's `PIVOT` compared values, and not their texts](pivot-compares-numbers.md)
 - [`PIVOT` did not sum a struct's field, and kept a null that Spark skips](pivot-of-field-or-first.md)
 - [PIVOT dropped its aggregate's FILTER](pivot.md)
 - [In DuckDB's dialect, a pivot after a join, a pivot of digits and a key spelt with `if` differed from DuckDB's](pivots-and-keys-differ-from-duckdb.md)
@@ -344,15 +364,18 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [After a restore, a job could still add its rows twice](restored-job-commits-twice.md)
 - [After a restore, a job failed with its output in place if its look was refused](restored-job-fails-on-refused-look.md)
 - [After a restore, a job failed with its output in place](restored-job-fails-though-published.md)
+- [A restored job published an output again that had been taken away](restored-job-publishes-twice.md)
 - [A repeated key appended twice, after a restore and an expiry](restored-key-appends-twice.md)
 - [A restored script inserted twice](restored-script-inserts-twice.md)
 - [All statements of a script had one clock](script-clock-stands.md)
 - [The last second before a zone changed had the new offset, before 1970](second-before-a-zone-changes.md)
 - [A second mount of one disk was not missed](second-mount-of-disk-drops-rows.md)
+- [After two restores, a script's current statement acted again](second-restore-repeats-statement.md)
 - [A window in a series was never computed](series-of-a-window.md)
 - [A setting's backquotes, and a comment's backslash](set-and-comments-unlike-spark.md)
 - [A variable got another value than in Spark](set-var-differs-from-spark.md)
 - [31/01/26 became the year 31](short-year.md)
+- [`SHOW PARTITIONS` and `SHOW … LIKE` differed from Spark's](show-spells-unlike-spark.md)
 - [ORDER BY +1 was a position](signed-position.md)
 - [Totals are summed if whole amounts stand left of the labels of single rows](single-row-groups-summed.md)
 - [Integers beyond their Parquet type were taken as they were stored](small-integer.md)
@@ -367,6 +390,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An update that was sent twice could act twice after a stale reply](stale-reply-repeats-update.md)
 - [Some stand-ins for null were still counted](stand-ins-still-counted.md)
 - [False statistics in a Parquet footer blanked columns and hid rows](statistics.md)
+- [`//` gives a fraction of a stored sum of integers](stored-sum-divides-with-fraction.md) (open)
 - [A file that shared no column with its table added rows of nulls](stranger.md)
 - [A version that landed after its table was dropped stayed in the folder](stray-version-stays.md)
 - [`string_agg(v ORDER BY v)` ordered number parameters as text](string-agg-orders-parameters-as-text.md)
@@ -392,6 +416,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [trim and upper hid a stand-in for null](trim-counts-doubtful-nulls.md)
 - [TRIM with FROM left other spaces](trim-with-from.md)
 - [try_divide of a sum had only six places](try-divide-of-a-sum.md)
+- [`try_add` hid the error of a correlated subquery](try-hides-subquery-fault.md)
 - [The order of two equal output columns changed a grouping set's rows](twin-alias-order.md)
 - [Beside an alias of it, a key's own name meant the alias](twin-key-means-the-alias.md)
 - [Two keys of a ROLLUP with one value became one key](twin-keys.md)
@@ -405,11 +430,15 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A time in an unknown form was dropped beside a date](unread-time-beside-date.md)
 - [A column that the sample missed was taken for an alias or an outer query's column](unsampled-column-captured.md)
 - [A job that waited during the upgrade gave nulls for a column with a byte-order mark in its name](upgrade-blanks-marked-column.md)
+- [An old script's computed comment takes in the next line](upgrade-joins-computed-comment.md) (open)
 - [A job that waited through an upgrade had neither release's answer](upgrade-mixes-two-meanings.md)
+- [A job that waited through the upgrade lost a line of its SQL](upgraded-job-loses-line.md)
+- [`INSERT … VALUES ('007'), (2)` stored 7 in Spark's dialect](values-mix-text-and-numbers.md)
 - [A decimal that was divided by an integer variable lost digits](variable-typed-as-numeral.md)
 - [A job with an output skipped a variable's check, and a view kept a variable's old value](variables-of-a-job-with-an-output.md)
 - [A view gave another column's values](view-columns-shift.md)
 - [A name in a view changed its meaning](view-names-captured.md)
+- [A view rounded a column that had been widened to `DOUBLE`](view-rounds-widened-float.md)
 - [A view was read under the wrong session](view-settings-unlike-spark.md)
 - [A WHERE without FROM hid an outer column](where-without-from.md)
 - [pandas' durations of whole days are ordered as text](whole-days-ordered-as-text.md) (no bug)
@@ -429,7 +458,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Without TLS, clients sent their token to whatever held the port](client-sends-token-to-stranger.md)
 - [A job could publish just after its grant was revoked](commit-after-revoke.md)
 - [Metadata that was added after planning killed leaders at the commit](commit-reads-unbounded-metadata.md)
-- [A backup that ends with a contested generation is refused without its metadata](contested-backup-needs-metadata.md) (open)
+- [A backup that ends with a contested generation is refused without its metadata](contested-backup-needs-metadata.md)
+- [A node that ran out of heap could end before it recorded the crash](crash-ends-before-its-hook.md)
 - [A worker wrote a table's data files through a link that was made after the check](data-file-follows-link.md)
 - [Large commits of Databricks ran the leader out of heap](databricks-commits-kill-leader.md)
 - [`denied` missed a name with brackets that came after a wildcard](denied-bracket-after-wildcard.md)
@@ -486,6 +516,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A retired coordinator put its old list back in force](retired-coordinator-returns.md)
 - [A waiting job read a file that was written after its grant was revoked](revoked-grant-still-pins.md)
 - [A job went on reading after its grant was revoked](revoked-read-goes-on.md)
+- [An operator's UPDATE of a team's table outlived the team's grant to read](revoked-read-spares-update.md)
 - [A revoked token still fetched rows](revoked-token-still-fetches.md)
 - [A request that had begun before its token was revoked still submitted a job](revoked-token-submits.md)
 - [A second pool on the same state took over the first's jobs and tokens](second-pool-takes-state.md)
@@ -508,6 +539,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Two workers of one name kept a new leader from running any job](twin-worker-stops-jobs.md)
 - [A state folder that was unmounted for seconds left a gap that later stopped the pool](unmounted-state-tears-witness.md)
 - [Coordinators that were removed during the upgrade stayed in the list for good](upgrade-ignores-new-list.md)
+- [Calls that waited filled a coordinator with their messages](waiting-calls-fill-heap.md)
 - [Submissions that waited for their turn filled the leader's heap](waiting-requests-kill-leader.md)
 - [A few watches held up every request](watch-stalls-leader.md)
 - [Pinning a wide Parquet table ran the leader out of heap](wide-footers-kill-leader.md)
@@ -519,17 +551,23 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A clean file that ended in rows of `All` was read twice, and a cancel did not stop that](all-row-rereads-file.md)
 - [A split that had to run alone waited for ever, or shut other jobs out for ever](alone-behind-long-task.md)
 - [An append failed beside a widening or a new partitioning](alter-fails-append.md)
+- [`->>` was refused after `DISTINCT`, `any_value` or a lateral `LIMIT`](arrow-refused-after-grouping.md)
+- [A row with a bad key is paired with every row, if a subquery that reads both tables guards the key](bad-key-meets-all-rows.md) (open)
 - [A worker without the shared mount called an upload gone](bare-mount-point-loses-upload.md)
 - [A disk that was away for a moment failed its readers](brief-unmount-fails-jobs.md)
 - [After a change of leader, disks that were full for a moment failed a job](briefly-full.md)
+- [A job that only waited was blamed for three crashes](bystander-blamed-for-crashes.md) (open)
 - [After a restart, a cancel of an older job waited without limit for a look at its output](cancel-after-restart-waits-for-output.md)
 - [A committing job could not be cancelled, even while nothing could be published](cancel-loses-between-uploads.md)
 - [Searches of cancelled jobs piled up](cancelled-regexes-pile-up.md)
-- [A `CASE` on the left of `IN` does not guard its subquery](case-before-in-unguarded.md) (open)
+- [A `CASE` on the left of `IN` does not guard its subquery](case-before-in-unguarded.md)
+- [A cast in the `ON` of a correlated subquery failed on rows that no outer row asks for](cast-below-correlation-unguarded.md)
 - [A cast key between two subqueries pairs all rows](cast-key-between-subqueries-pairs.md)
 - [Two cast keys made a join store all pairs of a key with few values](cast-keys-store-all-pairs.md)
 - [A catalog's secret that was refused for five seconds failed committing jobs](catalog-secret-fails-commits.md)
-- [A chain of steps that each have a cast in a subquery is refused as too large](chained-guards-too-large.md) (open)
+- [A chain of steps that each have a cast in a subquery is refused as too large](chained-guards-too-large.md)
+- [Nine lateral items with casts, each reading the two before it, are refused as too large](chained-limits-too-large.md) (open)
+- [A `chmod` or a hard link of a local input fails its readers](chmod-fails-reader.md) (open)
 - [Clean CSV files are refused by the checks for totals, titles and decimal commas](clean-csv-refused-by-chance.md) (open)
 - [A script that had passed its look was doubted again](cleared-script-doubted-at-failover.md)
 - [Writes failed as BAD_DATA if any writer's clock had been ahead of the leader's](clock-behind-fails-tables.md)
@@ -540,7 +578,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An output onto a named pipe was uploaded anew for ever](committing-onto-a-pipe.md)
 - [A compaction failed a job that overwrites, though no row had changed](compaction-fails-overwrite.md)
 - [A condition failed on a row that its join removes](conditions-fail-on-dropped-rows.md)
+- [A connection's variable could name only those that sort before it](connection-variable-unfilled.md)
 - [A coordinator exited with the code that is never retried, for a fault that would pass](coordinator-gives-up-on-temp-folder.md)
+- [Within a correlated subquery, a join's cast is unguarded in the copy that a lateral item makes](copied-join-unguarded.md) (open)
 - [A column of Parquet dates and CSV numbers broke every query of its table](crash.md)
 - [A stage was made again though all its holders had drained](crossing-complaint-drops-copies.md)
 - [The leader's sums of CSV files grow with a scan's tasks](csv-sums-grow-with-tasks.md) (open)
@@ -548,6 +588,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A job never ended if the only worker that reached the store could not fetch from the other](cut-off-worker-alone-reaches-store.md)
 - [The one worker that stayed cut off kept the healthy ones out of use](cut-worker-keeps-healthy-out.md)
 - [Workers that could not reach each other undid each other's runs for minutes](cut-workers-crawl.md)
+- [One damaged table failed `SHOW TABLES` of its schema](damaged-table-fails-list.md)
 - [A dbt model with a capital was built only once](dbt-model-with-capital.md)
 - [A follower voted but took no entries, so no leader got ready](deaf-follower.md)
 - [Five nested `NOT IN` subqueries with casts are refused](deep-not-in-refused.md)
@@ -555,11 +596,17 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A fetch never ended after the worker had been out of descriptors](descriptors-fetch.md)
 - [A worker that was out of descriptors never reconnected to a coordinator](descriptors-link.md)
 - [A task that hung on a draining worker was never tried on the only other](drained-hung-disk-stalls-job.md)
+- [`DROP TABLE` failed the jobs that had pinned the table](drop-fails-reader.md)
 - [A healthy duplicate was stopped because the task that it replaced still ran](duplicate-stopped-for-hung-twin.md)
+- [A dynamic overwrite was refused after a change of partitioning](dynamic-overwrite-after-new-partitioning.md)
 - [Many empty gzip members overflowed the stack](empty-gzip-members.md)
+- [Over HTTP, the second of two equal dbt hooks fails](equal-hooks-fail-over-http.md) (open)
 - [An EXISTS whose outer side was the smaller tried every pair of each key](exists-on-few-keys.md)
 - [An `EXISTS` over two tables that only the outer row ties makes every matching pair](exists-over-two-tables-pairs-rows.md)
 - [An `EXISTS` over two tables with a time window on each makes all pairs of a key](exists-time-window-pairs.md)
+- [An expiry failed a job that was being planned](expiry-fails-job-being-planned.md)
+- [An expiry under load left files that no snapshot names](expiry-leaves-orphans.md)
+- [An expiry waited for other teams' planning](expiry-waits-for-others-planning.md)
 - [A fetch failed after a minute without a leader](fetch-fails-without-leader.md)
 - [A file without an ETag was not pinned](file-without-etag-is-not-pinned.md)
 - [One team's file failed SHOW SCHEMAS for all](foreign-schema-file-fails-list.md)
@@ -569,6 +616,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A glob needed a disk that gave it no file](glob-needs-unrelated-disk.md)
 - [A subquery's guard pairs all rows when a cast filter comes before a cast key](guard-before-cast-key-pairs.md)
 - [A cast failed on a row that its guard removed, in four places](guard-does-not-hold.md)
+- [An `if` did not guard a subquery's column within `try_add`](guard-lost-under-try.md)
 - [A cast in a subquery failed on rows that a CASE kept from it, under grouping sets](guard-under-grouping-sets.md)
 - [A subquery's column failed on rows that the outer query had excluded](guarded-column-fails.md)
 - [Four conditions with a `CASE` of subqueries before `NOT IN` were refused](guarded-ins-refused.md)
@@ -579,22 +627,23 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A cut window that reached over 2,048 rows failed as INTERNAL_ERROR](hot-window-long-offset.md)
 - [A healthy worker was blamed for ever for another's hung disk](hung-disk.md)
 - [A file that is imported after a list or struct was renamed is refused](imported-after-nested-rename.md)
-- [An earlier inequality does not guard the cast keys of a subquery over two tables](inequality-leaves-outer-cast-unguarded.md) (open)
+- [An earlier inequality does not guard the cast keys of a subquery over two tables](inequality-leaves-outer-cast-unguarded.md)
 - [An interrupted drop blocked its name and its schema](interrupted-drop-blocks-schema.md)
 - [A variable took no interval from a query](interval-variable.md)
+- [Hive's JDBC driver cannot read a date before year 0](jdbc-cannot-read-bc-date.md)
 - [A repeated close failed JDBC's next statement](jdbc-lost-close-fails.md)
 - [A join on a cast tried every pair if a subquery was written before it](join-key-after-subquery.md)
 - [A join of an integer to a double tried every pair](join-of-integer-and-double.md)
 - [Planning 150 joins took ten times as long](join-order-compares-all-moves.md)
 - [A join's table copied a repeated text once for each row](join-unpacks-repeated-text.md)
-- [A large entry on a slow link between coordinators still deposes leaders](large-entry-deposes-leader.md) (open)
+- [A large entry on a slow link between coordinators still deposes leaders](large-entry-deposes-leader.md)
 - [One large footer made a pin read all other files one at a time](large-footer-ends-read-ahead.md)
 - [A large output of wide rows failed after its scan, for the size of its plan](large-output-plan-limit.md)
 - [Parquet pages of 10 MiB failed on workers of 256 MB](large-pages-fail-on-small-workers.md)
 - [A late column failed a query that could not mean it](late-key-fails-unrelated-query.md)
 - [A late second PUT changed a data file's ETag under KMS, and failed a reader](late-put-changes-kms-etag.md)
 - [A lateral cast fails on a row that a comma join drops](lateral-cast-below-comma-join.md)
-- [A cast key that follows a subquery can still pair all rows](lateral-cast-hides-late-key.md) (open)
+- [A cast key that follows a subquery can still pair all rows](lateral-cast-hides-late-key.md)
 - [A leader whose only worker hung never handed over](leader-among-hung-disks.md)
 - [The leader kept only workers that lacked the store](leader-among-the-cut-off.md)
 - [A leader whose workers could do nothing kept the lead](leader-among-useless-workers.md)
@@ -611,19 +660,24 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Long lists after short ones ran a scan out of memory](long-lists-after-short-fail.md)
 - [A plain query of long texts failed as "Planning could not be stopped"](long-texts-fail-planning.md)
 - [Aggregates of values of 10 MiB killed workers](long-values-aggregate-exhausts-heap.md)
+- [`EXECUTE IMMEDIATE` refused a variable that a parameter had only looked up](looked-up-variable-refused.md)
+- [A script that had lost a race to create a table held up the other losers](lost-creation-blocks-other-scripts.md)
 - [A lost reply to a schema's note left its change in doubt](lost-note-is-unknown.md)
+- [A schema's lost request gave `OUTCOME_UNKNOWN`, and a late one revived it](lost-schema-request-is-unknown.md) (open)
 - [Coordinators that brought a lost state up to date could not bring back its plans](lost-state-loses-plans.md) (open)
 - [A window over 1,000 large, even partitions needed more than 2,000 stages](many-hot-partitions.md)
 - [Each job on a table of many disks took minutes to submit](many-mounts-slow-every-job.md)
 - [A table of 3,000 wide partitions ran its worker out of heap](many-partitions-crash-worker.md)
 - [A split that drew the kernel's out-of-memory killer was tried for ever](memory-killer-never-blamed.md)
 - [A sound table whose totals were too high was refused once its history had expired](miscounted-list-refused.md)
+- [A query stalled after its pool's folder was moved](moved-pool-stalls-query.md)
 - [Names such as interval, div and range were taken for syntax](name-as-syntax.md)
 - [The guard of a subquery inside another paired all rows](nested-cast-subquery-crosses.md)
 - [Nested subqueries with casts made plans that doubled at each level](nested-casts-multiply-plan.md)
 - [An `EXISTS` two levels down pairs its table with all the outermost rows](nested-exists-pairs.md)
 - [A lateral subquery with a `LIMIT` inside another pairs all rows](nested-lateral-pairs-rows.md)
 - [A new leader charged a shared exchange to each of its readers](new-leader-bills-shared-exchange.md)
+- [In a catalog with no rename, creations and drops never ended](no-rename-hangs-creation.md)
 - [Two levels of subqueries with a `NOT IN` under an `OR` were refused](not-in-under-or-refused.md)
 - [A condition with a cast did not guard the next one](null-guard-passes-bad-row.md)
 - [A cast in `IS NOT DISTINCT FROM` was no key in a guard](null-safe-cast-key-lost-in-guard.md)
@@ -636,6 +690,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Nothing in the `ON` of an outer join guarded its subquery](outer-on-unguards-subquery.md)
 - [A job with `overwrite` failed for an output that was written before it was accepted](overwrite-after-409-fails.md)
 - [A job that was accepted just as its output's last job ended failed as `OUTPUT_EXISTS`](overwrite-race-fails.md)
+- [A script's own ALTER counted as a change of its input](own-alter-counts-as-change.md)
 - [One machine's own `/mnt` was taken for a shared disk](own-parent-folder-refused.md)
 - [id-$n was read as one name](parameter-after-minus.md)
 - [A condition on a number parameter stayed above joins](parameter-filter-stays-above-join.md)
@@ -652,7 +707,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A job below a removed mount point never ended](removed-mount-point-still-blocks.md)
 - [A folder that once held a mount point got 503 for good](removed-parent-of-mount-point-blocks.md)
 - [A window's sort sized its batches by codes, not by text](repeated-text-crashes-workers.md)
+- [A statement that was planned again counted its memory twice](replan-counts-memory-twice.md)
 - [A replica's old reply was believed over a confirmed write](replica-fails-statements.md)
+- [A plain restart of all coordinators failed scripts](restart-fails-script.md)
 - [Restarts were blamed on planning, and crashes on nothing else](restarts-blamed-on-planning.md)
 - [A disk that is retired while its parent has another name blocks its table](retired-disk-returns-with-parent.md)
 - [After a NOT IN of several columns, a join on a cast tried every pair](row-not-in-hides-pairs.md)
@@ -684,6 +741,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A table failed for memory where one object succeeded](table-file-does-not-spill.md)
 - [On NFS, a local folder cannot always show that it published](taken-link-is-unknown.md) (open)
 - [A changed table's column could not have its schema](target-lacks-its-schema.md)
+- [A temporary view could not read a stored view by its schema](temporary-view-misses-qualified-view.md)
 - [A worker that could not start a thread failed a job as out of memory](thread-limit-fails-job.md)
 - [A worker that could not start a thread neither went on nor exited](thread-limit-wedges-workers.md)
 - [A throttled output failed its job as DISK_FULL, if one worker's disk was full](throttle-beside-full-disk-fails-job.md)
@@ -699,6 +757,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A coordinator's trial of the store left an upload open](trial-upload-left-open.md)
 - [`try_cast` and `try_divide` failed their job on a time or an interval](try-forms-fail-on-times.md)
 - [A task that stuck on two workers was never tried on a third](two-hung-disks-stall-job.md)
+- [A value that is too large fails a subquery in a row that no outer row asks for](unasked-value-too-large.md) (open)
 - [A month of tables under `UNION ALL BY NAME` could not be planned](union-by-name-chain-not-planned.md)
 - [A local `state` that was away for seconds failed appends for good](unmounted-state-fails-append.md)
 - [An unnest after two tables kept them from being joined by a key](unnest-hides-join-key.md)
@@ -708,7 +767,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Tasks in a full queue, and those that ran alone, were never tried elsewhere](unstarted-and-lone-tasks-never-late.md)
 - [A pool's own updates of one table failed each other](updates-fail-each-other.md)
 - [A job that waited during the upgrade failed on a row that its join drops](upgrade-fails-guarded-cast.md)
-- [A view of 0.4.0 that named only its first columns could not be read](upgrade-fails-partial-aliases.md)
+- [New rules broke the views and functions that 0.4.0 had stored](upgrade-fails-partial-aliases.md)
 - [An upgrade failed three kinds of waiting job](upgrade-fails-waiting-jobs.md)
 - [A store that lost every upload was uploaded to for ever](upload-always-gone.md)
 - [A spilled part was read back a whole chunk at a time](uploads-exhaust-heap.md)
@@ -753,10 +812,13 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A sound job was refused when a column had no value](empty-night-refused.md)
 - [An ended job's page stayed open after its token was revoked](ended-page-outlives-token.md)
 - [An EXISTS that cast an outer column failed unless the query selected that column](exists-casts-outer-column.md)
+- [A failed rename out of a transit moved its table](failed-recovery-moves-table.md)
+- [A new leader did not sweep a late creation](failover-forgets-late-creation.md)
 - [A busy leader gave healthy workers up, and then asked them all again](false-silences.md)
 - [`find("")` gave the newest job](find-of-empty-key.md)
 - [A job failed with its output in place, after a whole folder was put back](folder-restore-fails-published.md)
 - [Night was green for work that could not fit](forecast-counts-drained-workers.md)
+- [A session that had grown too large was blamed on the wrong statement](full-session-blames-next.md)
 - [A gateway's code, or a 401 after a leader fell, was reported as the refusal of a job that ran](gateway-code-after-lost-reply.md)
 - [A gateway's JSON error was taken for the pool's refusal, so a job was run twice](gateway-json-is-refusal.md)
 - [A late job turned green after a failover](green-after-failover.md)
@@ -765,6 +827,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [After `up` was stopped, `down` left nodes running](interrupted-up-orphans-nodes.md)
 - [One worker with a slow link from the leader held up every team's jobs](kept-slow-worker-holds-jobs.md)
 - [A cast became the key of a large join ahead of the subquery that guarded it](key-passes-its-guard.md)
+- [A late note gave `OUTCOME_UNKNOWN` where a folder may have one table](late-note-is-unknown.md)
 - [A lateral cast below a `RIGHT` or `FULL` join failed on a row that the `WHERE` drops](lateral-below-outer-join-fails.md)
 - [A path through a link to an absent disk got 403](link-to-absent-disk-is-refused.md)
 - [Jobs fail instead of waiting when a link in their table leads to a disk that is away](links-in-table-fail-on-unmount.md)
@@ -779,7 +842,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A moved pool said that its results had expired](moved-pool-loses-results.md)
 - [A change of the coordinators' list left the loser of a race in doubt](new-list-taken-for-restore.md)
 - [Two odd partitions were reported as damage to the table](odd-partition-called-damage.md)
-- [Below an outer join, a lateral cast is not guarded by a condition that nulls pass](outer-join-unguards-lateral.md) (open)
+- [Below an outer join, a lateral cast is not guarded by a condition that nulls pass](outer-join-unguards-lateral.md)
 - [An overwrite left a sound table that was then refused](overwrite-makes-table-unreadable.md)
 - [A pool of three spoke of "a majority of the 1 coordinators"](pool-of-one-between-generations.md)
 - [Progress fell to nothing at a failover, and no worker was said to be up](progress-jumps-at-failover.md)
@@ -801,6 +864,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A worker with a slow disk exited long after its grace](sigterm-outlasts-grace.md)
 - [A job's and the pool's slot time fell](slot-time-falls.md)
 - [A wait for slots was shown as running](slot-wait-shown-as-running.md)
+- [`cancel` said that it was too late, and the script then ended as cancelled](slow-cancel-called-too-late.md) (open)
 - [A slow link from the leader has healthy workers given up again and again](slow-link-from-leader.md)
 - [An upload that the store opened as it answered SlowDown stayed open](slowdown-leaves-upload.md)
 - [Four kinds of valid query were newly refused](small-new-refusals.md)
@@ -815,7 +879,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The UI raised false alarms](ui-false-alarms.md)
 - [The browser tests' pool lost a port now and then](ui-pool-port-taken.md)
 - [An uncorrelated subquery fails the job in a branch that no row reaches](unreached-subquery-fails.md)
-- [A job that never ran can end as `OUTCOME_UNKNOWN`](unrun-job-is-unknown.md) (open)
+- [A job that never ran can end as `OUTCOME_UNKNOWN`](unrun-job-is-unknown.md)
 - [`up` took the nodes of a deleted folder for a new cluster's](up-adopts-deleted-pool.md)
 - [Two local clusters were given one port](up-shares-a-port.md)
 - [A job from 0.1.0 failed on a `\N` that it used to take for text](upgrade-fails-backslash-n.md)
