@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import Cluster
+from conftest import Cluster, until
 
 ALL = "SELECT * FROM sales"
 
@@ -158,3 +158,25 @@ def test_a_scripts_own_alterations_hide_no_others_changes(request: pytest.Fixtur
 def test_a_script_that_alters_a_table_it_has_read_is_unchanged(cluster: Cluster) -> None:
     script = "CREATE TABLE lake.of_narrow AS FROM lake.narrow; ALTER TABLE lake.narrow ADD COLUMN z INT"
     assert changes_after(cluster, "CREATE TABLE lake.narrow AS SELECT 1 AS n", script, "SELECT 1") == []
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Known issue: own-alter-hides-others-alter")
+def test_a_scripts_own_alteration_hides_no_earlier_one_of_others(warehouse: Cluster) -> None:
+    client = warehouse.client
+    run(warehouse, "CREATE SCHEMA lake; CREATE TABLE lake.swapped AS SELECT 1 AS net, 2 AS gross", dialect="spark")
+    workers = [node["name"] for node in warehouse.description["nodes"] if node["name"].startswith("worker")]
+    for worker in workers:
+        warehouse.command("drain", worker, "--wait")
+    script = "CREATE TABLE lake.of_swapped AS SELECT net FROM lake.swapped; ALTER TABLE lake.swapped ADD COLUMN z INT"
+    job = client.submit(script, dialect="spark").id
+    # A statement has its job only once its input is pinned.
+    until(lambda: client._leader.send("GET", f"/v1/jobs?script={job}")["jobs"])
+    for old, new in ("net", "x"), ("gross", "net"), ("x", "gross"):
+        run(warehouse, f"ALTER TABLE lake.swapped RENAME COLUMN {old} TO {new}", dialect="spark")
+    for worker in workers:
+        warehouse.command("drain", worker, "--undo")
+    client.wait(job).check()
+    changes = client.compare(job, script, dialect="spark")
+    if not changes:
+        pytest.fail("the swap of two columns was missed")
+    assert changes == ["input"]

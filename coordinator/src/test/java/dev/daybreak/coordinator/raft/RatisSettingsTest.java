@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.coordinator.witness.Member;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.nio.file.Path;
@@ -96,6 +97,21 @@ class RatisSettingsTest {
             RaftServerConfigKeys.Rpc.requestTimeout(settings).toLong(TimeUnit.SECONDS) * (32 << 10))
         .isGreaterThanOrEqualTo(
             RaftServerConfigKeys.Log.Appender.bufferByteLimit(settings).getSize());
+  }
+
+  @Test
+  void anAppendToAFollowerThatCatchesUpCrossesASlowLinkBeforeAnElection() {
+    var settings = RatisSettings.properties(new Member("a", "127.0.0.1", 0, 0, 0), Path.of("a"), 1);
+    long missedBytes = 900_000;
+    long bytesPerMilli = 75;
+    long appendBytes =
+        Math.min(
+            missedBytes, RaftServerConfigKeys.Log.Appender.bufferByteLimit(settings).getSize());
+    long waitMillis = RaftServerConfigKeys.Rpc.timeoutMax(settings).toLong(TimeUnit.MILLISECONDS);
+    KnownIssue.shows(
+        "slow-link-still-deposes-leader",
+        "to be less than",
+        () -> assertThat(appendBytes / bytesPerMilli).isLessThan(waitMillis));
   }
 
   /** Ratis has no public way to draw the wait, and a test may not time it. */
