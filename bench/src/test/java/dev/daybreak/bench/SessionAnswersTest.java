@@ -88,4 +88,17 @@ class SessionAnswersTest {
     KnownIssue.shows(
         "upgrade-joins-computed-comment", "Expecting empty", () -> assertThat(rows).isEmpty());
   }
+
+  @Test
+  void aNegationStopsAtACachedView() {
+    var found =
+        rig.run(
+            """
+            CACHE TABLE v AS WITH i(x) AS (VALUES (1), (3), (NULL)), k(y) AS (VALUES (1), (2))
+            SELECT f, count(*) n FROM (SELECT x IN (SELECT y FROM k) f FROM i) GROUP BY f;
+            SELECT n FROM v WHERE NOT f
+            """);
+    KnownIssue.shows(
+        "not-passes-cache", "to contain exactly", () -> assertThat(found).containsExactly("2"));
+  }
 }

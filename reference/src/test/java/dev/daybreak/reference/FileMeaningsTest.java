@@ -9,6 +9,7 @@ import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.testkit.DuckDb;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -395,5 +396,15 @@ class FileMeaningsTest {
   void aNestedDateWithSlashesAfterItsYearIsText() throws IOException {
     write("a.json", "{\"p\": {\"due\": \"2026/01/14\"}}\n");
     assertThat(run("SELECT p.due FROM t")).isEqualTo("2026/01/14");
+  }
+
+  @Test
+  void aLateNumberAmongStringsOfJsonHidesNoKeys() throws IOException {
+    write("a.json", "{\"body\": \"{\\\"a\\\": 1}\"}\n".repeat(30_000) + "{\"body\": 0}\n");
+    String found = run("SELECT count(body ->> 'a') FROM t");
+    KnownIssue.shows(
+        "stray-number-hides-keys",
+        "keys found",
+        () -> assertThat(found).as("keys found").isEqualTo("30000"));
   }
 }
