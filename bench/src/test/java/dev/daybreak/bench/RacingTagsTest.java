@@ -232,4 +232,30 @@ class RacingTagsTest {
     table.refresh();
     assertThat(table.refs()).containsOnlyKeys("main");
   }
+
+  @Test
+  void aSecondExpiryLeavesTheFilesOfATagThatIsBeingPutBack() throws Exception {
+    start(2);
+    long tagged = table.currentSnapshot().snapshotId();
+    rig.run("INSERT INTO lake.t VALUES (5)");
+    CatalogIntent first = rig.intent(EXPIRE);
+    var posts = new AtomicInteger();
+    follow(
+        request -> {
+          int n = request.method().equals("POST") ? posts.incrementAndGet() : 0;
+          if (n == 1) {
+            table.manageSnapshots().createTag("first", tagged).commit();
+          } else if (n == 2) {
+            rig.run("INSERT OVERWRITE lake.t VALUES (6);" + EXPIRE);
+          }
+          return request.pass();
+        });
+    KnownIssue.shows(
+        "second-expiry-empties-racing-tag",
+        "belongs to an Iceberg table, but is not there",
+        () -> {
+          rig.apply(first, "job", false);
+          assertThat(rig.run("SELECT * FROM lake.t VERSION AS OF 'first'")).containsExactly("4");
+        });
+  }
 }
