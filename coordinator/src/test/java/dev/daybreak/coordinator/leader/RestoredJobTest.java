@@ -493,6 +493,28 @@ class RestoredJobTest {
     assertThat(root.resolve(table ? "job/metadata/v1.metadata.json" : "job.csv")).doesNotExist();
   }
 
+  @Test
+  void aThrottledWarehouseHoldsUpNoJobThatWritesElsewhere() {
+    var throttled = new AtomicBoolean();
+    var world =
+        withTrails(
+            FaultyStore.of(
+                store,
+                (_, url, real) -> {
+                  if (throttled.get() && url.startsWith(root + "/lake/")) {
+                    throw new StoreException(StoreException.Kind.TRY_AGAIN, "Slow down.");
+                  }
+                  return real.get();
+                }));
+    world.submit(JOB, job(JOB, false), null);
+    throttled.set(true);
+    world.runUntil(() -> world.status(JOB).state().ended() || world.micros() > 60_000_000);
+    KnownIssue.shows(
+        "trail-holds-up-job",
+        "(?i)but was: committing",
+        () -> assertThat(world.status(JOB).state()).isEqualTo(JobState.SUCCEEDED));
+  }
+
   private Trails trailsIn(ObjectStore leaders) {
     return new Trails(
         leaders,

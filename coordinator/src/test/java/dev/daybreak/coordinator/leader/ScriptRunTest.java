@@ -9,6 +9,7 @@ import dev.daybreak.coordinator.submit.RealScripts;
 import dev.daybreak.coordinator.trails.Trails;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -215,6 +216,38 @@ class ScriptRunTest {
     world.settle();
     assertThat(world.status("s").errorCode()).isEqualTo("OUTCOME_UNKNOWN");
     assertThat(run("check", "DROP TABLE t", null)).isNull();
+  }
+
+  @Test
+  void aForgottenScriptThatHadNoTrailDropsNoNewerTable() {
+    Snapshot backup = world.backUp();
+    world.propose(real.withoutTrail("first", LEAVES_NO_TRACE, "monday"));
+    world.settle();
+    assertThat(world.status("first").state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(run("newer", "CREATE SCHEMA a; CREATE TABLE a.t (n INT)", null)).isNull();
+
+    world.restore(backup);
+    run("again", LEAVES_NO_TRACE, "monday");
+    String code = run("check", "DROP TABLE a.t", null);
+    KnownIssue.shows("no-trail-repeats-script", "NOT_FOUND", () -> assertThat(code).isNull());
+  }
+
+  @Test
+  void anIdleDropWhoseAnnouncementWasLostDropsNoNewerTable() {
+    world.hangs = _ -> true;
+    world.propose(real.submitted("s", "DROP TABLE IF EXISTS t"));
+    Snapshot backup = world.backUp();
+    world.hangs = _ -> false;
+    trailsAreDown = true;
+    world.runUntil(() -> world.status("s").state().ended());
+    trailsAreDown = false;
+    assertThat(run("newer", "CREATE TABLE t (n INT)", null)).isNull();
+
+    world.reported.clear();
+    world.restore(backup);
+    world.settle();
+    String code = run("check", "DROP TABLE t", null);
+    KnownIssue.shows("no-trail-repeats-script", "TABLE_NOT_FOUND", () -> assertThat(code).isNull());
   }
 
   private String run(String id, String sql, String key) {
