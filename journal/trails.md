@@ -33,7 +33,7 @@ A REST catalog has no request for its folder. A staged table is offered `ROOT/SC
 The job logs its place, so only the check of keys depends on the same answer next time. This was tried only against Iceberg's own server.
 
 The other place is beside `state`. A copy of the whole folder of `up` includes that, and this is how people back such a pool up. So there a trail's objects count, and their absence does not.
-Two histories stay alike in such a pool: the folder is stopped and started; or it is copied, the job publishes, the output is removed, and the copy is put back. They are the two known issues that are left.
+Two histories stay alike in such a pool: the folder is stopped and started; or it is copied, the job publishes, the output is removed, and the copy is put back. Both are known issues. A tester (a model) disagrees that they have no fix: a setting, the output's bucket or a marked disk could give a place outside the folder.
 
 ## Options that lost
 

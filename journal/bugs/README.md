@@ -85,6 +85,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A file whose record count is -1 was left out](negative-record-count.md)
 - [A night's job that appends replaced its output](night-ignores-write.md)
 - [A rename left its table under neither name in a catalog that keeps no properties](no-properties-strand-table.md)
+- [A script whose trail lacks its first run erases newer rows after a restore](no-trail-repeats-script.md) (open)
 - [`"mode": 3` and `"overwrite": 2` replaced a table's rows](number-as-mode-overwrites.md)
 - [One coordinator of an older version erased grants, limits and tables' options](old-coordinator-strips-state.md)
 - [A URL with one slash was written to a local folder](one-slash-url-is-local.md)
@@ -120,6 +121,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A rewrite gave untouched rows new ids](row-ids-change.md)
 - [New files of a table at s3a:// were named s3://, which Spark cannot read](s3a-table.md)
 - [A second Airflow cancelled the first's script](second-airflow-cancels-script.md)
+- [A second expiry deletes the files of a racing tag](second-expiry-empties-racing-tag.md)
 - [An insert into several tables failed half done](several-inserts-half-done.md)
 - [A manifest or a list that was cut short read as empty, and an append dropped every earlier row](short-manifest-drops-rows.md)
 - [A slow statement undid another's USE](slow-statement-undoes-use.md)
@@ -259,7 +261,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`array_to_string` of an emptied list was null](joined-empty-list-is-null.md)
 - [Spark's JSON functions dropped or changed some values](json-functions-differ-from-spark.md)
 - [One use of a JSON array as text made it text for the whole query](json-list-read-as-text.md)
-- [`->>` parsed a string that lay among objects](json-string-read-as-object.md)
+- [`->>` parsed a string that lay among objects](json-string-read-as-object.md) (open)
 - [JSON strings got other types than the dialect's engine gives](json-strings-inferred-unlike-the-engines.md)
 - [A null hid a key that came twice](json.md)
 - [`k` and `t.k` were different keys of grouping sets](key-depends-on-spelling.md)
@@ -367,6 +369,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A restored job published an output again that had been taken away](restored-job-publishes-twice.md)
 - [A repeated key appended twice, after a restore and an expiry](restored-key-appends-twice.md)
 - [A restored script inserted twice](restored-script-inserts-twice.md)
+- [CREATE SCHEMA needs rights to a hidden namespace](schema-claim-needs-rights.md)
 - [All statements of a script had one clock](script-clock-stands.md)
 - [The last second before a zone changed had the new offset, before 1970](second-before-a-zone-changes.md)
 - [A second mount of one disk was not missed](second-mount-of-disk-drops-rows.md)
@@ -524,6 +527,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A silent bucket held up first uploads to any other](silent-bucket-holds-first-uploads.md)
 - [One folder's unanswered reads stopped another team's job](silent-prefix-stops-others.md)
 - [A large submission deposed a leader at every try on a slow link between coordinators](slow-link-between-coordinators.md)
+- [A follower that catches up on a slow link deposes the leader](slow-link-still-deposes-leader.md) (open)
 - [Pins below a slow prefix kept the turns that tables with many footers need](slow-pins-take-all-turns.md)
 - [A healthy submission waited behind the reads of another's slow prefix](slow-prefix-fills-read-window.md)
 - [Two tables below a slow prefix took all the threads that read footers](slow-prefix-takes-read-threads.md)
@@ -754,6 +758,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A job that fitted nowhere never failed while one worker was cut off from the store](too-large-beside-cut-off-worker.md)
 - [A join that fits nowhere waits for a worker that is cut off from the store](too-large-join-waits-for-cut-off-worker.md)
 - [A job that fitted nowhere never failed beside a worker with stale keys](too-large.md)
+- [For its trail, a job waits for a catalog or a warehouse that it does not use](trail-holds-up-job.md) (open)
 - [A coordinator's trial of the store left an upload open](trial-upload-left-open.md)
 - [`try_cast` and `try_divide` failed their job on a time or an interval](try-forms-fail-on-times.md)
 - [A task that stuck on two workers was never tried on a third](two-hung-disks-stall-job.md)
@@ -833,6 +838,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Jobs fail instead of waiting when a link in their table leads to a disk that is away](links-in-table-fail-on-unmount.md)
 - [SHOW TABLES left out tables whose names no statement can use](list-leaves-tables-out.md)
 - [LOCATION was accepted over another table](location-over-live-table.md)
+- [The rename of a view with a long history fails, but acts](long-history-rename-fails.md)
 - [A job did not show the loss of a worker that died with the leader](loss-with-leader-not-shown.md)
 - [A job that lost the race to create a table ended as `OUTCOME_UNKNOWN`](lost-creation-race-unknown.md)
 - [A plain 409 ended as OUTCOME_UNKNOWN](lost-race-unknown.md)
@@ -844,6 +850,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Two odd partitions were reported as damage to the table](odd-partition-called-damage.md)
 - [Below an outer join, a lateral cast is not guarded by a condition that nulls pass](outer-join-unguards-lateral.md)
 - [An overwrite left a sound table that was then refused](overwrite-makes-table-unreadable.md)
+- [A script's own ALTER hides another job's](own-alter-hides-others-alter.md) (open)
 - [A pool of three spoke of "a majority of the 1 coordinators"](pool-of-one-between-generations.md)
 - [Progress fell to nothing at a failover, and no worker was said to be up](progress-jumps-at-failover.md)
 - [Python's query raised Refused after it had acted](python-query-refused-after-acting.md)
