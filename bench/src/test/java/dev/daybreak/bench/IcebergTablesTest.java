@@ -43,7 +43,10 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +54,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Real nodes write and read Iceberg tables in a bucket, while they are killed and lose replies. */
 @Timeout(value = 8, unit = TimeUnit.MINUTES)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class IcebergTablesTest {
   private static final byte[] NO_REPLY = {};
   private static final int NIGHTS = 30;
@@ -166,7 +170,9 @@ class IcebergTablesTest {
     return stages;
   }
 
+  /** Runs first: a leader that has lost workers copies runs, and copies count as peers' bytes. */
   @Test
+  @Order(1)
   void onlyTodaysRowsReachLargeTotalsFromOtherWorkers() {
     String table = "iceberg:s3://out/large";
     var _ = finish(night(table, 1, "SELECT range AS id, 1 AS amount FROM range(1100000)"));
