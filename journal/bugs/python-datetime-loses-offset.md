@@ -20,5 +20,4 @@ The cost is that a datetime beside a text column needs a cast, and that the clie
 
 The next tester (a model) found that `TIMESTAMP $name` still read the text, which `TimeParametersTest` now covers.
 
-**Open** as `old-clients-datetime-loses-offset`: an old client's value, and one that was logged before the upgrade, have no type.
-A parameter could keep its offset wherever it becomes a `TIMESTAMP`, but coercions cannot tell it from a literal. That has not been tried.
+A value with no type was [mended later](old-clients-datetime-loses-offset.md).

@@ -3,8 +3,9 @@ package dev.daybreak.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.sql.Environment;
+import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.iceberg.CatalogPlace;
 import dev.daybreak.storage.store.ObjectStores;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,36 +14,106 @@ import java.time.ZoneOffset;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** The answers with an untyped parameter are those that 0.4.0 gives. */
 class TimeParametersTest {
   private static final String MOMENT = "2030-01-02 01:30:00+02:00";
+  private static final String IN_UTC = "2030-01-01 23:30:00";
 
   @TempDir Path folder;
 
-  private String hourOf(String value, Map<String, String> parameters) throws IOException {
-    Path output = folder.resolve("out.csv");
-    Reference.run(
-        "SELECT hour(%s)".formatted(value),
-        Map.of(),
-        output.toString(),
-        ObjectStores.fromEnvironment(),
-        TestTable.options()
-            .withEnvironment(new Environment(Instant.EPOCH, ZoneOffset.UTC, parameters)));
+  private String lastRow(String script, String parameter) throws IOException {
+    return lastRow(script, Map.of("p", parameter));
+  }
+
+  private String lastRow(String script, Map<String, String> parameters) throws IOException {
+    Path output = Files.createTempDirectory(folder, "run").resolve("out.csv");
+    try (ObjectStores store = ObjectStores.fromEnvironment()) {
+      var warehouse = new CatalogPlace.Folder(output.resolveSibling("warehouse").toString());
+      ReferenceScript.run(
+          script,
+          Map.of(),
+          output.toString(),
+          store,
+          TestTable.options()
+              .withEnvironment(new Environment(Instant.EPOCH, ZoneOffset.UTC, parameters))
+              .withCatalog(Catalog.at(warehouse, store)));
+    }
     return Files.readAllLines(output).getLast();
   }
 
   @Test
   void aTypedLiteralKeepsTheInstantOfItsParameter() throws IOException {
-    assertThat(hourOf("TIMESTAMP $p", Map.of("p", MOMENT, "daybreak.type.p", "TIMESTAMPTZ")))
+    assertThat(
+            lastRow(
+                "SELECT hour(TIMESTAMP $p)", Map.of("p", MOMENT, "daybreak.type.p", "TIMESTAMPTZ")))
         .isEqualTo("23");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT $p::TIMESTAMP",
+        "SELECT TIMESTAMP $p",
+        "SELECT TRY_CAST(nullif(trim($p), '') AS TIMESTAMP(3))",
+        "SELECT greatest(TIMESTAMP '2020-01-01', $p)",
+        "SELECT ([$p]::TIMESTAMP[])[1]",
+        "SELECT list_transform([$p], x -> x::TIMESTAMP)[1]",
+        "WITH given AS (SELECT trim($p) AS v) SELECT (SELECT max(v) FROM given)::TIMESTAMP",
+        "SELECT max(v::TIMESTAMP) FROM (VALUES ('2020-01-01'), ($p)) t(v)",
+        "SELECT max(v::TIMESTAMP) FROM (SELECT '2020-01-01' AS v UNION SELECT $p)",
+        "SELECT v::TIMESTAMP FROM unnest(string_split($p, ',')) t(v)",
+        "DECLARE v = $p; SELECT v::TIMESTAMP",
+        "DECLARE v = (SELECT list($p) FROM range(2)); SELECT v[1]::TIMESTAMP",
+        "CREATE TABLE t (ts TIMESTAMP); INSERT INTO t VALUES ($p); SELECT ts FROM t",
+        "CREATE TABLE t (ts TIMESTAMP); INSERT INTO t SELECT $p; SELECT ts FROM t",
+        "CREATE TABLE t AS SELECT TIMESTAMP '2020-01-01' AS ts; UPDATE t SET ts = $p; SELECT ts FROM t"
+      })
+  void itsOffsetCountsWhereverItBecomesATimestamp(String script) throws IOException {
+    assertThat(lastRow(script, MOMENT)).isEqualTo(IN_UTC);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {MOMENT, IN_UTC, "2030-01-01T17:30:00-06:00", "2030-01-01T23:30:00Z"})
+  void oneMomentDeletesTheSameRowsInAnyZone(String moment) throws IOException {
+    String script =
+        """
+        CREATE TABLE t AS SELECT TIMESTAMP '2030-01-01' + INTERVAL (n) HOUR AS ts FROM range(48) r(n);
+        DELETE FROM t WHERE ts < $p;
+        SELECT count(*), min(ts) FROM t""";
+    assertThat(lastRow(script, moment)).isEqualTo("24,2030-01-02 00:00:00");
+  }
+
   @Test
-  void aDatetimeFromTheOldClientKeepsItsInstant() throws IOException {
-    String hour = hourOf("$p::TIMESTAMP", Map.of("p", MOMENT));
-    KnownIssue.shows(
-        "old-clients-datetime-loses-offset",
-        "the hour",
-        () -> assertThat(hour).as("the hour").isEqualTo("23"));
+  void itsOffsetCountsInATimeAndBesideNanoseconds() throws IOException {
+    assertThat(lastRow("SELECT $p::TIME", MOMENT)).isEqualTo("23:30:00");
+    assertThat(lastRow("SELECT $p::TIME", "01:30:00+02")).isEqualTo("23:30:00");
+    assertThat(lastRow("SELECT $p::TIME", "24:00:00")).isEqualTo("24:00:00");
+    assertThat(lastRow("SELECT $p::TIMESTAMP", "2030-01-02 01:30:00.123456789+02"))
+        .isEqualTo(IN_UTC + ".123456789");
+  }
+
+  @Test
+  void besideADateItKeepsItsDayAndItsTime() throws IOException {
+    String sql =
+        "SELECT d >= $p, d < $p, d IN ($p), d = $p::DATE FROM (SELECT DATE '2030-01-02' AS d)";
+    assertThat(lastRow(sql, MOMENT)).isEqualTo("false,true,false,true");
+    assertThat(lastRow(sql, "2030-01-02 10:00:00")).isEqualTo("false,true,false,true");
+    assertThat(lastRow(sql, "2030-01-02T00:00:00-06:00")).isEqualTo("true,false,true,true");
+  }
+
+  @Test
+  void itIsStillText() throws IOException {
+    assertThat(lastRow("SELECT $p, typeof($p), $p = '%s'".formatted(MOMENT), MOMENT))
+        .isEqualTo(MOMENT + ",VARCHAR,true");
+  }
+
+  @Test
+  void anEqualLiteralKeepsItsOwnClockAsInDuckDb() throws IOException {
+    String sql =
+        "SELECT hour($p::TIMESTAMP), hour('%s'::TIMESTAMP), hour(v::TIMESTAMP) FROM (SELECT '%<s' AS v) WHERE v = $p";
+    assertThat(lastRow(sql.formatted(MOMENT), MOMENT)).isEqualTo("23,1,1");
   }
 }

@@ -17,6 +17,7 @@ import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.sql.bind.TableColumn;
 import dev.daybreak.sql.bind.ValuelessColumns;
+import dev.daybreak.sql.scalar.TimeParameters;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Origin;
@@ -160,7 +161,11 @@ public final class Binding {
     var used = new UsedDefinitions(session, environment, resources);
     own.forEach(definition -> used.add(new Script.Definition(origin, definition)));
     used.addThoseOf(query, origin);
-    return new Script(origin, used.inOrder(), session.variables(), query);
+    var variables =
+        origin.spark() == null
+            ? TimeParameters.passedOn(session.variables(), environment.parameters())
+            : session.variables();
+    return new Script(origin, used.inOrder(), variables, query);
   }
 
   /** The tables that a query reads. Each is pinned once for the whole statement. */

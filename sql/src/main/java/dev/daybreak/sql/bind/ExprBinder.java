@@ -15,6 +15,7 @@ import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Intervals;
 import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Ordering;
+import dev.daybreak.sql.scalar.TimeParameters;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Aliased;
 import dev.daybreak.sql.syntax.Expression.AliasedColumns;
@@ -298,8 +299,9 @@ final class ExprBinder {
         text.at(
             node,
             () -> {
-              Expr bound = bindParts(node);
-              context.charge(bound);
+              Expr parts = bindParts(node);
+              context.charge(parts);
+              Expr bound = TimeParameters.passedOn(parts);
               // Spark finds a key by its meaning, so substr(s, 2) is the key substring(s, 2).
               return context.spark && seesKeys() && !meansAlias(node)
                   ? aggregation
@@ -474,7 +476,8 @@ final class ExprBinder {
   }
 
   private Literal string(Text written) {
-    Literal string = Literal.of(written.value());
+    Literal string =
+        written.parameter() ? TimeParameters.of(written.value()) : Literal.of(written.value());
     if (written.parameter() && NumberParameters.isDecimal(written.value())) {
       context.numberParameters.add(string);
     }

@@ -33,7 +33,7 @@ final class SplitTexts {
     Relation rows = new Relation(context, FromBinder.ONE_ROW);
     List<Symbol> columns = rows.compute(List.of(text, fingerprint(text)));
     Symbol part =
-        context.ids.symbol("part", text.type().nested() ? text.type().element() : Type.VARCHAR);
+        context.ids.symbol("part", text.type().nested() ? text.type().element() : text.type());
     Symbol position = context.ids.symbol("position", Type.BIGINT);
     if (part.type().nested()) {
       context.sparkLists.pass(NestedExprs.element(text, position), part);

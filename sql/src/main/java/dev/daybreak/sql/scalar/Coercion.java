@@ -187,10 +187,11 @@ public final class Coercion {
     if (!possible) {
       throw noCast(from, type);
     }
-    return Call.of(
-        function,
-        type,
-        type.kind() == Type.Kind.TIMESTAMP ? Timestamps.withoutZoneName(value) : value);
+    return TimeParameters.inUtc(
+        Call.of(
+            function,
+            type,
+            type.kind() == Type.Kind.TIMESTAMP ? Timestamps.withoutZoneName(value) : value));
   }
 
   /** The values, cast to the one type that the branches of a CASE would have. */
@@ -231,7 +232,7 @@ public final class Coercion {
                 orText ? met.orElse(Type.VARCHAR) : met.orElseThrow(() -> mismatch(a, b)));
       }
     }
-    return widest.type();
+    return TimeParameters.passedOn(widest.type(), values);
   }
 
   /** The type that a value has beside another. */
@@ -246,7 +247,12 @@ public final class Coercion {
     if (value instanceof Literal.Text && other.type().kind() == Type.Kind.TIMESTAMP) {
       return Type.timestampOf(other.type(), Timestamps.typeOf(value));
     }
-
+    if (value instanceof Literal.Text text
+        && other.type().equals(Type.DATE)
+        && TimeParameters.isOne(text)
+        && Timestamps.hasTimeOfDay(text)) {
+      return Timestamps.typeOf(value);
+    }
     if (value instanceof Literal.Text text && other.type().exact()) {
       return holding(other.type(), text.value());
     }

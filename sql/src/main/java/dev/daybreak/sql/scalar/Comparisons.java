@@ -46,8 +46,8 @@ public final class Comparisons {
 
   public static Expr compare(Function comparison, Expr left, Expr right) {
     boolean equality = isEquality(comparison);
-    Expr a = asDateBeside(Intervals.comparable(left), right);
-    Expr b = asDateBeside(Intervals.comparable(right), left);
+    Expr a = asDateBeside(Intervals.comparable(TimeParameters.beside(right.type(), left)), right);
+    Expr b = asDateBeside(Intervals.comparable(TimeParameters.beside(left.type(), right)), left);
     Type type = meet(Coercion.adapted(a, b), Coercion.adapted(b, a), equality);
     if (type.nested()) {
       return new Call(
@@ -101,7 +101,13 @@ public final class Comparisons {
 
   /** IN with a list of values. */
   public static Expr in(Expr value, List<Expr> list) {
+    Type others = value.type().equals(Type.VARCHAR) ? Coercion.common(list, true) : value.type();
+    return among(
+        TimeParameters.beside(others, value),
+        list.stream().map(item -> TimeParameters.beside(others, item)).toList());
+  }
 
+  private static Expr among(Expr value, List<Expr> list) {
     Type type = value.type();
     if (value instanceof Literal.Text || Literals.isUntypedNull(value)) {
       type = Coercion.common(list, true);

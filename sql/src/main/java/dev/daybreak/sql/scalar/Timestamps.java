@@ -144,7 +144,10 @@ public final class Timestamps {
   static Expr cast(Function function, Expr value, Type type, int digits) {
     if (digits < 0 && value instanceof Literal.Text text && typeOf(text).nanos()) {
       // A literal has as many digits as it needs.
-      boolean ownClock = type.equals(Type.TIMESTAMP) && withoutZoneName(text).equals(text);
+      boolean ownClock =
+          type.equals(Type.TIMESTAMP)
+              && withoutZoneName(text).equals(text)
+              && !TimeParameters.isOne(text);
       return Coercion.cast(function, ownClock ? withoutZone(text) : text, type.inNanos());
     }
     Expr cast = Coercion.cast(function, value, type);

@@ -30,7 +30,7 @@ public final class Unrounded {
     if (type.nested() && value.type().nested()) {
       return NestedCoercion.convert(value, type, (child, to) -> to(to, child));
     }
-    Expr cast = Coercion.to(type, value);
+    Expr cast = TimeParameters.among(type, Coercion.to(type, value));
     return guard(cast, value, Exprs.TRUE, cast);
   }
 

@@ -4,9 +4,8 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 
 /**
- * A parameter is text, which loses its offset beside a TIMESTAMP, and its time of day beside a
- * DATE. So a client that has a moment gives its type in a further parameter, which no query can
- * name.
+ * A parameter is text, whose day and hour are those of its own zone. So a client that has a moment
+ * gives its type in a further parameter, which no query can name.
  */
 public final class ParameterTypes {
   private static final String PREFIX = "daybreak.type.";

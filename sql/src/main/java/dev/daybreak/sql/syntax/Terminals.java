@@ -90,7 +90,7 @@ record Terminals(SqlText text, Language language, Map<String, String> parameters
     };
   }
 
-  Expression typed(StringContext rule) {
+  private Expression typed(StringContext rule) {
     Text value = string(rule);
     return value.parameter()
             && parameters.get(ParameterTypes.keyOf(rule.getText().substring(1)))

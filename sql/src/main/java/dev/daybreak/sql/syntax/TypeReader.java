@@ -82,7 +82,7 @@ final class TypeReader {
         ? value
         : new Cast(
             at,
-            type.startsWith("TIME") ? terminals.typed(rule.string()) : value,
+            value,
             new TypeName.Simple(type.equals("DECIMAL") ? decimalFor(value.value()) : type),
             false,
             true);
