@@ -76,6 +76,43 @@ class DroppedTablesTest {
     requireOnlyTheMark();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE VIEW lake.t AS SELECT 1 AS n",
+        "CREATE TABLE lake.t (n INT)",
+        "CREATE TABLE lake.T (n INT)",
+        "DROP SCHEMA lake"
+      })
+  void soItDoesIfAnotherStatementFindsTheDropUnfinished(String other) {
+    Query reader = reader();
+    CatalogIntent drop = rig.intent("DROP TABLE lake.t");
+    var attempt = new Attempt("job", false);
+    CatalogChanges.apply(
+        drop,
+        attempt,
+        rig.resourcesOver(rig.stores),
+        folder -> {
+          rig.run(other);
+          return TableNeeds.of(Stream.of(reader), folder);
+        });
+    assertThat(fileOf(reader)).exists();
+    assertThat(attempt.needsSweep()).isTrue();
+    assertThat(sweep(drop)).isFalse();
+    assertThat(rig.files("t")).noneMatch(name -> name.matches("spared-.*|.*parquet"));
+  }
+
+  @Test
+  void aSweepLeavesWhatALaterDropHasSpared() {
+    CatalogIntent first = rig.intent("DROP TABLE lake.t");
+    rig.apply(first, "job", false);
+    rig.run("CREATE TABLE lake.t AS SELECT 7 AS n");
+    Query reader = reader();
+    rig.apply(rig.intent("DROP TABLE lake.t"), "later", false, reader);
+    assertThat(sweep(first)).isFalse();
+    assertThat(fileOf(reader)).exists();
+  }
+
   @Test
   void aDropThatCannotTellWhatIsPinnedLeavesItsFilesToTheSweep() {
     Path file = fileOf(reader());
@@ -97,10 +134,15 @@ class DroppedTablesTest {
   @Test
   void aListOfSparedFilesTakesNoneOfANewerTableOrOfAnotherFolder() throws IOException {
     CatalogIntent drop = rig.intent("DROP TABLE lake.t");
-    rig.apply(drop, "job", false);
+    rig.apply(drop, "job", false, reader());
+    String list =
+        rig.files("t").stream()
+            .filter(name -> name.startsWith("spared-"))
+            .findFirst()
+            .orElseThrow();
     rig.run("CREATE TABLE lake.t AS SELECT 7 AS n");
     Path other = Files.writeString(Path.of(rig.folder, "other"), "kept");
-    Files.writeString(metadata.resolve("spared-0"), fileOf(reader()) + "\n" + other);
+    Files.writeString(metadata.resolve(list), fileOf(reader()) + "\n" + other);
     assertThat(sweep(drop)).isFalse();
     assertThat(rig.run("SELECT * FROM lake.t")).containsExactly("7");
     assertThat(other).exists();

@@ -185,8 +185,9 @@ class RacingTagsTest {
     assertThat(dataFiles()).isEqualTo(1);
   }
 
-  @Test
-  void aFileThatIsPinnedDuringTheCommitIsSweptOnceItsReaderHasEnded() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1", "ALTER TABLE lake.t RENAME TO lake.u", "DROP TABLE lake.t"})
+  void aFileThatIsPinnedDuringTheCommitIsSweptOnceItsReaderHasEnded(String next) throws Exception {
     start(2);
     follow(StoreRequest::pass);
     Function<String, TableNeeds> use = pinnedDuringTheCommit();
@@ -194,6 +195,7 @@ class RacingTagsTest {
     var resources = rig.resourcesOver(rig.stores);
     CatalogChanges.apply(expiry, attempt, resources, use);
     assertThat(attempt.needsSweep()).isTrue();
+    rig.run(next);
     assertThat(CatalogChanges.sweep(expiry, "job", resources, use)).isTrue();
     assertThat(dataFiles()).isEqualTo(2);
     assertThat(CatalogChanges.sweep(expiry, "job", resources, _ -> TableNeeds.NONE)).isFalse();
@@ -233,9 +235,8 @@ class RacingTagsTest {
     assertThat(table.refs()).containsOnlyKeys("main");
   }
 
-  @Test
-  void aSecondExpiryLeavesTheFilesOfATagThatIsBeingPutBack() throws Exception {
-    start(2);
+  /** Runs an expiry that takes a tag, and this just before it puts the tag back. */
+  private void whileATagIsAway(Runnable between) {
     long tagged = table.currentSnapshot().snapshotId();
     rig.run("INSERT INTO lake.t VALUES (5)");
     CatalogIntent first = rig.intent(EXPIRE);
@@ -246,16 +247,32 @@ class RacingTagsTest {
           if (n == 1) {
             table.manageSnapshots().createTag("first", tagged).commit();
           } else if (n == 2) {
-            rig.run("INSERT OVERWRITE lake.t VALUES (6);" + EXPIRE);
+            between.run();
           }
           return request.pass();
         });
-    KnownIssue.shows(
-        "second-expiry-empties-racing-tag",
-        "belongs to an Iceberg table, but is not there",
-        () -> {
-          rig.apply(first, "job", false);
-          assertThat(rig.run("SELECT * FROM lake.t VERSION AS OF 'first'")).containsExactly("4");
-        });
+    rig.apply(first, "job", false);
+    assertThat(rig.run("SELECT * FROM lake.t VERSION AS OF 'first'")).containsExactly("4");
+  }
+
+  /** With a short log, the second expiry cannot see the tag. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 1})
+  void aSecondExpiryLeavesTheFilesOfATagThatIsBeingPutBack(int logged) throws Exception {
+    start(1);
+    table.updateProperties().set("write.metadata.previous-versions-max", "" + logged).commit();
+    whileATagIsAway(() -> rig.run("INSERT OVERWRITE lake.t VALUES (6);" + EXPIRE));
+  }
+
+  @Test
+  void soItDoesIfItsOverwriteMakesThatCommitFail() throws Exception {
+    start(2);
+    whileATagIsAway(() -> rig.run("INSERT OVERWRITE lake.t VALUES (6);" + EXPIRE));
+
+    table.refresh();
+    table.manageSnapshots().removeTag("first").commit();
+    rig.run(EXPIRE);
+    assertThat(dataFiles()).isEqualTo(1);
+    assertThat(rig.files("t")).noneMatch(name -> name.startsWith("expiring-"));
   }
 }

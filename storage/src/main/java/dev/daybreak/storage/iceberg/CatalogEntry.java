@@ -18,7 +18,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.UpdateRequirement;
 import org.apache.iceberg.UpdateRequirements;
@@ -221,8 +220,11 @@ final class CatalogEntry implements TableHome {
     if (expires(next)) {
       aroundExpiries.add(reply);
     }
-    if (next.metadata().currentSnapshot() instanceof Snapshot sent
-        && reply.snapshot(sent.snapshotId()) == null) {
+    if (next.changes().stream()
+        .anyMatch(
+            change ->
+                change instanceof MetadataUpdate.AddSnapshot sent
+                    && reply.snapshot(sent.snapshot().snapshotId()) == null)) {
       throw new StoreException(
           StoreException.Kind.DOUBTFUL,
           "The catalog's reply to a commit to %s lacks the new snapshot. Check what stands before it."

@@ -55,9 +55,7 @@ public record CatalogSweep(Catalog catalog, ObjectStore store, Consumer<String> 
               client.get(), last -> new DropNote(job, last).write(new StoreIo(store, check), note));
     } else if (kind == null) {
       String root = folderOf(url);
-      StoreIo io = StoreIo.below(root, store, check);
-      new FolderDrop(io, root, uuid, use).finish();
-      return Races.steady(root, () -> io.briefly(root, () -> new SparedFiles(io, root).sweep(use)));
+      return new FolderDrop(StoreIo.below(root, store, check), root, uuid, use).sweep();
     }
     return false;
   }

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,41 +32,43 @@ import org.jspecify.annotations.Nullable;
  * after it, so work that was cut short can be done again.
  */
 record DeadFiles(StoreIo io, String root, TableMetadata table) {
-  void delete(List<Snapshot> gone, List<Snapshot> kept) {
-    delete(gone, kept, () -> TableNeeds.NONE);
-  }
-
-  /** Those that jobs need become {@link SparedFiles}. */
-  void delete(List<Snapshot> gone, List<Snapshot> kept, Supplier<TableNeeds> use) {
-    if (gone.isEmpty() || !table.propertyAsBoolean(TableProperties.GC_ENABLED, true)) {
-      return;
+  /** Spares those that jobs need, and returns whether there are any. */
+  boolean delete(
+      List<Snapshot> gone,
+      List<Snapshot> kept,
+      UnaryOperator<Set<String>> needed,
+      SparedFiles spared) {
+    if (gone.isEmpty() || !mayDelete()) {
+      return false;
     }
     Map<String, ManifestFile> live = liveManifests(kept);
     Map<String, ManifestFile> dead = byUrl(manifestsOf(gone));
     dead.keySet().removeAll(live.keySet());
     Set<String> files = deadFiles(dead, live, _ -> true);
-    Set<String> pinned = files.isEmpty() ? Set.of() : pinnedAmong(files, use);
-    new SparedFiles(io, root).note(pinned);
+    Set<String> pinned = files.isEmpty() ? Set.of() : Set.copyOf(needed.apply(files));
+    spared.note(pinned);
     files.removeAll(pinned);
     deleteAll(files);
     deleteAll(dead.keySet());
     Set<String> lists = listsOf(gone);
     lists.removeAll(listsOf(kept));
     deleteAll(lists);
+    return !pinned.isEmpty();
   }
 
-  /** All, if that cannot be told just now. */
-  private static Set<String> pinnedAmong(Set<String> files, Supplier<TableNeeds> use) {
-    try {
-      return files.stream().filter(use.get().files()::contains).collect(Collectors.toSet());
-    } catch (JobException _) {
-      return Set.copyOf(files);
-    }
+  boolean mayDelete() {
+    return table.propertyAsBoolean(TableProperties.GC_ENABLED, true);
+  }
+
+  /** Whether all its manifests are among these files. */
+  boolean isWhole(Snapshot gone, Set<String> urls) {
+    Set<String> manifests = byUrl(manifestsOf(List.of(gone))).keySet();
+    return !manifests.isEmpty() && urls.containsAll(manifests);
   }
 
   /** Deletes this version's files of statistics, but for those that a later one has. */
   void deleteStatistics(@Nullable TableMetadata later) {
-    if (table.propertyAsBoolean(TableProperties.GC_ENABLED, true)) {
+    if (mayDelete()) {
       Set<String> urls = statisticsOf(table);
       if (later != null) {
         urls.removeAll(statisticsOf(later));
@@ -129,7 +132,7 @@ record DeadFiles(StoreIo io, String root, TableMetadata table) {
     return manifests;
   }
 
-  private static Set<String> listsOf(Collection<Snapshot> snapshots) {
+  static Set<String> listsOf(Collection<Snapshot> snapshots) {
     return snapshots.stream()
         .flatMap(each -> Stream.ofNullable(each.manifestListLocation()))
         .map(StoreIo::plain)

@@ -7,9 +7,9 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TargetTable;
-import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +17,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -129,6 +128,9 @@ public final class Expiry {
               .setProperties(Map.of(Receipts.KEY, Receipts.of(table).with(attempt.job())))
               .build();
       var change = new TableHome.Next(next, next.changes());
+      if (home instanceof CatalogEntry && files.mayDelete()) {
+        RacingTags.noteRemoval(io, root, removable);
+      }
       home.prepare(
           current,
           change,
@@ -158,7 +160,7 @@ public final class Expiry {
                     own(home.settled())
                         .map(current -> isCleared(chosen, current, use.get(), attempt))
                         .orElse(true)));
-    return attempt.needsSweep();
+    return new SparedFiles(io, root, job).sweep(home, use);
   }
 
   /** Deletes the files of those that are gone. False if the table must be looked at again. */
@@ -166,48 +168,56 @@ public final class Expiry {
       List<Expired> chosen, TableHome.Version current, TableNeeds needed, Attempt attempt) {
     home.announce(current);
     TableMetadata table = current.metadata();
-    var files = new DeadFiles(io, root, table);
     List<Snapshot> gone =
         chosen.stream()
             .filter(each -> table.snapshot(each.id) == null && each.manifestList != null)
-            .map(Expiry::snapshotOf)
+            .map(each -> snapshotOf(each.id, each.manifestList))
             .toList();
-    if (home instanceof CatalogEntry entry) {
-      var tags = new RacingTags(io, table);
-      boolean allFound = tags.search(withFiles(gone), entry.aroundExpiries());
-      if (tags.restored(home.nowMillis()) instanceof TableHome.Next restored) {
-        attempt.confirm();
-        var _ = home.commit(current, restored);
-        return false;
-      }
-      if (!allFound) {
-        return true;
-      }
-    }
-    if (!Receipts.of(table).has(attempt.job())) {
-      // A replica's look may lack a chosen snapshot only because it is older than that.
+    if (!(home instanceof CatalogEntry entry)) {
+      delete(gone, List.of(), table, needed, attempt);
       return true;
     }
-    // A job that was being planned during the commit has since pinned its files.
-    List<Snapshot> pinned = files.holding(needed.files(), gone, table.snapshots());
-    if (!pinned.isEmpty()) {
-      attempt.askForSweep();
+    var tags = new RacingTags(io, root, table);
+    Set<String> unseen = tags.search(gone, entry.aroundExpiries());
+    if (tags.restored(home.nowMillis()) instanceof TableHome.Next restored) {
+      attempt.confirm();
+      var _ = home.commit(current, restored);
+      return false;
     }
-    files.delete(gone, Nodes.concat(table.snapshots(), pinned));
-    if (before != null) {
-      before.deleteStatistics(table);
+    if (Collections.disjoint(unseen, DeadFiles.listsOf(gone))) {
+      delete(
+          gone,
+          tags.whole(unseen.stream().map(list -> snapshotOf(0, list))),
+          table,
+          needed,
+          attempt);
+      tags.deleteSpentNotes();
     }
     return true;
   }
 
-  /** A snapshot's list of manifests is the last of its files to be deleted. */
-  private List<Snapshot> withFiles(List<Snapshot> snapshots) {
-    Set<String> urls =
-        io.metadataFiles(root).stream().map(ObjectInfo::url).collect(Collectors.toSet());
-    Predicate<String> stays = list -> urls.contains(list) || !list.startsWith(root + "/metadata/");
-    return snapshots.stream()
-        .filter(each -> stays.test(StoreIo.plain(each.manifestListLocation())))
-        .toList();
+  private void delete(
+      List<Snapshot> gone,
+      List<Snapshot> mayReturn,
+      TableMetadata table,
+      TableNeeds needed,
+      Attempt attempt) {
+    if (!Receipts.of(table).has(attempt.job())) {
+      // A replica's look may lack a chosen snapshot only because it is older than that.
+      return;
+    }
+    // A job that was being planned during the commit has since pinned its files.
+    if (new DeadFiles(io, root, table)
+        .delete(
+            gone,
+            Nodes.concat(table.snapshots(), mayReturn),
+            needed::among,
+            new SparedFiles(io, root, attempt.job()))) {
+      attempt.askForSweep();
+    }
+    if (before != null) {
+      before.deleteStatistics(table);
+    }
   }
 
   private List<Snapshot> removable(
@@ -233,13 +243,13 @@ public final class Expiry {
     return removable;
   }
 
-  private static Snapshot snapshotOf(Expired expired) {
+  private static Snapshot snapshotOf(long id, @Nullable String manifestList) {
     return SnapshotParser.fromJson(
         JsonUtil.mapper()
             .createObjectNode()
-            .put("snapshot-id", expired.id)
+            .put("snapshot-id", id)
             .put("timestamp-ms", 0)
-            .put("manifest-list", expired.manifestList)
+            .put("manifest-list", manifestList)
             .toString());
   }
 }

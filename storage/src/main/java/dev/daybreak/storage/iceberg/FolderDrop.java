@@ -2,13 +2,15 @@ package dev.daybreak.storage.iceberg;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.daybreak.storage.store.ObjectInfo;
+import dev.daybreak.plan.JobException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Drops a table that has no catalog, and deletes its files. Any number of leaders may be at it.
@@ -16,22 +18,27 @@ import org.apache.iceberg.TableMetadata;
  * <p>A last version, the tombstone, drops the table, as a commit that races with its writers. It is
  * deleted last, so whoever finds it can finish the work. See {@link DropMarks} for late requests.
  *
- * @param use asked once the table is gone, so that no job can pin it any more
+ * @param use asked once the table is gone, so that no job can pin it any more. Null for a statement
+ *     that only finds a drop unfinished: it leaves all data files to the sweep of the one that
+ *     drops
  */
-record FolderDrop(StoreIo io, String root, String uuid, Supplier<TableNeeds> use) {
+record FolderDrop(StoreIo io, String root, String uuid, @Nullable Supplier<TableNeeds> use) {
   private FolderDrop(StoreIo io, String root, String uuid) {
-    this(io, root, uuid, () -> TableNeeds.NONE);
+    this(io, root, uuid, null);
+  }
+
+  private SparedFiles spared() {
+    return new SparedFiles(io, root, uuid);
   }
 
   void run(Attempt attempt) {
     Races.until(root, () -> io.briefly(root, () -> isGone(attempt)));
 
-    List<ObjectInfo> left = io.metadataFiles(root);
-    if (left.stream().anyMatch(new SparedFiles(io, root)::isNote)) {
+    if (spared().exist()) {
       attempt.askForSweep();
     }
     // The mark decides, since a refusal may have answered a second copy of the tombstone.
-    DropMarks marks = DropMarks.among(left);
+    DropMarks marks = DropMarks.among(io.metadataFiles(root));
     if (marks.numbers().get(uuid) instanceof Integer number
         && DropNote.at(io, root + "/metadata/" + DropMarks.nameFor(number, uuid)).orElse(null)
             instanceof DropNote note
@@ -95,8 +102,11 @@ record FolderDrop(StoreIo io, String root, String uuid, Supplier<TableNeeds> use
     return true;
   }
 
-  /** For a job that has ended, whose tombstone may have landed since, or landed again. */
-  void finish() {
+  /**
+   * For a job that has ended, whose tombstone may have landed since, or landed again. Returns
+   * whether files are left that a job needs.
+   */
+  boolean sweep() {
     var _ =
         io.briefly(
             root,
@@ -106,6 +116,7 @@ record FolderDrop(StoreIo io, String root, String uuid, Supplier<TableNeeds> use
               finish(home);
               return true;
             });
+    return spared().sweep(new TableFolder(io, root), requireNonNull(use));
   }
 
   private void finish(TableFolder home) {
@@ -114,10 +125,19 @@ record FolderDrop(StoreIo io, String root, String uuid, Supplier<TableNeeds> use
       home.deleteVersions(tombstone, false);
       TableMetadata table = tombstone.metadata();
       var files = new DeadFiles(io, root, table);
-      files.delete(table.snapshots(), List.of(), use);
+      var _ = files.delete(table.snapshots(), List.of(), this::neededAmong, spared());
       files.deleteStatistics(null);
       home.deleteVersions(tombstone, true);
       home.deleteStaleHint();
+    }
+  }
+
+  /** All, if that cannot be told just now. */
+  private Set<String> neededAmong(Set<String> files) {
+    try {
+      return use == null ? files : use.get().among(files);
+    } catch (JobException _) {
+      return files;
     }
   }
 }

@@ -5,11 +5,13 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.HeapBudget;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
@@ -22,12 +24,21 @@ import org.jspecify.annotations.Nullable;
  * The tags and branches that an expiry has removed along with their snapshots. A REST catalog does
  * that to any that is made after the expiry's look, and takes no condition against it. Only the
  * table's earlier metadata files show them.
+ *
+ * <p>Invariant: a snapshot's list of manifests is noted in {@code metadata/expiring-DIGITS} before
+ * the commit that removes the snapshot, and for as long as that list exists. So every expiry knows
+ * what the others have removed, and deletes no file of a tag that has yet to be put back.
  */
 final class RacingTags {
   private record Lost(SnapshotRef ref, Snapshot snapshot) {}
 
   private final StoreIo io;
+  private final String root;
   private final TableMetadata table;
+
+  /** The metadata folder, as listed after the look at the table. */
+  private final Set<String> files;
+
   private final Map<String, Lost> lost = new TreeMap<>();
 
   /**
@@ -36,23 +47,63 @@ final class RacingTags {
    */
   private final Set<Long> earlier = new HashSet<>();
 
-  RacingTags(StoreIo io, TableMetadata table) {
+  RacingTags(StoreIo io, String root, TableMetadata table) {
     this.io = io;
+    this.root = root;
     this.table = table;
+    files = io.metadataUrls(root);
+  }
+
+  private static UrlLists notes(StoreIo io, String root) {
+    return new UrlLists(io, root + "/metadata/expiring-");
+  }
+
+  static void noteRemoval(StoreIo io, String root, List<Snapshot> snapshots) {
+    notes(io, root).add(DeadFiles.listsOf(snapshots));
+  }
+
+  void deleteSpentNotes() {
+    UrlLists notes = notes(io, root);
+    Set<String> left = io.metadataUrls(root);
+    notes.among(files).stream()
+        .filter(note -> Collections.disjoint(left, notes.read(note)))
+        .forEach(io::deleteFile);
+  }
+
+  /** Those whose deletion has not begun, which it would only after a search. */
+  List<Snapshot> whole(Stream<Snapshot> removed) {
+    var dead = new DeadFiles(io, root, table);
+    return removed.filter(each -> dead.isWhole(each, files)).toList();
+  }
+
+  /** A snapshot's list of manifests is the last of its files to be deleted. */
+  private boolean exists(String list) {
+    return files.contains(list) || !list.startsWith(root + "/metadata/");
   }
 
   /**
-   * Reads back to the last version that had all these snapshots. False if that is out of reach, so
-   * that a tag may have been missed.
+   * Reads back to the last versions that had these snapshots, and those that other expiries have
+   * removed.
    *
    * @param known earlier versions, which need not be read
+   * @return the lists of manifests of those that are out of reach, and so may have had a tag
    */
-  boolean search(Collection<Snapshot> gone, List<TableMetadata> known) {
+  Set<String> search(Collection<Snapshot> gone, List<TableMetadata> known) {
+    UrlLists notes = notes(io, root);
+    Set<String> sought = DeadFiles.listsOf(gone);
+    sought.removeIf(list -> !exists(list));
+    notes.among(files).stream()
+        .flatMap(note -> notes.read(note).stream())
+        .filter(files::contains)
+        .forEach(sought::add);
     TableMetadata newer = table;
     var log = table.previousFiles().reversed().iterator();
-    while (!hasAll(newer, gone)) {
-      if (!log.hasNext() || !(read(log.next().file(), known) instanceof TableMetadata older)) {
-        return false;
+    while (true) {
+      sought.removeAll(DeadFiles.listsOf(newer.snapshots()));
+      if (sought.isEmpty()
+          || !log.hasNext()
+          || !(read(log.next().file(), known) instanceof TableMetadata older)) {
+        return sought;
       }
       // Another engine leaves the receipts as they are, and may mean to remove an old tag.
       if (!Receipts.of(older).equals(Receipts.of(newer))) {
@@ -61,11 +112,6 @@ final class RacingTags {
       older.snapshots().forEach(snapshot -> earlier.add(snapshot.snapshotId()));
       newer = older;
     }
-    return true;
-  }
-
-  private static boolean hasAll(TableMetadata version, Collection<Snapshot> snapshots) {
-    return snapshots.stream().allMatch(each -> version.snapshot(each.snapshotId()) != null);
   }
 
   private @Nullable TableMetadata read(String url, List<TableMetadata> known) {
@@ -90,8 +136,10 @@ final class RacingTags {
         .refs()
         .forEach(
             (name, ref) -> {
-              if (newer.snapshot(ref.snapshotId()) == null) {
-                lost.putIfAbsent(name, new Lost(ref, older.snapshot(ref.snapshotId())));
+              Snapshot snapshot = older.snapshot(ref.snapshotId());
+              if (newer.snapshot(ref.snapshotId()) == null
+                  && DeadFiles.listsOf(List.of(snapshot)).stream().allMatch(this::exists)) {
+                lost.putIfAbsent(name, new Lost(ref, snapshot));
               }
             });
   }

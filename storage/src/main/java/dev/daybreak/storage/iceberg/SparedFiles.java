@@ -1,58 +1,49 @@
 package dev.daybreak.storage.iceberg;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.daybreak.storage.store.Condition;
-import dev.daybreak.storage.store.ObjectInfo;
 import java.util.Collections;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /**
- * The files of dropped tables that unfinished jobs have pinned. Each {@code metadata/spared-DIGITS}
- * has some of their URLs, one on a line, until a sweep has deleted them.
+ * Files that no snapshot has any more, but that unfinished jobs may have pinned. They are listed in
+ * {@code metadata/spared-DIGITS-DIGITS} until a sweep has deleted them.
+ *
+ * @param owner the UUID of a dropped table, or the job of an expiry. A sweep takes only its own
+ *     statement's files, since another's may have readers that it does not know
  */
-record SparedFiles(StoreIo io, String root) {
-  private String prefix() {
-    return root + "/metadata/spared-";
+record SparedFiles(StoreIo io, String root, String owner) {
+  private UrlLists notes() {
+    return new UrlLists(io, "%s/metadata/spared-%s-".formatted(root, RestNames.digitsOf(owner)));
   }
 
   /** Comes before the manifests that name them are deleted. */
   void note(Set<String> urls) {
-    if (!urls.isEmpty()) {
-      String lines = String.join("\n", new TreeSet<>(urls));
-      io.files()
-          .put(
-              io.urlOf(prefix() + RestNames.digitsOf(lines)),
-              lines.getBytes(UTF_8),
-              Condition.ALWAYS);
-    }
+    notes().add(urls);
   }
 
-  boolean isNote(ObjectInfo file) {
-    return file.url().startsWith(prefix());
+  boolean exist() {
+    return !notes().among(io.metadataUrls(root)).isEmpty();
   }
 
-  /** Deletes those that neither a job nor a newer table has. Returns whether a job keeps any. */
-  boolean sweep(Supplier<TableNeeds> use) {
+  /** Deletes those that neither a job nor a table has. Returns whether a job keeps any. */
+  boolean sweep(TableHome home, Supplier<TableNeeds> use) {
+    return Races.steady(root, () -> io.briefly(root, () -> sweepOnce(home, use)));
+  }
+
+  private boolean sweepOnce(TableHome home, Supplier<TableNeeds> use) {
     boolean left = false;
-    for (ObjectInfo note : io.metadataFiles(root).stream().filter(this::isNote).toList()) {
-      Set<String> urls =
-          io.files().get(io.urlOf(note.url())).stream()
-              .flatMap(file -> new String(file.bytes(), UTF_8).lines())
-              .collect(Collectors.toCollection(TreeSet::new));
+    for (String note : notes().among(io.metadataUrls(root))) {
+      Set<String> urls = notes().read(note);
       if (!Collections.disjoint(urls, use.get().files())) {
         left = true;
         continue;
       }
-      new TableFolder(io, root)
-          .current()
-          .ifPresent(
-              newer -> urls.removeAll(new DeadFiles(io, root, newer.metadata()).liveAmong(urls)));
+      home.current()
+          .map(TableHome.Version::metadata)
+          .filter(table -> home instanceof TableFolder || StoreIo.folderOf(table).equals(root))
+          .ifPresent(table -> urls.removeAll(new DeadFiles(io, root, table).liveAmong(urls)));
       io.deleteAllBelow(root, urls);
-      io.deleteFile(note.url());
+      io.deleteFile(note);
     }
     return left;
   }

@@ -126,6 +126,10 @@ final class StoreIo implements FileIO {
     return all;
   }
 
+  Set<String> metadataUrls(String root) {
+    return metadataFiles(root).stream().map(ObjectInfo::url).collect(Collectors.toSet());
+  }
+
   /** A file as the last listing showed it, or as it has become since. */
   Optional<ObjectContent> read(String url) {
     KnownFiles known = KnownFiles.in(store());

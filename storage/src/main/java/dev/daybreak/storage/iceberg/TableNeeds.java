@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -36,5 +37,9 @@ public record TableNeeds(Set<String> files, List<TargetTable.Version> bases) {
           }
         });
     return new TableNeeds(files, bases);
+  }
+
+  Set<String> among(Set<String> urls) {
+    return urls.stream().filter(files::contains).collect(Collectors.toSet());
   }
 }
