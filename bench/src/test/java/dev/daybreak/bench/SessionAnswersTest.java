@@ -58,8 +58,7 @@ class SessionAnswersTest {
             CACHE TABLE batch AS SELECT id FROM range(1, 6) WHERE id <= (SELECT max(id) + 2 FROM arch);
             INSERT INTO arch SELECT id FROM batch; SELECT id FROM batch EXCEPT SELECT id FROM arch
             """);
-    KnownIssue.shows(
-        "cached-view-keeps-no-rows", "Expecting empty", () -> assertThat(uncopied).isEmpty());
+    assertThat(uncopied).isEmpty();
   }
 
   @ParameterizedTest

@@ -66,18 +66,31 @@ public final class ReferenceScript {
       @Nullable String output,
       ObjectStore store,
       Reference.Options options) {
+    var _ = run(sql, SessionState.INITIAL, tables, output, store, options);
+  }
+
+  /** The same in a session that has begun, which it returns as the script has left it. */
+  public static SessionState run(
+      String sql,
+      SessionState start,
+      Map<String, TableSpec> tables,
+      @Nullable String output,
+      ObjectStore store,
+      Reference.Options options) {
     List<StatementText> statements =
-        StatementBinder.check(sql, SessionState.INITIAL, options.environment()).statements();
+        StatementBinder.check(sql, start, options.environment()).statements();
     try {
       Path scratch = Files.createTempDirectory(options.scratch(), "daybreak-script");
       try {
         var script =
             new ReferenceScript(
                 new LocalResources(store, options.catalog(), tables), options, scratch);
+        script.session = start;
         for (int n = 1; n <= statements.size(); n++) {
           script.run(
               statements.get(n - 1), n, statements.size(), n == statements.size() ? output : null);
         }
+        return script.session;
       } finally {
         MoreFiles.deleteRecursively(scratch, RecursiveDeleteOption.ALLOW_INSECURE);
       }
@@ -92,16 +105,16 @@ public final class ReferenceScript {
     for (int attempt = 1; ; attempt++) {
       try {
         OutputFormat format = output == null ? OutputFormat.PARQUET : OutputFormat.of(output);
+        session = StatementBinder.before(statement, session, environment(), resources);
         Bound bound =
             begun instanceof Inserts rest
                 ? StatementBinder.bindRest(statement, session, environment(), resources, rest)
                 : StatementBinder.bind(statement, session, environment(), resources, format);
         carryOut(output == null ? Discarded.rowsOf(bound, session) : bound, output);
-        acted |=
-            bound instanceof Bound.Writes
-                || bound instanceof Bound.Export
-                || bound instanceof Bound.CatalogChange;
-        if (bound instanceof Bound.Writes || bound instanceof Bound.CatalogChange) {
+        if (bound instanceof Bound.Writes
+            || bound instanceof Bound.Export
+            || bound instanceof Bound.CatalogChange) {
+          acted = true;
           session = StatementBinder.during(statement, number, session, environment(), resources);
           session = CachedViews.settled(session, number, environment().now());
         }

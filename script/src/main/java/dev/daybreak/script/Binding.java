@@ -170,7 +170,10 @@ public final class Binding {
 
   /** The tables that a query reads. Each is pinned once for the whole statement. */
   public Map<String, PinnedTable> pin(Script script) {
-    return pin(TableNames.usedBy(script, resources.tableNames(), resources.catalog().exists()));
+    Map<String, PinnedTable> tables =
+        pin(TableNames.usedBy(script, resources.tableNames(), resources.catalog().exists()));
+    tables.putAll(CachedRows.earlierTables(script, tables, this));
+    return tables;
   }
 
   /** Takes names of the job's own tables, or of the catalog's. */

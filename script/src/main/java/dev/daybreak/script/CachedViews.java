@@ -1,25 +1,37 @@
 package dev.daybreak.script;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Maps;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.TableEdit;
 import dev.daybreak.script.SessionState.Definition;
 import dev.daybreak.script.SessionState.Kind;
+import dev.daybreak.script.ViewCache.Fate;
 import dev.daybreak.sql.syntax.CatalogStatement;
 import dev.daybreak.sql.syntax.Expression.Name;
+import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.Source;
 import dev.daybreak.sql.syntax.Statement;
+import dev.daybreak.sql.syntax.TableNames;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the clocks of cached views. Spark keeps such a view's rows, and so the {@code now()} in
- * them. It computes them again after its own session has written or refreshed what they come from,
- * and lets them go once that is dropped or replaced.
+ * Decides when a view's cache begins, is refreshed and ends. Spark keeps such a view's {@linkplain
+ * CachedRows rows}, and so the {@code now()} in them. It computes them again after its own session
+ * has written or refreshed what they come from, and lets them go once that is dropped or replaced.
  */
 public final class CachedViews {
   private CachedViews() {}
@@ -43,18 +55,33 @@ public final class CachedViews {
                   Definition::uncached);
       case REFRESH -> refreshed(table, binding);
       case REFRESH_PATH ->
-          refreshed(
-              view ->
-                  binding.resources().tableNames().stream()
-                      .filter(given -> watches(view, given))
-                      .anyMatch(
-                          given -> binding.resources().table(given).url().startsWith(table.last())),
-              binding);
+          refreshed(readersOfPath(table.last(), CachedViews::watches, binding), binding);
     };
   }
 
-  /** A table has no clock, so only a view's caching leaves a record. */
+  private static Predicate<Definition> readersOfPath(
+      String path, BiPredicate<Definition, String> reads, Binding binding) {
+    Resources resources = binding.resources();
+    return view ->
+        resources.tableNames().stream()
+            .filter(given -> reads.test(view, given))
+            .map(given -> asFolder(resources.table(given).url()).replaceFirst("[*?\\[{].*", ""))
+            .anyMatch(root -> root.startsWith(asFolder(path)) || asFolder(path).startsWith(root));
+  }
+
+  private static String asFolder(String url) {
+    return url.endsWith("/") ? url : url + "/";
+  }
+
   static SessionState cached(Name table, Binding binding) {
+    SessionState marked = marked(table, binding);
+    return binding.source().sql().matches("(?is)CACHE\\s+LAZY\\b.*")
+        ? marked
+        : CachedRows.filledFor(new Source.Named(table.at(), table), binding.in(marked));
+  }
+
+  /** Only a view's caching leaves a record. */
+  private static SessionState marked(Name table, Binding binding) {
     SessionState session = binding.session();
     String name = meaningOf(table, binding);
     Definition view =
@@ -63,7 +90,7 @@ public final class CachedViews {
             .or(() -> session.find(Kind.STORED_VIEW, name))
             .orElse(
                 new Definition(Kind.STORED_VIEW, name, binding.source(), true, "", "", List.of()));
-    if (view.clock() != null) {
+    if (CachedRows.hasItsMeaning(view, binding)) {
       return session;
     }
     var used = new UsedDefinitions(session, binding.environment(), binding.resources());
@@ -75,10 +102,54 @@ public final class CachedViews {
         new UsedDefinitions(session, binding.environment(), binding.resources())
             .outsideSubqueries();
     watched.addThoseOf(new Source.Named(table.at(), table), binding.origin());
+    List<String> reads = withAliases(used.names(), binding);
     List<String> unwatched =
-        used.names().stream().filter(Predicate.not(watched.names()::contains)).toList();
+        reads.stream()
+            .filter(Predicate.not(withAliases(watched.names(), binding)::contains))
+            .toList();
+    List<String> variables = variablesOf(table, binding);
+    String meaning = CachedRows.meaningOf(view, variables, binding);
     return session.with(
-        computed(view, used.names(), unwatched, session, binding.environment().now()));
+        view.cached(
+            binding.environment().now(),
+            new ViewCache(reads, unwatched, variables, meaning, List.of(), null)));
+  }
+
+  /** Only binding can tell which it reads, since a column hides a variable of its name. */
+  private static List<String> variablesOf(Name view, Binding binding) {
+    Map<String, Literal> all = binding.session().variables();
+    Set<String> read = new TreeSet<>();
+    if (!all.isEmpty()) {
+      Script use = CatalogNames.allOf(view, binding);
+      Map<String, Literal> watched =
+          Maps.transformEntries(
+              all,
+              (name, value) -> {
+                read.add(name);
+                return value;
+              });
+      var _ = binding.check(new Script(use.origin(), use.defined(), watched, use.query()));
+    }
+    return List.copyOf(read);
+  }
+
+  /** A table that the job is given may also be written under another name. */
+  private static List<String> withAliases(List<String> names, Binding binding) {
+    return names.stream()
+        .flatMap(name -> Stream.of(name, aliasOf(name, binding)))
+        .distinct()
+        .toList();
+  }
+
+  private static String aliasOf(String name, Binding binding) {
+    Resources resources = binding.resources();
+    return resources.tableNames().stream()
+        .filter(NameCase.sameAs(name))
+        .filter(_ -> binding.session().find(Kind.VIEW, name).isEmpty())
+        .map(given -> resources.table(given).url())
+        .map(url -> NameCase.fold(requireNonNullElse(IcebergUrl.catalogName(url), url)))
+        .findFirst()
+        .orElse(name);
   }
 
   static SessionState refreshed(Name table, Binding binding) {
@@ -86,7 +157,7 @@ public final class CachedViews {
   }
 
   private static SessionState refreshed(Predicate<Definition> which, Binding binding) {
-    return computedAgain(binding.session(), which, binding.environment().now());
+    return changed(binding.session(), which, view -> emptied(view, binding.environment().now()));
   }
 
   static SessionState withoutReadersOf(String name, SessionState session) {
@@ -99,62 +170,78 @@ public final class CachedViews {
    */
   static SessionState during(Statement statement, int number, Binding binding) {
     SessionState session = binding.session();
+    if (statement instanceof Statement.Export export) {
+      var due = new ViewCache.Due(number, Fate.IS_REFRESHED);
+      String file = Exports.urlOf(export);
+      return changed(
+          session,
+          readersOfPath(file.substring(0, file.lastIndexOf('/')), CachedViews::reads, binding),
+          view -> view.awaiting(due));
+    }
     for (Foresight.Target target : Foresight.targetsOf(statement, session)) {
-      if (!(statement instanceof CatalogStatement.Alter)
-          && (target.kind() == CatalogStatement.Kind.TABLE
-              || target.kind() == CatalogStatement.Kind.VIEW)) {
-        boolean written = target.effect() == Foresight.Effect.CHANGES;
-        String name =
-            written ? meaningOf(target.name(), binding) : binding.tableName(target.name());
-        var due = new ViewCache.Due(number, written);
-        session =
-            changed(
-                session,
-                view -> written ? watches(view, name) : reads(view, name),
-                view -> view.with(due));
+      if (fateAfter(statement, target) instanceof Fate fate) {
+        var due = new ViewCache.Due(number, fate);
+        session = changed(session, concerned(target, fate, binding), view -> view.awaiting(due));
       }
     }
     return session;
   }
 
+  private static @Nullable Fate fateAfter(Statement statement, Foresight.Target target) {
+    if (statement instanceof CatalogStatement.Alter alter) {
+      return alter.edits().stream().anyMatch(CachedViews::changesColumns)
+          ? Fate.KEEPS_ONLY_CLOCK
+          : null;
+    }
+    return target.effect() == Foresight.Effect.CHANGES ? Fate.IS_REFRESHED : Fate.ENDS;
+  }
+
+  private static boolean changesColumns(CatalogStatement.Edit edit) {
+    return switch (edit) {
+      case CatalogStatement.Edit.AddColumn _, CatalogStatement.Edit.ChangeType _ -> true;
+      case CatalogStatement.Edit.Plain(TableEdit plain) ->
+          plain instanceof TableEdit.DropColumn || plain instanceof TableEdit.RenameColumn;
+      default -> false;
+    };
+  }
+
+  private static Predicate<Definition> concerned(
+      Foresight.Target target, Fate fate, Binding binding) {
+    Name name = target.name();
+    return switch (target.kind()) {
+      case FUNCTION -> _ -> false;
+      case SCHEMA -> {
+        String prefix = NameCase.fold(TableNames.schema(name)) + ".";
+        yield view -> view.reads().stream().anyMatch(read -> read.startsWith(prefix));
+      }
+      case TABLE, VIEW ->
+          switch (fate) {
+            case IS_REFRESHED -> view -> watches(view, meaningOf(name, binding));
+            case KEEPS_ONLY_CLOCK -> view -> reads(view, meaningOf(name, binding));
+            case ENDS -> view -> reads(view, binding.tableName(name));
+          };
+    };
+  }
+
   /** The session once so many of its script's statements have succeeded. */
   public static SessionState settled(SessionState session, int succeeded, Instant now) {
-    SessionState left =
-        changed(
-            session,
-            view -> view.due() instanceof ViewCache.Due due && due.statement() > succeeded,
-            view -> view.with(null));
-    left =
-        changed(
-            left,
-            view -> view.due() instanceof ViewCache.Due due && !due.stays(),
-            Definition::uncached);
-    return computedAgain(left, view -> view.due() != null, now);
-  }
-
-  private static SessionState computedAgain(
-      SessionState session, Predicate<Definition> which, Instant now) {
-    SessionState others = changed(session, which, Definition::uncached);
     return changed(
-        session, which, view -> computed(view, view.reads(), view.unwatched(), others, now));
+        session,
+        view -> view.due() != null,
+        view ->
+            view.due() instanceof ViewCache.Due due && due.statement() <= succeeded
+                ? switch (due.fate()) {
+                  case ENDS -> view.uncached();
+                  case IS_REFRESHED -> emptied(view, now);
+                  case KEEPS_ONLY_CLOCK ->
+                      view.with(List.of(ViewCache.Reading.ofClock(requireNonNull(view.clock()))));
+                }
+                : view.awaiting(null));
   }
 
-  /** The rows are made from those of the views that are cached at this moment. */
-  private static Definition computed(
-      Definition view,
-      List<String> reads,
-      List<String> unwatched,
-      SessionState session,
-      Instant now) {
-    Map<String, Instant> within = new TreeMap<>();
-    for (Definition other : session.definitions()) {
-      if (other.clock() != null && reads.contains(other.name())) {
-        var clock = requireNonNull(other.viewClock());
-        clock.within().forEach(within::putIfAbsent);
-        within.put(other.name(), clock.now());
-      }
-    }
-    return view.cached(now, new ViewCache(reads, unwatched, within, null));
+  /** Spark reads the clock at once, and the tables at the next use. */
+  private static Definition emptied(Definition view, Instant now) {
+    return view.cached(now, view.cache()).with(List.of());
   }
 
   private static SessionState changed(
@@ -178,6 +265,8 @@ public final class CachedViews {
 
   private static String meaningOf(Name table, Binding binding) {
     return NameCase.fold(
-        CatalogNames.isTemporary(table, binding) ? table.toString() : binding.tableName(table));
+        CatalogNames.isTemporary(table, binding)
+            ? aliasOf(table.toString(), binding)
+            : binding.tableName(table));
   }
 }

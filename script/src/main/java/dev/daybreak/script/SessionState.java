@@ -133,8 +133,12 @@ public record SessionState(
       return cached(null, null);
     }
 
-    Definition with(ViewCache.@Nullable Due due) {
-      return cached(clock, new ViewCache(reads(), unwatched(), within(), due));
+    Definition with(List<ViewCache.Reading> readings) {
+      return cached(clock, cache == null ? null : cache.with(readings, null));
+    }
+
+    Definition awaiting(ViewCache.@Nullable Due due) {
+      return cached(clock, cache == null ? null : cache.with(cache.readings(), due));
     }
 
     ViewCache.@Nullable Due due() {
@@ -150,11 +154,7 @@ public record SessionState(
     }
 
     @Nullable ViewClock viewClock() {
-      return clock == null ? null : new ViewClock(clock, within());
-    }
-
-    private Map<String, Instant> within() {
-      return cache == null ? Map.of() : cache.within();
+      return clock == null || cache == null ? null : cache.clockAt(clock);
     }
   }
 
@@ -260,6 +260,7 @@ public record SessionState(
       sum += definition.source.sql().length();
       if (definition.cache instanceof ViewCache cache) {
         sum += cache.reads().stream().mapToLong(String::length).sum();
+        sum += cache.readings().stream().mapToLong(ViewCache.Reading::characters).sum();
       }
       sum += definition.columns.stream().mapToLong(String::length).sum();
       sum += definition.types.stream().mapToLong(type -> type.toString().length()).sum();

@@ -101,6 +101,12 @@ public final class StatementBinder {
     return bindWith(written, session, environment, resources, format, StatementBinder::bind);
   }
 
+  /** The session in which to bind a statement, and which to keep if that succeeds. */
+  public static SessionState before(
+      StatementText written, SessionState session, Environment environment, Resources resources) {
+    return withCaches(written, session, environment, resources, CachedRows::before);
+  }
+
   /**
    * The session to keep while a statement changes a table or the catalog, until it is {@linkplain
    * CachedViews#settled settled}.
@@ -113,15 +119,23 @@ public final class StatementBinder {
       SessionState session,
       Environment environment,
       Resources resources) {
+    return withCaches(
+        written,
+        session,
+        environment,
+        resources,
+        (statement, binding) -> CachedViews.during(statement, number, binding));
+  }
+
+  private static SessionState withCaches(
+      StatementText written,
+      SessionState session,
+      Environment environment,
+      Resources resources,
+      BiFunction<Statement, Binding, SessionState> change) {
     return session.definitions().stream().allMatch(each -> each.clock() == null)
         ? session
-        : bindWith(
-            written,
-            session,
-            environment,
-            resources,
-            OutputFormat.PARQUET,
-            (statement, binding) -> CachedViews.during(statement, number, binding));
+        : bindWith(written, session, environment, resources, OutputFormat.PARQUET, change);
   }
 
   /** Binds what is left of an insert into several tables. */

@@ -12,6 +12,7 @@ import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.Origin;
+import dev.daybreak.sql.syntax.Position;
 import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.Source;
 import dev.daybreak.sql.syntax.SparkSettings;
@@ -23,6 +24,7 @@ import dev.daybreak.storage.iceberg.CatalogLookup;
 import dev.daybreak.storage.iceberg.StoredSql;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -49,9 +51,14 @@ final class UsedDefinitions {
   private final Resources resources;
   private final List<Script.Definition> inOrder = new ArrayList<>();
   private final Set<Key> done = new HashSet<>();
+  private final Set<Key> absent = new HashSet<>();
   private final SequencedSet<Key> open = new LinkedHashSet<>();
   private final Set<String> names = new TreeSet<>();
+  private final Set<String> tablesRead = new TreeSet<>();
+  private final List<SessionState.Definition> caches = new ArrayList<>();
   private boolean skipsSubqueries;
+  private boolean skipsCaches;
+  private String entered = "";
 
   UsedDefinitions(SessionState session, Environment environment, Resources resources) {
     this.session = session;
@@ -62,6 +69,32 @@ final class UsedDefinitions {
   /** Leaves out what only lateral subqueries, and those of expressions, use. */
   UsedDefinitions outsideSubqueries() {
     skipsSubqueries = true;
+    return this;
+  }
+
+  /** Leaves out the cached views that it meets, and what only they use. */
+  UsedDefinitions outsideCaches() {
+    skipsCaches = true;
+    return this;
+  }
+
+  /** Those that were left out. */
+  List<SessionState.Definition> caches() {
+    return List.copyOf(caches);
+  }
+
+  /** The tables that are read, by the names that a plan gives them. */
+  Set<String> tables() {
+    return Collections.unmodifiableSet(tablesRead);
+  }
+
+  /** Adds a view, even if it is cached. */
+  UsedDefinitions within(SessionState.Definition view, Origin origin) {
+    entered = view.name();
+    var use = new Name(new Position(0), view.name());
+    if (!useTemporary(SessionState.Kind.VIEW, view.name(), use, origin)) {
+      useStored(SessionState.Kind.VIEW, view.name(), use, origin);
+    }
     return this;
   }
 
@@ -115,13 +148,20 @@ final class UsedDefinitions {
       if (skipped.contains(name)) {
         continue;
       }
-      if ((tables.contains(NameCase.fold(name.toString()))
-              || !useTemporary(SessionState.Kind.VIEW, name.toString(), name, origin))
-          && !TableNames.isOutside(name, resources.tableNames(), origin)) {
-        useStored(SessionState.Kind.VIEW, TableNames.qualified(name, origin), name, origin);
-        names.add(NameCase.fold(TableNames.qualified(name, origin)));
+      String folded = NameCase.fold(name.toString());
+      if (!tables.contains(folded)
+          && useTemporary(SessionState.Kind.VIEW, name.toString(), name, origin)) {
+        names.add(folded);
+      } else if (TableNames.isOutside(name, resources.tableNames(), origin)) {
+        names.add(folded);
+        resources.tableNames().stream().filter(NameCase.sameAs(folded)).forEach(tablesRead::add);
       } else {
-        names.add(NameCase.fold(name.toString()));
+        String qualified = TableNames.qualified(name, origin);
+        useStored(SessionState.Kind.VIEW, qualified, name, origin);
+        names.add(NameCase.fold(qualified));
+        if (absent.contains(new Key(SessionState.Kind.VIEW, NameCase.fold(qualified), true))) {
+          tablesRead.add(qualified);
+        }
       }
     }
     Dialect dialect = BuiltIns.dialectOf(origin);
@@ -196,6 +236,18 @@ final class UsedDefinitions {
     if (done.contains(key)) {
       return;
     }
+    if (skipsCaches
+        && key.kind == SessionState.Kind.VIEW
+        && !key.name.equals(entered)
+        && session
+                .find(key.stored ? SessionState.Kind.STORED_VIEW : key.kind, key.name)
+                .orElse(null)
+            instanceof SessionState.Definition view
+        && view.cache() != null) {
+      caches.add(view);
+      done.add(key);
+      return;
+    }
     if (!open.add(key)) {
       throw user.text().error(ErrorCode.INVALID_ARGUMENT, use, key.name + " would use itself.");
     }
@@ -204,7 +256,7 @@ final class UsedDefinitions {
           ErrorCode.LIMIT_EXCEEDED,
           "Views and functions use each other more than %d deep.".formatted(MAX_DEPTH));
     }
-    definition.get().ifPresent(this::add);
+    definition.get().ifPresentOrElse(this::add, () -> absent.add(key));
     open.remove(key);
     done.add(key);
   }

@@ -105,24 +105,24 @@ public final class ScriptCalls {
       boolean wanted = n == statements.size() - 1 && !job.submission().output().isEmpty();
       try {
         StatementText statement = statements.get(n);
-        SessionState before = session;
         ScriptPlanning.Job turn = job.after(n - from);
+        SessionState before = planning.before(turn, statement, session);
         Bound bound =
             plans
                 .unlogged()
                 .planning(() -> planning.bind(turn, statement, before), ScriptCalls::queriesOf);
-        switch (wanted ? bound : Discarded.rowsOf(bound, session)) {
+        switch (wanted ? bound : Discarded.rowsOf(bound, before)) {
           case Bound.SessionChange(SessionState next) -> {
             HeapBudget.current()
                 .take(HEAP_PER_CHARACTER * Math.max(0, next.characters() - counted));
             counted = Math.max(counted, next.characters());
             session = next;
           }
-          case Bound.Writes _, Bound.CatalogChange _ -> {
-            return new Next(n, planning.during(turn, statement, n + 1, session), bound, null);
+          case Bound.Writes _, Bound.Export _, Bound.CatalogChange _ -> {
+            return new Next(n, planning.during(turn, statement, n + 1, before), bound, null);
           }
           case Bound work -> {
-            return new Next(n, session, work, null);
+            return new Next(n, before, work, null);
           }
         }
       } catch (JobException e) {

@@ -77,6 +77,11 @@ public interface ScriptPlanning {
 
   Bound bind(Job job, StatementText statement, SessionState session);
 
+  /** As {@link dev.daybreak.script.StatementBinder#before}. */
+  default SessionState before(Job job, StatementText statement, SessionState session) {
+    return session;
+  }
+
   /** As {@link dev.daybreak.script.StatementBinder#during}. */
   default SessionState during(Job job, StatementText statement, int number, SessionState session) {
     return session;

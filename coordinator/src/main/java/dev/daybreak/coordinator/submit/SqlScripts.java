@@ -78,6 +78,12 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
   }
 
   @Override
+  public SessionState before(Job job, StatementText statement, SessionState session) {
+    return StatementBinder.before(
+        statement, session, environmentOf(job), resourcesOf(job, statement.sql()));
+  }
+
+  @Override
   public SessionState during(Job job, StatementText statement, int number, SessionState session) {
     return StatementBinder.during(
         statement, number, session, environmentOf(job), resourcesOf(job, statement.sql()));

@@ -205,8 +205,10 @@ final class FromBinder {
       return text.at(name, named::use);
     }
     String table =
-        TableNames.resolve(
-            name, context.tables.keySet(), scope.withQueries().keySet(), context.origin);
+        ClockedView.versionOf(
+            TableNames.resolve(
+                name, context.tables.keySet(), scope.withQueries().keySet(), context.origin),
+            context);
     TableSchema schema = Objects.requireNonNull(context.tables.get(table));
     List<Field> fields =
         schema.columns().stream().filter(field -> !JsonTextColumn.isOne(field.name())).toList();

@@ -1,0 +1,148 @@
+package dev.daybreak.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.coordinator.leader.ScriptCalls;
+import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.reference.Reference;
+import dev.daybreak.reference.ReferenceScript;
+import dev.daybreak.script.SessionState;
+import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.syntax.Language;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A session with cached views, while others change their tables. It is stored after each call. */
+class CachedRowsTest {
+  @TempDir Path scratch;
+  private ScriptRig others;
+  private SessionState session = SessionState.INITIAL;
+
+  @BeforeEach
+  void start() throws Exception {
+    others = new ScriptRig(ScriptRig.Kind.WAREHOUSE, scratch);
+    call("USE lake; CREATE TABLE live AS SELECT 1 id; CREATE TABLE arch (id INT)");
+  }
+
+  @AfterEach
+  void stop() {
+    others.close();
+  }
+
+  private List<String> call(String sql) throws IOException {
+    Path rows = scratch.resolve(UUID.randomUUID() + ".csv");
+    var options =
+        Reference.Options.defaults()
+            .withPool(1, 2, 256L << 20)
+            .withCatalog(others.catalog)
+            .withEnvironment(
+                new Environment(Instant.now(), ZoneOffset.UTC, Map.of(), Language.SPARK));
+    SessionState left =
+        ReferenceScript.run(sql, session, others.tables, rows.toString(), others.stores, options);
+    session = ScriptCalls.unpack(ScriptCalls.pack(left), "spark");
+    return Files.exists(rows) ? Files.readAllLines(rows).stream().skip(1).toList() : List.of();
+  }
+
+  private void deliver(String file, int id) throws IOException {
+    Path path = scratch.resolve("in").resolve(file);
+    Files.createDirectories(path.getParent());
+    Files.writeString(path, "id\n" + id + "\n");
+    others.tables.put("incoming", TableSpec.of(scratch.resolve("in").toString()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM live WHERE id IN (SELECT id FROM batch)",
+        "MERGE INTO live USING batch ON live.id = batch.id WHEN MATCHED THEN DELETE"
+      })
+  void aRowThatArrivesAfterTheCopyIsNotDeleted(String delete) throws IOException {
+    call("CACHE LAZY TABLE batch AS SELECT id FROM live WHERE id > 0");
+    call("INSERT INTO arch TABLE batch");
+    others.run("ALTER TABLE lake.live ADD COLUMN z INT FIRST; INSERT INTO lake.live VALUES (0, 2)");
+    assertThat(call(delete + "; SELECT id FROM live")).containsExactly("2");
+    assertThat(call("TABLE batch")).containsExactly("2");
+  }
+
+  @Test
+  void theRowsOutliveAReplacementOfTheirTable() throws IOException {
+    call("CACHE TABLE batch AS TABLE live");
+    others.run("CREATE OR REPLACE TABLE lake.live AS SELECT 2 id");
+    assertThat(call("TABLE batch")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE live; CREATE TABLE live AS SELECT 2 id",
+        "ALTER TABLE live RENAME COLUMN id TO old; ALTER TABLE live ADD COLUMN id INT; UPDATE live SET id = 2",
+        "UPDATE live SET id = 2; CALL system.expire_snapshots('lake.live', TIMESTAMP '2999-01-01 00:00:00')"
+      })
+  void rowsThatAreGoneAreNotReplacedByOthers(String change) throws IOException {
+    call("CACHE TABLE batch AS SELECT id FROM live");
+    others.run("USE lake; " + change);
+    assertThatThrownBy(() -> call("TABLE batch")).hasMessageContaining("REFRESH TABLE batch");
+    assertThat(call("REFRESH TABLE batch; TABLE batch")).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CACHE TABLE c AS TABLE alias; UPDATE live SET id = 2",
+        "CACHE TABLE c AS TABLE live; UPDATE alias SET id = 2",
+        "CACHE TABLE c AS TABLE live; DROP SCHEMA lake CASCADE; CREATE SCHEMA lake; CREATE TABLE live AS SELECT 2 id"
+      })
+  void itsOwnChangeShowsUnderAnyName(String script) throws IOException {
+    others.tables.put("alias", TableSpec.of("catalog:lake.live"));
+    assertThat(call(script + "; TABLE c")).containsExactly("2");
+  }
+
+  @Test
+  void aViewOfFilesKeepsThoseThatItHasRead() throws IOException {
+    deliver("day=1/a.csv", 1);
+    deliver("day=2/a.csv", 2);
+    call("CACHE TABLE batch AS SELECT id FROM incoming WHERE day >= 2");
+    deliver("day=2/b.csv", 3);
+    Files.delete(scratch.resolve("in/day=1/a.csv"));
+    assertThat(call("SELECT id, (SELECT sum(id) FROM incoming) s FROM batch"))
+        .containsExactly("2,5");
+    deliver("day=2/a.csv", 40);
+    assertThatThrownBy(() -> call("TABLE batch")).hasMessageContaining("REFRESH TABLE batch");
+    assertThat(call("REFRESH TABLE incoming; TABLE batch")).containsExactly("3", "40");
+  }
+
+  @Test
+  void manyViewsOfManyFilesFitASession() throws IOException {
+    for (int i = 0; i < 3000; i++) {
+      deliver(i + ".csv", i);
+    }
+    call("CACHE TABLE v0 AS SELECT count(id) n FROM incoming");
+    for (int i = 1; i <= 12; i++) {
+      call("CACHE TABLE v%d AS SELECT n FROM v%d".formatted(i, i - 1));
+    }
+    deliver("late.csv", 1);
+    assertThat(call("TABLE v12")).containsExactly("3000");
+  }
+
+  @Test
+  void itsOwnExportShows() throws IOException {
+    String export = "INSERT OVERWRITE DIRECTORY '%s/out' USING parquet SELECT %d id";
+    others.run(export.formatted(scratch, 1));
+    others.tables.put("exported", TableSpec.of(scratch + "/out/*.parquet"));
+    call("CACHE TABLE c AS TABLE exported; " + export.formatted(scratch, 2));
+    assertThat(call("TABLE c")).containsExactly("2");
+  }
+}
