@@ -9,6 +9,7 @@ import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TextOptions;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -67,13 +68,11 @@ public record TableDefinition(
   }
 
   /** The table as the planner takes it, given a reader of SQL type names. */
-  public TableSpec toSpec(Function<String, Type> types) {
+  public TableSpec toSpec(BiFunction<String, TextOptions, Type> reader) {
+    TextOptions declared = options == null ? TextOptions.NONE : options.checked();
+    Function<String, Type> types = name -> reader.apply(name, declared);
     return new TableSpec(
-        path,
-        format,
-        fields(columns, types),
-        fields(partitionColumns, types),
-        options == null ? TextOptions.NONE : options.checked());
+        path, format, fields(columns, types), fields(partitionColumns, types), declared);
   }
 
   private static List<Field> fields(Map<String, String> declared, Function<String, Type> types) {

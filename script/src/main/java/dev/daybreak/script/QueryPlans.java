@@ -13,7 +13,9 @@ import dev.daybreak.sql.PartialStars;
 import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.sql.scalar.spark.VariantFunctions;
 import dev.daybreak.sql.syntax.Script;
+import dev.daybreak.sql.syntax.SparkSettings;
 import dev.daybreak.storage.source.FileKind;
+import java.time.ZoneOffset;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -40,10 +42,27 @@ public final class QueryPlans {
     Select select = SqlCompiler.compile(script, schemasOf(pinned), environment, misfits);
     VariantFunctions.requireNone(select.fields());
     Map<String, PinnedTable> guarded = PartialStars.guard(script, pinned, environment);
-    Query query = finish.apply(select, OrderedShapes.guard(select, guarded));
+    Query query = finish.apply(select, inZoneOf(script, OrderedShapes.guard(select, guarded)));
     return query.output() instanceof TableOutput output
         ? new Query(query.select(), query.tables(), query.format(), output.having(listed.values()))
         : query;
+  }
+
+  /** Spark reads a text file's times on the session's clock. */
+  private static Map<String, PinnedTable> inZoneOf(Script script, Map<String, PinnedTable> tables) {
+    SparkSettings settings = script.origin().spark();
+    if (settings == null || settings.zone().normalized().equals(ZoneOffset.UTC)) {
+      return tables;
+    }
+    Map<String, PinnedTable> placed = new TreeMap<>(tables);
+    placed.replaceAll(
+        (_, table) -> {
+          TableSchema schema = table.schema();
+          return schema.text().options().readBySpark()
+              ? table.with(schema.withText(schema.text().inZone(settings.zone().getId())))
+              : table;
+        });
+    return placed;
   }
 
   public static Map<String, TableSchema> schemasOf(Map<String, PinnedTable> tables) {

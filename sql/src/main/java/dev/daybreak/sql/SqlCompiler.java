@@ -4,12 +4,12 @@ import dev.daybreak.plan.Select;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.sql.bind.IrregularJson;
 import dev.daybreak.sql.bind.JsonColumns;
 import dev.daybreak.sql.bind.JsonTexts;
 import dev.daybreak.sql.bind.ValuelessColumns;
 import dev.daybreak.sql.scalar.Coercion;
-import dev.daybreak.sql.scalar.Dialect;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.Parser;
 import dev.daybreak.sql.syntax.Script;
@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 
@@ -42,9 +43,19 @@ public final class SqlCompiler {
 
   /** The type that a name such as {@code DECIMAL(12,2)} means in a cast. */
   public static Type type(String name) {
+    return declaredType(name, TextOptions.NONE);
+  }
+
+  /** The type that a table declares for a column. To Spark, a TIMESTAMP is an instant. */
+  public static Type declaredType(String name, TextOptions options) {
+    Function<String, Type> scalar =
+        words ->
+            options.readBySpark() && words.strip().equalsIgnoreCase("TIMESTAMP")
+                ? Type.TIMESTAMPTZ
+                : Coercion.named(words);
     return name.matches("(?is)\\s*(array|map|struct)\\b.*|.*]\\s*")
-        ? Dialect.DUCKDB.type(Parser.type(name, Language.DUCKDB))
-        : Coercion.named(name);
+        ? Parser.type(name, Language.DUCKDB).resolve(scalar)
+        : scalar.apply(name);
   }
 
   /** The tables, with those nested columns of JSON files as text that the query uses as text. */

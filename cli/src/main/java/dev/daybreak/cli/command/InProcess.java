@@ -66,7 +66,13 @@ final class InProcess {
 
   private static Map<String, TableSpec> tables(Explanation.Request request) {
     Map<String, TableSpec> specs = new LinkedHashMap<>();
-    request.tables().forEach((name, table) -> specs.put(name, table.toSpec(SqlCompiler::type)));
+    boolean spark = Language.named(request.dialect()) == Language.SPARK;
+    request
+        .tables()
+        .forEach(
+            (name, table) ->
+                specs.put(
+                    name, (spark ? table.forSpark() : table).toSpec(SqlCompiler::declaredType)));
     return specs;
   }
 }

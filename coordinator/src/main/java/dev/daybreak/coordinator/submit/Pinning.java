@@ -98,7 +98,7 @@ final class Pinning {
               held,
               () ->
                   tables.pin(
-                      table.toSpec(SqlCompiler::type),
+                      table.toSpec(SqlCompiler::declaredType),
                       earlier,
                       url -> {
                         requireRoom(files.incrementAndGet());

@@ -16,7 +16,7 @@ public record Places(PathGuard guard, SharedDisks disks) {
     if (IcebergUrl.catalogName(table.path()) == null) {
       var _ = readable(table.path(), table.grantsIn(grants));
     }
-    var _ = table.toSpec(SqlCompiler::type);
+    var _ = table.toSpec(SqlCompiler::declaredType);
   }
 
   String readable(String url, @Nullable Grants grants) {

@@ -52,7 +52,7 @@ record TeamResources(
 
   @Override
   public TableSpec table(String name) {
-    return requireNonNull(tables.get(name)).toSpec(SqlCompiler::type);
+    return requireNonNull(tables.get(name)).toSpec(SqlCompiler::declaredType);
   }
 
   @Override

@@ -36,9 +36,7 @@ final class TimeKernels {
         args ->
             SparkTimes.micros(
                 SparkTimes.inZone(args.whole(0), args.zone(1)).withZoneSameLocal(ZoneOffset.UTC)));
-    kernels.define(
-        "to_utc_timestamp",
-        args -> SparkTimes.micros(SparkTimes.local(args.whole(0)).atZone(args.zone(1))));
+    kernels.define("to_utc_timestamp", args -> Civil.instantAt(args.whole(0), args.zone(1)));
     kernels.define(
         "add months and days",
         args ->

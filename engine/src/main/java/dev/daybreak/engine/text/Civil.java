@@ -1,8 +1,11 @@
 package dev.daybreak.engine.text;
 
 import dev.daybreak.plan.Type;
+import java.time.LocalDateTime;
 import java.time.Month;
 import java.time.Year;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.stream.IntStream;
 
 /** The proleptic Gregorian calendar over days since 1970-01-01, without an object for each date. */
@@ -109,5 +112,14 @@ public final class Civil {
 
   public static long timeOf(long micros) {
     return Math.floorMod(micros, MICROS_PER_DAY);
+  }
+
+  /** When a zone's clocks first show this time. One that they skip moves on by their jump. */
+  public static long instantAt(long clock, ZoneId zone) {
+    var second =
+        LocalDateTime.ofEpochSecond(Math.floorDiv(clock, MICROS_PER_SECOND), 0, ZoneOffset.UTC);
+    return Math.addExact(
+        Math.multiplyExact(second.atZone(zone).toEpochSecond(), MICROS_PER_SECOND),
+        Math.floorMod(clock, MICROS_PER_SECOND));
   }
 }

@@ -10,6 +10,7 @@ import dev.daybreak.plan.Type;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.time.ZoneId;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,11 @@ public final class TextParser {
   /** From now on, a timestamp is the time on the text's own clock, and not that in UTC. */
   public void dropOffsets() {
     times.dropOffsets();
+  }
+
+  /** From now on, a timestamp with no offset is in this zone, and not in UTC. */
+  public void assumeZone(ZoneId zone) {
+    times.assumeZone(zone);
   }
 
   /** From now on, a time loses the digits that its type cannot hold. */

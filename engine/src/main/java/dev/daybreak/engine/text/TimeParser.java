@@ -37,6 +37,7 @@ final class TimeParser {
   private boolean exact;
   private boolean dropsOffsets;
   private boolean dropsFinerDigits;
+  private @Nullable ZoneId zone;
   private @Nullable String objection;
 
   // What the last time of day had.
@@ -126,6 +127,10 @@ final class TimeParser {
     dropsOffsets = true;
   }
 
+  void assumeZone(ZoneId assumed) {
+    zone = assumed;
+  }
+
   void dropFinerDigits() {
     dropsFinerDigits = true;
   }
@@ -176,9 +181,13 @@ final class TimeParser {
       objection = null;
       return days;
     }
-    return Math.abs(days) > MAX_TIMESTAMP_DAYS
-        ? INVALID
-        : days * MICROS_PER_DAY + time - (dropsOffsets ? 0 : offset);
+    if (Math.abs(days) > MAX_TIMESTAMP_DAYS) {
+      return INVALID;
+    }
+    long clock = days * MICROS_PER_DAY + time;
+    return zone != null && !zoned
+        ? Civil.instantAt(clock, zone)
+        : clock - (dropsOffsets ? 0 : offset);
   }
 
   private long timeOfDay() {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param refusesOnlyEmpty whether it does so in a file that has no other rows
  * @param irregular the paths within inferred JSON values that take any value, as its text
  * @param files how many of the table's files may be CSV, if there are several
+ * @param zone in which an instant with no offset is written, unless that is UTC
  */
 public record TextSchema(
     TextOptions options,
@@ -37,7 +38,8 @@ public record TextSchema(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
         boolean refusesOnlyEmpty,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> irregular,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) int files) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) int files,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zone) {
   public static final TextSchema PLAIN =
       new TextSchema(
           TextOptions.NONE,
@@ -50,7 +52,8 @@ public record TextSchema(
           false,
           false,
           List.of(),
-          0);
+          0,
+          null);
 
   public TextSchema {
     dateSeparators = Objects.requireNonNullElse(dateSeparators, Map.of());
@@ -81,7 +84,8 @@ public record TextSchema(
         refusesEmptyEnd,
         refusesOnlyEmpty,
         irregular,
-        files);
+        files,
+        zone);
   }
 
   public TextSchema assuming(Assumptions others) {
@@ -96,7 +100,8 @@ public record TextSchema(
         refusesEmptyEnd,
         refusesOnlyEmpty,
         irregular,
-        files);
+        files,
+        zone);
   }
 
   public TextSchema refusingEmptyEnd() {
@@ -111,7 +116,8 @@ public record TextSchema(
         true,
         false,
         irregular,
-        files);
+        files,
+        zone);
   }
 
   public TextSchema refusingOnlyEmpty() {
@@ -126,7 +132,24 @@ public record TextSchema(
         false,
         true,
         irregular,
-        files);
+        files,
+        zone);
+  }
+
+  public TextSchema inZone(String other) {
+    return new TextSchema(
+        options,
+        dateOrders,
+        dateSeparators,
+        doubts,
+        versionLike,
+        assumed,
+        headerDoubt,
+        refusesEmptyEnd,
+        refusesOnlyEmpty,
+        irregular,
+        files,
+        other);
   }
 
   /** Tells Jackson which value to leave out. */

@@ -1,8 +1,6 @@
 package dev.daybreak.sql.scalar;
 
-import com.google.common.collect.Streams;
 import dev.daybreak.plan.Expr;
-import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.syntax.TypeName;
@@ -42,14 +40,7 @@ public interface Dialect {
 
   /** The type that is written so. */
   default Type type(TypeName name) {
-    return switch (name) {
-      case TypeName.Simple(var words) -> named(words);
-      case TypeName.ArrayOf(var element) -> Type.array(type(element));
-      case TypeName.MapOf(var key, var value) -> Type.map(type(key), type(value));
-      case TypeName.StructOf(var names, var types) ->
-          Type.struct(
-              Streams.zip(names.stream(), types.stream().map(this::type), Field::new).toList());
-    };
+    return name.resolve(this::named);
   }
 
   /** CAST or TRY_CAST, as the query wrote it. */

@@ -169,7 +169,11 @@ final class ColumnEvidence {
     if (!text.sawValue()) {
       return new Inferred.NoValues();
     }
-    Type type = text.type();
+    // Spark infers instants. Beside Parquet's own times, text is of their kind.
+    Type type =
+        spark && types.isEmpty() && text.type().kind() == Type.Kind.TIMESTAMP
+            ? Type.timestamp(true, text.type().nanos())
+            : text.type();
     boolean unlikeParquet =
         types.keySet().stream().anyMatch(other -> Widening.common(other, type) == null);
     return new Inferred.Typed(

@@ -86,7 +86,10 @@ final class PartitionColumns {
             "The path %s gives partition column \"%s\" two values. Rename one of those folders."
                 .formatted(givenTwiceBy, name));
       }
-      Inferred inferred = declared != null ? new Inferred.Typed(declared) : fromValues(inside);
+      Inferred inferred =
+          declared == null
+              ? fromValues(inside)
+              : new Inferred.Typed(hasInstantsWithNoOffset() ? Type.TIMESTAMP : declared);
       if (spark && plainNull != null && (declared == null || declared.equals(Type.VARCHAR))) {
         return new Inferred.Refused(
             ErrorCode.BAD_DATA,
@@ -171,7 +174,14 @@ final class PartitionColumns {
 
     /** Whether Spark would read them as times on the session's clock. */
     boolean isInSessionZone(Inferred inferred) {
-      return spark && declared == null && inferred.equals(new Inferred.Typed(Type.TIMESTAMP));
+      return hasInstantsWithNoOffset()
+          || (spark && declared == null && inferred.equals(new Inferred.Typed(Type.TIMESTAMP)));
+    }
+
+    private boolean hasInstantsWithNoOffset() {
+      return spark
+          && Type.TIMESTAMPTZ.equals(declared)
+          && values.keySet().stream().noneMatch(text -> TypeGuess.of(text).timestamp().zoned());
     }
 
     /** Whether the values are whole numbers, as months with leading zeros are. */

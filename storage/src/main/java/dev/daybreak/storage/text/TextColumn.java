@@ -20,6 +20,7 @@ import dev.daybreak.plan.table.TextSchema;
 import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.source.ScanRequest;
 import dev.daybreak.storage.source.Utf8;
+import java.time.ZoneId;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -96,6 +97,9 @@ final class TextColumn {
     refusesNested = text.assumed().notNested().contains(symbol.name());
     strings = refusesNumbers || refusesNested ? new BitSet() : null;
     parser = type.bytes() ? null : new TextParser(type);
+    if (parser != null && type.zoned() && text.zone() != null) {
+      parser.assumeZone(ZoneId.of(text.zone()));
+    }
     safeDigits =
         switch (type.kind()) {
           case BIGINT -> EightBytes.MAX_WHOLE_DIGITS;

@@ -273,7 +273,7 @@ public record TextSample(
       } else if (!column.values.settled()) {
         String value = new String(bytes, start, length, UTF_8);
         String mark = csv ? options.decimalMark() : null;
-        column.values.add(value, string, mark, options.dateOrder(), url);
+        column.values.add(value, string, mark, options, url);
         if (mark == null && value.indexOf('.') >= 0) {
           column.values.addPoint(value, csv, url);
         }
@@ -290,7 +290,7 @@ public record TextSample(
       } else if (spelling.isNoValue(bytes, 0, bytes.length)) {
         values.addBlank();
       } else if (!values.settled()) {
-        values.add(value, string, null, options.dateOrder(), url);
+        values.add(value, string, null, options, url);
       }
     }
 

@@ -94,7 +94,8 @@ public final class TextSchemas {
         false,
         false,
         irregular.stream().sorted().toList(),
-        files);
+        files,
+        null);
   }
 
   private static Assumptions assumptions(TableSpec spec, Map<Field, TextValues> columns) {

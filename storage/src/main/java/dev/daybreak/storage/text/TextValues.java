@@ -2,6 +2,7 @@ package dev.daybreak.storage.text;
 
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.Doubt;
+import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.plan.table.TextOptions.DateOrder;
 import dev.daybreak.storage.source.Utf8;
 import java.util.Collection;
@@ -26,6 +27,8 @@ public final class TextValues {
   /** With hyphens, and no offset. */
   private static final Pattern PLAIN_MOMENT =
       Pattern.compile("(\\d+-\\d+-\\d+)?([ T]?\\d\\d?:[\\d:.]+Z?)?");
+
+  private static final Pattern HYPHENATED = Pattern.compile(" *\\d{4}-");
 
   /** A column with so many more words than numbers is text, whatever follows. */
   private static final int DECISIVE_WORDS = 1_000;
@@ -146,13 +149,22 @@ public final class TextValues {
    * @param string whether it is a JSON string, which is no number however it reads
    * @param mark the declared decimal mark
    */
-  void add(
-      String value, boolean string, @Nullable String mark, @Nullable DateOrder order, String url) {
+  void add(String value, boolean string, @Nullable String mark, TextOptions options, String url) {
+    DateOrder order = options.dateOrder();
     String plain = mark == null ? value : Spelling.number(value, mark);
     TypeGuess own = plain == null ? TypeGuess.TEXT : TypeGuess.of(plain);
     ApparentType look = ApparentType.of(value, own);
     if (look == ApparentType.ODD_MOMENT) {
       own = guessDate(value, order);
+    }
+    // Spark infers no date from another spelling, and takes a JSON string for text in any case.
+    if (options.readBySpark()
+        && !string
+        && order == null
+        && own.type().moment()
+        && !HYPHENATED.matcher(value).lookingAt()) {
+      own = TypeGuess.TEXT;
+      look = ApparentType.ODD_MOMENT;
     }
     sawOtherSpelling |= string && order == null && !PLAIN_MOMENT.matcher(value).matches();
     sawUnquoted |= !string;
@@ -375,7 +387,7 @@ public final class TextValues {
   /** Whether these look like numbers or dates, which their order as text may not follow. */
   public static boolean mayBeMisordered(Collection<String> texts) {
     TextValues values = new TextValues();
-    texts.forEach(text -> values.add(text, false, null, null, ""));
+    texts.forEach(text -> values.add(text, false, null, TextOptions.NONE, ""));
     return values.areMeasures()
         && !(values.haveOneSortableShape() && !values.examples.containsKey(ApparentType.STAND_IN));
   }
@@ -457,7 +469,7 @@ public final class TextValues {
   public static @Nullable Doubt doubtOfSpelling(
       String column, Collection<String> texts, String url) {
     TextValues values = new TextValues();
-    texts.forEach(text -> values.add(text, false, null, null, url));
+    texts.forEach(text -> values.add(text, false, null, TextOptions.NONE, url));
     return values.haveOneSortableShape() ? values.doubtOfSpelling(column) : null;
   }
 
