@@ -16,10 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
-import org.apache.iceberg.catalog.TableIdentifier;
-import org.apache.iceberg.catalog.ViewCatalog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -134,42 +131,6 @@ class CatalogKnownIssuesTest {
           "failed-jobs-version-stays",
           "v2.metadata.json",
           () -> assertThat(rig.files("t")).isEmpty());
-    }
-  }
-
-  @Test
-  void aViewWithALongHistoryIsRenamed() throws Exception {
-    try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
-      rig.run("CREATE VIEW lake.v AS SELECT -1 x");
-      ((ViewCatalog) rig.server.tables())
-          .loadView(TableIdentifier.of("lake", "v"))
-          .updateProperties()
-          .set("version.history.num-entries", "1000")
-          .commit();
-      for (int n = 0; n < 215; n++) {
-        rig.run("CREATE OR REPLACE VIEW lake.v AS SELECT %d x".formatted(n));
-      }
-      KnownIssue.shows(
-          "long-history-rename-fails",
-          "lake\\.v",
-          () -> rig.run("ALTER VIEW lake.v RENAME TO lake.w"));
-    }
-  }
-
-  @Test
-  void aSchemaIsCreatedThoughHiddenOnesAreForbidden() throws Exception {
-    try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
-      var posts = new AtomicInteger();
-      rig.proxy.follow(
-          request ->
-              request.target().contains("daybreak_transit")
-                      || (request.method().equals("POST") && posts.incrementAndGet() == 1)
-                  ? request.reply(
-                      403,
-                      "{\"error\":{\"message\":\"Forbidden name\",\"type\":\"ForbiddenException\",\"code\":403}}")
-                  : request.pass());
-      KnownIssue.shows(
-          "schema-claim-needs-rights", "Forbidden name", () -> rig.run("CREATE SCHEMA sales"));
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.daybreak.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
@@ -100,6 +101,26 @@ class DroppedTablesTest {
     assertThat(attempt.needsSweep()).isTrue();
     assertThat(sweep(drop)).isFalse();
     assertThat(rig.files("t")).noneMatch(name -> name.matches("spared-.*|.*parquet"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE lake.t",
+        "CALL system.expire_snapshots('lake.t', TIMESTAMP '2100-01-01 00:00:00')"
+      })
+  void aLeaderThatIsDeposedBeforeItsCommitLandsDeletesNoFile(String statement) {
+    Path file = fileOf(reader());
+    rig.run("INSERT OVERWRITE lake.t VALUES (2)");
+    CatalogIntent change = rig.intent(statement);
+    var attempt =
+        new Attempt("job", false, () -> !Files.exists(metadata.resolve("v3.metadata.json")));
+    assertThatThrownBy(
+            () ->
+                CatalogChanges.apply(
+                    change, attempt, rig.resourcesOver(rig.stores), _ -> TableNeeds.NONE))
+        .hasMessageContaining("Another leader");
+    assertThat(file).exists();
   }
 
   @Test

@@ -171,6 +171,22 @@ class RacingTagsTest {
   }
 
   @Test
+  void filesAreDeletedThoughARacingCommitErasesTheReceipt() throws Exception {
+    start(2);
+    String earlier = table.properties().get("daybreak.receipts");
+    follow(
+        request -> {
+          byte[] reply = request.pass();
+          if (request.method().equals("POST")) {
+            table.updateProperties().set("daybreak.receipts", "insert," + earlier).commit();
+          }
+          return reply;
+        });
+    rig.apply(expiry, "job", false);
+    assertThat(dataFiles()).isEqualTo(1);
+  }
+
+  @Test
   void theReplyStandsForTheVersionAfterIt() throws Exception {
     start(2);
     rig.proxy.follow(

@@ -65,9 +65,7 @@ final class Listings {
               column(
                   "function",
                   Stream.concat(
-                      contents(show.in()).functions().stream()
-                          .map(CatalogLookup.Stored::name)
-                          .filter(name -> wanted.test(last(name))),
+                      contents(show.in()).functionNames().filter(name -> wanted.test(last(name))),
                       temporary(SessionState.Kind.FUNCTION).filter(wanted)));
           case COLUMNS ->
               column(
@@ -176,7 +174,7 @@ final class Listings {
                 ? Stream.concat(
                     held.tables().stream().map(TableInfo::name), held.damaged().stream())
                 : Stream.empty(),
-            held.views().stream().map(CatalogLookup.Stored::name));
+            held.viewNames());
     Stream<String> temporary =
         Stream.concat(
             withTables ? binding.resources().tableNames().stream().sorted() : Stream.empty(),
@@ -237,6 +235,7 @@ final class Listings {
     }
     held.damaged()
         .forEach(name -> information.put(last(name), "Type: MANAGED\nProvider: iceberg\n"));
+    held.damagedViews().forEach(name -> information.putIfAbsent(last(name), "Type: VIEW\n"));
     for (CatalogLookup.Stored view : held.views()) {
       information.putIfAbsent(
           last(view.name()), "Type: VIEW\n" + tree(Descriptions.columnsOf(view, binding)));

@@ -44,11 +44,26 @@ public final class CatalogLookup {
   /**
    * What a schema holds, in the order of the names.
    *
-   * @param damaged the names of the tables whose metadata cannot be read
+   * @param damaged the names of the tables whose metadata cannot be read, and so on
    */
   public record Contents(
-      List<TableInfo> tables, List<String> damaged, List<Stored> views, List<Stored> functions) {
-    public static final Contents NONE = new Contents(List.of(), List.of(), List.of(), List.of());
+      List<TableInfo> tables,
+      List<Stored> views,
+      List<Stored> functions,
+      Set<String> damaged,
+      Set<String> damagedViews,
+      Set<String> damagedFunctions) {
+    public static final Contents NONE =
+        new Contents(List.of(), List.of(), List.of(), Set.of(), Set.of(), Set.of());
+
+    public Stream<String> viewNames() {
+      return Stream.concat(views.stream().map(Stored::name), damagedViews.stream()).sorted();
+    }
+
+    public Stream<String> functionNames() {
+      return Stream.concat(functions.stream().map(Stored::name), damagedFunctions.stream())
+          .sorted();
+    }
 
     public boolean isEmpty() {
       return equals(NONE);
@@ -255,8 +270,8 @@ public final class CatalogLookup {
   /**
    * All that a schema holds. It fails if any of it cannot be read, and so never gives a part.
    *
-   * @param hide whether to leave out what the caller has no right to, and only to name a damaged
-   *     table, instead of failing
+   * @param hide whether to leave out what the caller has no right to, and only to name what is
+   *     damaged, instead of failing
    */
   public Contents contents(String schema, boolean hide) {
     List<String> names =
@@ -265,20 +280,23 @@ public final class CatalogLookup {
             .map(last -> schema + "." + last)
             .toList();
     Set<String> damaged = new ConcurrentSkipListSet<>();
-    List<TableInfo> tables =
-        each(names, hide, name -> hide ? unlessDamaged(name, damaged) : tableSpelt(name));
+    Set<String> views = new ConcurrentSkipListSet<>();
+    Set<String> functions = new ConcurrentSkipListSet<>();
     return new Contents(
-        tables,
-        List.copyOf(damaged),
-        each(names, hide, name -> storedSpelt(StoredSql.Kind.VIEW, name)),
-        each(names, hide, name -> storedSpelt(StoredSql.Kind.FUNCTION, name)));
+        each(names, hide, this::tableSpelt, damaged),
+        each(names, hide, name -> storedSpelt(StoredSql.Kind.VIEW, name), views),
+        each(names, hide, name -> storedSpelt(StoredSql.Kind.FUNCTION, name), functions),
+        damaged,
+        views,
+        functions);
   }
 
-  private Optional<TableInfo> unlessDamaged(String name, Set<String> damaged) {
+  private <T> Optional<T> unlessDamaged(
+      String name, Function<String, Optional<T>> look, Set<String> damaged) {
     try {
-      return tableSpelt(name);
+      return look.apply(name);
     } catch (JobException e) {
-      // Only a warehouse knows the folder, and so the grants, of a table that cannot be read.
+      // Only a warehouse knows the folder, and so the grants, of what cannot be read.
       if (e.code() != ErrorCode.BAD_DATA
           || !(catalog.directory(name) instanceof Warehouse warehouse)) {
         throw e;
@@ -299,6 +317,11 @@ public final class CatalogLookup {
           check.accept(folders.get(last) + "/metadata");
           return Optional.of(last);
         });
+  }
+
+  private <T> List<T> each(
+      List<String> names, boolean hide, Function<String, Optional<T>> look, Set<String> damaged) {
+    return each(names, hide, hide ? name -> unlessDamaged(name, look, damaged) : look);
   }
 
   private static <T> List<T> each(

@@ -33,10 +33,11 @@ import org.jspecify.annotations.Nullable;
  * Expires a table's snapshots. Which ones is decided first, and logged, so that a second try
  * removes no others, and can finish deleting the files of those that the first has removed.
  *
- * <p>Invariant: a file is deleted only after a look has shown the table without its snapshot, and
- * with this job's receipt. A snapshot stays if an unfinished job has pinned a file that would go
- * with it, or if it is not older than the base of an unfinished commit, which needs it to judge
- * conflicts and its own outcome.
+ * <p>Invariant: a file is deleted only after a look has shown the table without its snapshot. An
+ * old look lacks it too, so a folder's must have this job's receipt. In a catalog a racing commit
+ * can erase that, so there an earlier version must have the snapshot. A snapshot stays if an
+ * unfinished job has pinned a file that would go with it, or if it is not older than the base of an
+ * unfinished commit, which needs it to judge conflicts and its own outcome.
  */
 public final class Expiry {
   /** A snapshot, and the list that leads to its files. */
@@ -174,10 +175,13 @@ public final class Expiry {
             .map(each -> snapshotOf(each.id, each.manifestList))
             .toList();
     if (!(home instanceof CatalogEntry entry)) {
-      delete(gone, List.of(), table, needed, attempt);
+      if (Receipts.of(table).has(attempt.job())) {
+        delete(gone, List.of(), table, needed, attempt);
+      }
       return true;
     }
     var tags = new RacingTags(io, root, table);
+    gone = gone.stream().filter(tags::hasFiles).toList();
     Set<String> unseen = tags.search(gone, entry.aroundExpiries());
     if (tags.restored(home.nowMillis()) instanceof TableHome.Next restored) {
       attempt.confirm();
@@ -202,10 +206,7 @@ public final class Expiry {
       TableMetadata table,
       TableNeeds needed,
       Attempt attempt) {
-    if (!Receipts.of(table).has(attempt.job())) {
-      // A replica's look may lack a chosen snapshot only because it is older than that.
-      return;
-    }
+    attempt.confirm();
     // A job that was being planned during the commit has since pinned its files.
     if (new DeadFiles(io, root, table)
         .delete(

@@ -98,6 +98,8 @@ record FolderDrop(StoreIo io, String root, String uuid, @Nullable Supplier<Table
       attempt.accepted();
       return false;
     }
+    // A deposed leader does not know the next one's jobs.
+    attempt.confirm();
     finish(home);
     return true;
   }

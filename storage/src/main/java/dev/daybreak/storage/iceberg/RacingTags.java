@@ -77,8 +77,9 @@ final class RacingTags {
   }
 
   /** A snapshot's list of manifests is the last of its files to be deleted. */
-  private boolean exists(String list) {
-    return files.contains(list) || !list.startsWith(root + "/metadata/");
+  boolean hasFiles(Snapshot snapshot) {
+    return DeadFiles.listsOf(List.of(snapshot)).stream()
+        .allMatch(list -> files.contains(list) || !list.startsWith(root + "/metadata/"));
   }
 
   /**
@@ -91,7 +92,6 @@ final class RacingTags {
   Set<String> search(Collection<Snapshot> gone, List<TableMetadata> known) {
     UrlLists notes = notes(io, root);
     Set<String> sought = DeadFiles.listsOf(gone);
-    sought.removeIf(list -> !exists(list));
     notes.among(files).stream()
         .flatMap(note -> notes.read(note).stream())
         .filter(files::contains)
@@ -137,8 +137,7 @@ final class RacingTags {
         .forEach(
             (name, ref) -> {
               Snapshot snapshot = older.snapshot(ref.snapshotId());
-              if (newer.snapshot(ref.snapshotId()) == null
-                  && DeadFiles.listsOf(List.of(snapshot)).stream().allMatch(this::exists)) {
+              if (newer.snapshot(ref.snapshotId()) == null && hasFiles(snapshot)) {
                 lost.putIfAbsent(name, new Lost(ref, snapshot));
               }
             });

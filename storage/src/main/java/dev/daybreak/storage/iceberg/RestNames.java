@@ -18,7 +18,6 @@ import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.apache.iceberg.rest.responses.LoadViewResponse;
 import org.apache.iceberg.util.UUIDUtil;
 import org.apache.iceberg.view.ViewMetadata;
-import org.apache.iceberg.view.ViewVersion;
 
 /** The calls that a REST catalog has alike for its tables and for its views. */
 record RestNames(CatalogClient client, Kind kind) {
@@ -34,15 +33,7 @@ record RestNames(CatalogClient client, Kind kind) {
     }
 
     static Entry of(ViewMetadata view) {
-      Receipts receipts = Receipts.parse(view.properties().get(Receipts.KEY));
-      // In a view that keeps its history, a rival's request may have overwritten those.
-      for (ViewVersion version : view.versions()) {
-        if (version.summary().get(NextVersion.JOB_KEY) instanceof String job
-            && !receipts.has(job)) {
-          receipts = receipts.and(job);
-        }
-      }
-      return new Entry(view.uuid(), receipts);
+      return new Entry(view.uuid(), RestView.receiptsOf(view));
     }
   }
 

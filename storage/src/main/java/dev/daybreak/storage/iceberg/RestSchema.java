@@ -55,6 +55,11 @@ final class RestSchema implements Slot<Map<String, String>> {
     return new Content<>(seen, Receipts.parse(seen.orElse(Map.of()).get(Receipts.KEY)));
   }
 
+  /** Its properties. Empty also if the pool may not read them. */
+  Optional<Map<String, String>> ifAllowed() {
+    return Races.refusalOf(this::look) == null ? seen : Optional.empty();
+  }
+
   @Override
   public void send(Content<Map<String, String>> next, Attempt attempt) {
     if (next.value().isEmpty()) {

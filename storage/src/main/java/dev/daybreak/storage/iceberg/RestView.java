@@ -15,7 +15,9 @@ import org.apache.iceberg.rest.RESTUtil;
 import org.apache.iceberg.rest.requests.ImmutableCreateViewRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.responses.LoadViewResponse;
+import org.apache.iceberg.util.PropertyUtil;
 import org.apache.iceberg.view.ViewMetadata;
+import org.apache.iceberg.view.ViewVersion;
 
 /**
  * A view of a REST catalog, whose properties hold its receipts. It is created as a table is, and
@@ -28,6 +30,9 @@ import org.apache.iceberg.view.ViewMetadata;
  * was seen leaves the history first.
  */
 final class RestView implements Slot<ViewMetadata> {
+  /** The highest version that the last writer of the receipts had seen. */
+  private static final String SEEN_VERSION = "daybreak.seen-version";
+
   private final CatalogClient client;
   private final TableIdentifier name;
   private final StoreIo io;
@@ -39,11 +44,26 @@ final class RestView implements Slot<ViewMetadata> {
     this.io = io;
   }
 
+  /**
+   * In a view that keeps its history, a writer overwrites those of versions that it did not see.
+   */
+  static Receipts receiptsOf(ViewMetadata view) {
+    Receipts receipts = Receipts.parse(view.properties().get(Receipts.KEY));
+    int seen = PropertyUtil.propertyAsInt(view.properties(), SEEN_VERSION, 0);
+    for (ViewVersion version : view.versions()) {
+      if (version.versionId() > seen
+          && version.summary().get(NextVersion.JOB_KEY) instanceof String job
+          && !receipts.has(job)) {
+        receipts = receipts.and(job);
+      }
+    }
+    return receipts;
+  }
+
   @Override
   public Content<ViewMetadata> look() {
     seen = client.loadView(name);
-    return new Content<>(
-        seen, seen.map(view -> RestNames.Entry.of(view).receipts()).orElse(Receipts.parse(null)));
+    return new Content<>(seen, seen.map(RestView::receiptsOf).orElse(Receipts.parse(null)));
   }
 
   @Override
@@ -110,6 +130,8 @@ final class RestView implements Slot<ViewMetadata> {
     }
     changes.addAll(view.changes());
     changes.add(receipts);
+    int highest = base.versions().stream().mapToInt(ViewVersion::versionId).max().orElseThrow();
+    changes.add(new MetadataUpdate.SetProperties(Map.of(SEEN_VERSION, String.valueOf(highest))));
     var request = new UpdateTableRequest(UpdateRequirements.forReplaceView(base, changes), changes);
     try {
       var _ = client.post(paths -> paths.view(name), request, LoadViewResponse.class);

@@ -13,8 +13,17 @@ import java.util.function.Consumer;
 record SchemaSpelling(CatalogClient client, String name) {
   private static final String KEY = "daybreak.spelling";
 
-  private RestSchema claim() {
-    return new RestSchema(client, Transit.hiddenFor(NameCase.fold(name)));
+  private RestSchema hidden(int number) {
+    return new RestSchema(client, Transit.hiddenFor(NameCase.fold(name) + " " + number));
+  }
+
+  /** Claims have even numbers. One that the catalog will not drop is spent once the next exists. */
+  private int claim() {
+    int number = 0;
+    while (hidden(number + 1).ifAllowed().isPresent()) {
+      number += 2;
+    }
+    return number;
   }
 
   /** The creation must look for the schema itself, since a claim goes once that exists. */
@@ -25,6 +34,11 @@ record SchemaSpelling(CatalogClient client, String name) {
     } catch (JobException taken) {
       release(attempt);
       throw taken;
+    } catch (StoreException e) {
+      if (Races.isDeclined(e)) {
+        release(attempt);
+      }
+      throw e;
     }
     release(attempt);
   }
@@ -38,17 +52,21 @@ record SchemaSpelling(CatalogClient client, String name) {
   }
 
   private String agree() {
-    if (Races.refusalOf(() -> claim().create(Collections.singletonMap(KEY, name))) == null) {
+    RestSchema claim = hidden(claim());
+    if (Races.refusalOf(() -> claim.create(Collections.singletonMap(KEY, name))) == null) {
       return name;
     }
-    return claim()
-        .get()
+    return claim
+        .ifAllowed()
         .map(properties -> properties.get(KEY))
         .filter(NameCase.sameAs(name))
         .orElse(name);
   }
 
   void release() {
-    var _ = Races.refusalOf(claim()::delete);
+    int claim = claim();
+    if (Races.refusalOf(hidden(claim)::delete) != null && hidden(claim).ifAllowed().isPresent()) {
+      var _ = Races.refusalOf(() -> hidden(claim + 1).create(Collections.emptyMap()));
+    }
   }
 }
