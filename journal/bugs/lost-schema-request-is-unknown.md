@@ -2,8 +2,7 @@
 
 - **Harm:** an unjust failure, and a false statement
 - **Found by:** an independent tester (a model), of the manual
-- **Test:** `CatalogRacesTest.aSchemasRequestThatIsSentAgainActsOnce` and `soDoesItsCreation`
-- **Open:** in a catalog that ignores keys, as `lost-schema-request-is-unknown` and `late-request-revives-schema` in `CatalogKnownIssuesTest`
+- **Test:** `CatalogRacesTest.aSchemasRequestThatIsSentAgainActsOnce`, `soDoesItsCreation`, and `LateSchemaRequestsTest`
 
 ## How it showed
 In a REST catalog, `ALTER SCHEMA` and `DROP SCHEMA` failed after one lost request. `CREATE SCHEMA` sent another, and the first could land after a drop.
@@ -17,11 +16,16 @@ Iceberg's own server does, and a gateway may strip the header, so what a catalog
 
 ## Without keys
 Take two histories. In one the request is lost. In the other it is held, and lands after later statements. Until then every reply is the same.
-A statement that succeeds in the first therefore acts twice in the second. These were worked through, and not built:
+So the statement waits until the request shows, or for the 15 minutes after which none is assumed to land, and then sends it again. Each new leader begins that wait anew.
+That costs availability: one lost request holds its script up for that long, where `DROP` and `ALTER` failed at once, and `CREATE` succeeded at once.
+
+A creation has no schema to note its request in, so it uses a hidden namespace of its own, for about nine more requests. Waiting after every failed call was not chosen, since any outage would then cost 15 minutes.
+It also settles that request before it gives way to another's schema, which it did not even where keys are heeded. A pool that may keep no such note repeats the request at once (`late-request-revives-schema`).
+
+These were worked through, and not built:
 
 | Way | Why not |
 |---|---|
-| Wait 15 minutes, until no call can land, or make later statements on that schema wait | It is right, but one lost request then stops `DROP SCHEMA s; CREATE SCHEMA s` for that long, where a second run now succeeds at once |
 | Keep the true properties under numbered keys, and repair | Other engines see the undone value meanwhile, and their own changes cannot be repaired |
 | Keep a successor from a late drop by a hidden table in it | It guards only Daybreak's successors, and blocks other engines' drops |
 | Hide a schema until a second request confirms it | Two plain creations that race cannot tell each other from a late one, and both succeed |

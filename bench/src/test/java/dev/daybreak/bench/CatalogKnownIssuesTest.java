@@ -1,73 +1,24 @@
 package dev.daybreak.bench;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
-import dev.daybreak.bench.faults.StoreRequest;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.script.Bound;
-import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.testkit.KnownIssue;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The open bugs of tables and catalogs. */
 class CatalogKnownIssuesTest {
 
   @TempDir Path scratch;
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {"DROP SCHEMA lake", "ALTER SCHEMA lake SET DBPROPERTIES ('a' = 'pricing')"})
-  void aLostRequestToChangeASchemaIsSentAgainWhereKeysAreIgnored(String statement)
-      throws Exception {
-    try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
-      CatalogIntent change = rig.intent(statement);
-      rig.proxy.follow(
-          request ->
-              request.method().equals("DELETE")
-                      || new String(request.body(), UTF_8).contains("pricing")
-                  ? request.reply(502, "Lost")
-                  : request.pass());
-      assertThatThrownBy(() -> rig.apply(change, "job", false)).hasMessageContaining("502");
-      rig.proxy.follow(ScriptRig::passWithoutKey);
-      KnownIssue.shows(
-          "lost-schema-request-is-unknown", "got no reply", () -> rig.apply(change, "job", true));
-    }
-  }
-
-  @Test
-  void aDroppedSchemaStaysDroppedWhereKeysAreIgnored() throws Exception {
-    try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
-      List<StoreRequest> held = new CopyOnWriteArrayList<>();
-      CatalogIntent creation = rig.intent("CREATE SCHEMA staging");
-      rig.proxy.follow(
-          request ->
-              new String(request.body(), UTF_8).contains("[\"staging\"]") && held.add(request)
-                  ? request.reply(504, "Late")
-                  : request.pass());
-      assertThatThrownBy(() -> rig.apply(creation, "job", false)).hasMessageContaining("504");
-      rig.proxy.heal();
-      rig.apply(creation, "job", true);
-      rig.run("DROP SCHEMA staging");
-      var _ = ScriptRig.passWithoutKey(held.getFirst());
-      KnownIssue.shows(
-          "late-request-revives-schema",
-          "not to contain",
-          () -> assertThat(rig.run("SHOW SCHEMAS")).doesNotContain("staging"));
-    }
-  }
 
   @Test
   void aHardLinkLeavesAPinnedFileAsItWas() throws Exception {

@@ -210,7 +210,8 @@ class CatalogRacesTest {
         hold(saying("older").or(request -> request.method().equals("DELETE")));
     assertThat(endOf(intent, "job", true)).isEqualTo(ErrorCode.STORE_UNAVAILABLE);
     rig.proxy.follow(ScriptRig::passWithoutKey);
-    assertThat(endOf(intent, "job", true)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(endOf(intent, "job", true)).isEqualTo(ErrorCode.STORE_UNAVAILABLE);
+    assertThat(rig.run("DESCRIBE SCHEMA EXTENDED s")).noneMatch(row -> row.contains("older"));
     rig.proxy.heal();
     assertThat(endOf(intent, "job", true)).isNull();
 

@@ -10,6 +10,7 @@ import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -31,13 +32,21 @@ public final class Catalog {
 
   private final @Nullable CatalogSettings settings;
   private final @Nullable Warehouse warehouse;
+  private final LongSupplier nanoTime;
   private @Nullable CatalogClient client;
 
   public Catalog(@Nullable CatalogSettings settings) {
-    this(settings, null);
+    this(settings, System::nanoTime);
   }
 
-  private Catalog(@Nullable CatalogSettings settings, @Nullable Warehouse warehouse) {
+  /** Takes the clock of its {@link LateRequests}. */
+  public Catalog(@Nullable CatalogSettings settings, LongSupplier nanoTime) {
+    this(settings, null, nanoTime);
+  }
+
+  private Catalog(
+      @Nullable CatalogSettings settings, @Nullable Warehouse warehouse, LongSupplier nanoTime) {
+    this.nanoTime = nanoTime;
     this.settings = settings;
     this.warehouse = warehouse;
   }
@@ -46,7 +55,8 @@ public final class Catalog {
     return switch (place) {
       case null -> NONE;
       case CatalogSettings rest -> new Catalog(rest);
-      case CatalogPlace.Folder(String url) -> new Catalog(null, new Warehouse(store, url));
+      case CatalogPlace.Folder(String url) ->
+          new Catalog(null, new Warehouse(store, url), System::nanoTime);
     };
   }
 
@@ -219,7 +229,7 @@ public final class Catalog {
       throw new StoreException(StoreException.Kind.REFUSED, lacking(name));
     }
     if (client == null) {
-      client = new CatalogClient(settings);
+      client = new CatalogClient(settings, nanoTime);
     }
     return client;
   }

@@ -26,6 +26,7 @@ import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.apache.iceberg.CatalogProperties;
@@ -143,6 +144,7 @@ final class CatalogClient {
       };
 
   final NewSpellings newEntries = new NewSpellings();
+  final LateRequests lateRequests;
 
   private final CatalogSettings settings;
   private final CatalogHttp http;
@@ -158,7 +160,8 @@ final class CatalogClient {
 
   private volatile @Nullable Session session;
 
-  CatalogClient(CatalogSettings settings) {
+  CatalogClient(CatalogSettings settings, LongSupplier nanoTime) {
+    lateRequests = new LateRequests(nanoTime);
     this.settings = settings;
     http = new CatalogHttp(settings.uri());
   }

@@ -30,7 +30,7 @@ public record CatalogSweep(Catalog catalog, ObjectStore store, Consumer<String> 
   /** Drops its claim of a spelling. */
   public void afterSchemaCreation(String name) {
     if (catalog.directory(name + ".any") instanceof RestDirectory(var client)) {
-      new SchemaSpelling(client.get(), name).release();
+      new SchemaSpelling(client.get(), name).release(job);
     }
   }
 

@@ -141,6 +141,11 @@ public record CatalogWriter(
     Consumer<String> creation =
         agreed -> {
           String there = directory.speltSchema(name).orElse(null);
+          String spelt = there == null ? agreed : there;
+          if (directory.schema(spelt, new StoreIo(store, check)) instanceof RestSchema schema
+              && schema.wasCreated(edit.apply(Optional.empty()).orElseThrow(), attempt)) {
+            return;
+          }
           if (there != null
               && !there.equals(name)
               && !directory
@@ -150,7 +155,7 @@ public record CatalogWriter(
                   .has(attempt.job())) {
             throw Attempt.conflict(name);
           }
-          changeSchema(there == null ? agreed : there, null, edit);
+          changeSchema(spelt, null, edit);
         };
     catalog.newSchemas.creating(
         name,

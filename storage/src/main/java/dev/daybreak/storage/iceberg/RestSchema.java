@@ -3,11 +3,14 @@ package dev.daybreak.storage.iceberg;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.StoreException;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.rest.ResourcePaths;
@@ -17,14 +20,16 @@ import org.apache.iceberg.rest.responses.CreateNamespaceResponse;
 import org.apache.iceberg.rest.responses.GetNamespaceResponse;
 import org.apache.iceberg.rest.responses.UpdateNamespacePropertiesResponse;
 import org.apache.iceberg.util.UUIDUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A namespace of a REST catalog, whose properties hold its receipts. Only its creation is
  * conditional.
  *
- * <p>Invariant: a statement sends its drop, or its change of properties, a second time only under
- * the same key, to a catalog that was seen to heed keys. Otherwise the first could still come, and
- * undo what a later statement has done.
+ * <p>Invariant: a statement sends its request a second time only under the same key, to a catalog
+ * that was seen to heed keys, or once the first can no longer arrive. Otherwise that could undo
+ * what a later statement has done. Each request is noted beforehand: in the schema, or for a
+ * creation in a hidden namespace of the statement's own.
  */
 final class RestSchema implements Slot<Map<String, String>> {
   /** With a job's id, the property that has the key of a request that may be under way. */
@@ -64,27 +69,79 @@ final class RestSchema implements Slot<Map<String, String>> {
   public void send(Content<Map<String, String>> next, Attempt attempt) {
     if (next.value().isEmpty()) {
       List<Runnable> strays = dropsOfUnpublished();
-      UUID key = announce(attempt);
-      strays.forEach(Runnable::run);
-      drop(key);
+      sendNoted(
+          attempt,
+          key -> {
+            strays.forEach(Runnable::run);
+            drop(key);
+          });
       return;
     }
     Map<String, String> properties = new HashMap<>(next.value().get());
     properties.put(Receipts.KEY, next.receipts().text());
     if (seen.isEmpty()) {
-      attempt.confirm();
-      // The statement's own key is spent once it has been answered.
-      UUID key = creationSent ? UUIDUtil.generateUuidV7() : keyOf(attempt.job() + " " + name);
-      creationSent = true;
-      create(properties, key);
+      createNoted(properties, attempt);
       return;
     }
     var request = UpdateNamespacePropertiesRequest.builder();
     Map<String, String> old = seen.get();
     old.keySet().stream().filter(key -> !properties.containsKey(key)).forEach(request::remove);
     properties.entrySet().removeAll(old.entrySet());
-    var _ = update(request.updateAll(properties).remove(SENT + attempt.job()), announce(attempt));
-    client.awaitSight(() -> look().receipts().has(attempt.job()) || !has(SENT + attempt.job()));
+    sendNoted(
+        attempt,
+        key -> {
+          var _ = update(request.updateAll(properties).remove(SENT + attempt.job()), key);
+        });
+    client.awaitSight(
+        () -> look().receipts().has(attempt.job()) || valueOf(SENT + attempt.job()) == null);
+  }
+
+  static RestSchema noteOfCreation(CatalogClient client, String job) {
+    return new RestSchema(client, Transit.hiddenFor(SENT + job));
+  }
+
+  private void createNoted(Map<String, String> properties, Attempt attempt) {
+    RestSchema note = noteOfCreation(client, attempt.job());
+    attempt.confirm();
+    var _ = Races.refusalOf(() -> note.create(Collections.emptyMap()));
+    var sent = new AtomicBoolean();
+    StoreException refusal =
+        Races.refusalOf(
+            () -> {
+              if (note.get().isPresent()) {
+                note.sendNoted(
+                    attempt,
+                    key -> {
+                      sent.set(true);
+                      create(properties, key);
+                    });
+              }
+            });
+    if (!sent.get()) {
+      // The pool may keep no note. The statement's own key is spent once it has been answered.
+      attempt.confirm();
+      UUID key = creationSent ? UUIDUtil.generateUuidV7() : keyOf(attempt.job() + " " + name);
+      creationSent = true;
+      create(properties, key);
+    } else if (refusal != null) {
+      throw refusal;
+    }
+  }
+
+  /**
+   * Settles an earlier try's creation, even if another's schema has the name by now: it could land
+   * after that one's drop. Returns whether it has succeeded.
+   */
+  boolean wasCreated(Map<String, String> properties, Attempt attempt) {
+    RestSchema note = noteOfCreation(client, attempt.job());
+    if (note.ifAllowed().isEmpty() || look().receipts().has(attempt.job())) {
+      return false;
+    }
+    Map<String, String> own = new HashMap<>(properties);
+    own.put(Receipts.KEY, attempt.job());
+    var created = new AtomicBoolean();
+    var _ = Races.refusalOf(() -> created.set(note.repeats(attempt, key -> create(own, key))));
+    return created.get();
   }
 
   /** A key must have the form of version 7. */
@@ -110,7 +167,7 @@ final class RestSchema implements Slot<Map<String, String>> {
         update(
             UpdateNamespacePropertiesRequest.builder().update(key, value),
             UUIDUtil.generateUuidV7());
-    client.awaitSight(() -> get().isEmpty() || has(key));
+    client.awaitSight(() -> get().isEmpty() || value.equals(valueOf(key)));
   }
 
   void delete() {
@@ -124,8 +181,8 @@ final class RestSchema implements Slot<Map<String, String>> {
   }
 
   /** As of the last look. */
-  private boolean has(String key) {
-    return seen.orElse(Map.of()).containsKey(key);
+  private @Nullable String valueOf(String key) {
+    return seen.orElse(Map.of()).get(key);
   }
 
   /** A creation that came late leaves a table that no list shows, and the schema is not empty. */
@@ -140,17 +197,31 @@ final class RestSchema implements Slot<Map<String, String>> {
         .toList();
   }
 
-  /** Gives the key under which the statement's request may be sent. */
-  private UUID announce(Attempt attempt) {
-    if (seen.orElse(Map.of()).get(SENT + attempt.job()) instanceof String earlier) {
-      if (KEY.matcher(earlier).matches() && heedsKeys()) {
-        attempt.confirm();
-        return UUID.fromString(earlier);
-      }
-      throw new JobException(
-          ErrorCode.OUTCOME_UNKNOWN,
-          "A request to change the schema %s got no reply, and may still take effect. Look at it before running the statement again."
-              .formatted(name));
+  /** False if no request of the statement may be under way. */
+  private boolean repeats(Attempt attempt, Consumer<UUID> request) {
+    if (!(valueOf(SENT + attempt.job()) instanceof String earlier)) {
+      return false;
+    }
+    attempt.confirm();
+    if (!client.lateRequests.mayArrive(earlier)) {
+      return false;
+    }
+    if (!KEY.matcher(earlier).matches() || !heedsKeys()) {
+      throw new StoreException(
+          StoreException.Kind.TRY_AGAIN,
+          "A request for a schema got no reply, and the catalog ignores Idempotency-Key. It is sent again after %d minutes, when the first can no longer arrive."
+              .formatted(LateRequests.LONGEST.toMinutes()));
+    }
+    attempt.confirm();
+    request.accept(UUID.fromString(earlier));
+    client.lateRequests.answered(earlier);
+    return true;
+  }
+
+  /** Gives the request its key, which it first notes in this namespace. */
+  private void sendNoted(Attempt attempt, Consumer<UUID> request) {
+    if (repeats(attempt, request)) {
+      return;
     }
     String key = SENT + attempt.job();
     String thisTry = UUIDUtil.generateUuidV7().toString();
@@ -163,7 +234,11 @@ final class RestSchema implements Slot<Map<String, String>> {
       }
     }
     attempt.confirm();
-    return UUID.fromString(thisTry);
+    StoreException refusal = Races.refusalOf(() -> request.accept(UUID.fromString(thisTry)));
+    client.lateRequests.answered(thisTry);
+    if (refusal != null) {
+      throw refusal;
+    }
   }
 
   /** Tries it, since a catalog may heed them without saying so, and a gateway may strip them. */

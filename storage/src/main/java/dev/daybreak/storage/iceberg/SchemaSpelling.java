@@ -45,7 +45,7 @@ record SchemaSpelling(CatalogClient client, String name) {
 
   private void release(Attempt attempt) {
     try {
-      release();
+      release(attempt.job());
     } catch (StoreException _) {
       attempt.askForSweep();
     }
@@ -63,7 +63,9 @@ record SchemaSpelling(CatalogClient client, String name) {
         .orElse(name);
   }
 
-  void release() {
+  /** Also drops the job's note of its request. */
+  void release(String job) {
+    var _ = Races.refusalOf(RestSchema.noteOfCreation(client, job)::delete);
     int claim = claim();
     if (Races.refusalOf(hidden(claim)::delete) != null && hidden(claim).ifAllowed().isPresent()) {
       var _ = Races.refusalOf(() -> hidden(claim + 1).create(Collections.emptyMap()));
