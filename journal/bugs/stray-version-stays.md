@@ -26,7 +26,12 @@ is among the [assumptions of the store](../../docs/promises.md#what-they-assume-
 
 ## A late copy of a commit that succeeded
 Its version stayed too, since only failed jobs looked for strays. Now a job or a statement whose commit once got no reply sweeps for 15 minutes, and deletes a version whose number a drop has used up
-(`DroppedTablesTest.aLateCopyOfAJobsCommitIsSwept`). Nothing sweeps after a commit that was answered, so a proxy's own copy of one stays.
+(`DroppedTablesTest.aLateCopyOfAJobsCommitIsSwept`). No job knows of a proxy's own copy of an answered commit. So every drop in a warehouse now sweeps for that long too (`theDropSweepsACopyThatNoJobKnowsOf`).
+That costs about a dozen looks at the folder, after the script's end.
+
+## A statement that was overtaken
+An independent tester (a model), of the part "core", found that a `CREATE TABLE`, an `ALTER TABLE` or an expiry left its version if that landed, with a reply, after a drop or a `CREATE VIEW` had used its number up.
+Only jobs that write rows were swept after a plain failure. Now the statement deletes the stray that its next look finds (`aStatementThatIsOvertakenLeavesNoVersion`).
 
 Two more ways for `failed-jobs-version-stays` were worked through, and not built. A mark that uses up the stray's number would make a plain delete safe, but would also rule out a table that is being created at that moment.
 And a tombstone in the stray's place, written on condition, is an empty table to other engines.

@@ -3,6 +3,8 @@ package dev.daybreak.bench;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.daybreak.bench.faults.StoreProxy;
+import dev.daybreak.bench.faults.StoreRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -37,13 +39,17 @@ class CatalogNamesTest {
   }
 
   private static void forbid(ScriptRig rig, Predicate<String> forbidden) {
+    forbid(rig, forbidden, StoreRequest::pass);
+  }
+
+  static void forbid(ScriptRig rig, Predicate<String> forbidden, StoreProxy.Rule others) {
     rig.proxy.follow(
         request ->
             forbidden.test(request.head() + new String(request.body(), UTF_8))
                 ? request.reply(
                     403,
                     "{\"error\":{\"message\":\"Forbidden name\",\"type\":\"ForbiddenException\",\"code\":403}}")
-                : request.pass());
+                : others.answer(request));
   }
 
   @ParameterizedTest

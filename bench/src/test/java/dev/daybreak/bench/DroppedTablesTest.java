@@ -2,6 +2,7 @@ package dev.daybreak.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What stays in the folder of a warehouse's table after its drop, and until when. */
@@ -193,5 +195,39 @@ class DroppedTablesTest {
     dropAndRepeatLastCommit();
     assertThat(sweep(change)).isFalse();
     requireOnlyTheMark();
+  }
+
+  @Test
+  void theDropSweepsACopyThatNoJobKnowsOf() throws IOException {
+    rig.run("INSERT INTO lake.t VALUES (2)");
+    Path version = metadata.resolve("v2.metadata.json");
+    byte[] late = Files.readAllBytes(version);
+    CatalogIntent drop = rig.intent("DROP TABLE lake.t");
+    var attempt = new Attempt("job", false);
+    CatalogChanges.apply(drop, attempt, rig.resourcesOver(rig.stores), _ -> TableNeeds.NONE);
+    assertThat(attempt.needsSweep()).isTrue();
+    Files.write(version, late);
+    assertThat(sweep(drop)).isFalse();
+    requireOnlyTheMark();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "CREATE TABLE lake.u (n INT) | CREATE VIEW lake.u AS SELECT 1 n | u",
+        "CREATE TABLE lake.u (n INT) | DROP SCHEMA lake CASCADE | u",
+        "ALTER TABLE lake.t ADD COLUMN m INT | DROP TABLE lake.t | t",
+        "CALL system.expire_snapshots('lake.t', TIMESTAMP '2100-01-01 00:00:00') | DROP TABLE lake.t | t"
+      })
+  void aStatementThatIsOvertakenLeavesNoVersion(String statement, String rival, String table) {
+    rig.run("INSERT INTO lake.t VALUES (2)");
+    var _ =
+        catchThrowableOfType(
+            JobException.class,
+            () ->
+                Interrupted.run(rig, statement, Interrupted.COMMIT, Interrupted.after(rig, rival)));
+    assertThat(rig.files(table)).isNotEmpty().noneMatch(name -> name.endsWith(".metadata.json"));
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.daybreak.bench.faults.StoreProxy;
 import dev.daybreak.bench.faults.StoreRequest;
 import dev.daybreak.reference.LocalResources;
 import dev.daybreak.script.CatalogChanges;
@@ -12,6 +13,7 @@ import dev.daybreak.script.Resources;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.CatalogSettings;
 import dev.daybreak.storage.iceberg.LateRequests;
+import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -43,15 +45,18 @@ class LateSchemaRequestsTest {
     rig.close();
   }
 
+  private StoreProxy.Rule holding(String text) {
+    return request ->
+        held.isEmpty()
+                && (request.head() + new String(request.body(), UTF_8)).contains(text)
+                && held.add(request)
+            ? request.reply(504, "Late")
+            : ScriptRig.passWithoutKey(request);
+  }
+
   private void hold(String statement, String text) {
     change = rig.intent(statement);
-    rig.proxy.follow(
-        request ->
-            held.isEmpty()
-                    && (request.head() + new String(request.body(), UTF_8)).contains(text)
-                    && held.add(request)
-                ? request.reply(504, "Late")
-                : ScriptRig.passWithoutKey(request));
+    rig.proxy.follow(holding(text));
     assertThatThrownBy(() -> CatalogChanges.apply(change, "job", false, leader))
         .hasMessageContaining("504");
   }
@@ -115,5 +120,21 @@ class LateSchemaRequestsTest {
     rig.run("DROP SCHEMA s");
     var _ = held.getFirst().pass();
     assertThat(namespaces()).isEqualTo("[lake]");
+  }
+
+  @Test
+  void aDroppedSchemaStaysDroppedThoughNoNoteMayBeKept() throws Exception {
+    CatalogNamesTest.forbid(
+        rig, request -> request.contains("daybreak_transit"), holding("[\"s\"]"));
+    change = rig.intent("CREATE SCHEMA s");
+    assertThatThrownBy(() -> CatalogChanges.apply(change, "job", false, leader))
+        .hasMessageContaining("504");
+    tryAgain();
+    rig.run("DROP SCHEMA s");
+    var _ = ScriptRig.passWithoutKey(held.getFirst());
+    KnownIssue.shows(
+        "late-request-revives-schema",
+        "lake, s",
+        () -> assertThat(namespaces()).isEqualTo("[lake]"));
   }
 }

@@ -1,5 +1,7 @@
 package dev.daybreak.coordinator.leader;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Cursor;
 import dev.daybreak.coordinator.log.LoggedJob;
@@ -12,12 +14,16 @@ import java.util.stream.Stream;
 
 /**
  * Sweeps the catalog after a script, for each change that had a call with no reply, until no such
- * call can still land. And for each drop that spared files, until no job needs them. The log keeps
- * those changes, so every leader does this.
+ * call can still land. So it does after a warehouse's drop, and until no job needs the files that
+ * were spared. The log keeps those changes, so every leader does this.
  */
 final class ScriptCleanup {
   private static final long SECOND_SWEEP_MICROS = 5_000_000;
   private static final long LONGEST_WAIT_FOR_JOBS_MICROS = 60_000_000;
+
+  /** A sweep knows the jobs that were planned during its pause only while they are remembered. */
+  private static final long LONGEST_PAUSE_MICROS =
+      MICROSECONDS.convert(UnloggedPlans.REMEMBERED) / 2;
 
   /** A catalog may refuse the last of several requests. */
   private static final Set<ErrorCode> MAY_LEAVE_TRACES =
@@ -83,7 +89,8 @@ final class ScriptCleanup {
     waitedMicros += pauseMicros;
     pauseMicros =
         Math.min(
-            Math.max(waitedMicros, SECOND_SWEEP_MICROS), Commit.LATE_CALL_MICROS - waitedMicros);
+            Math.clamp(waitedMicros, SECOND_SWEEP_MICROS, LONGEST_PAUSE_MICROS),
+            Commit.LATE_CALL_MICROS - waitedMicros);
     if (needsSweep(result)) {
       pauseMicros = Math.clamp(waitedMicros, SECOND_SWEEP_MICROS, LONGEST_WAIT_FOR_JOBS_MICROS);
     } else if (pauseMicros <= 0) {

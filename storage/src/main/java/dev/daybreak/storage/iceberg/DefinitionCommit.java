@@ -126,6 +126,7 @@ final class DefinitionCommit {
       home.announce(current);
       return true;
     }
+    var _ = Races.refusalOf(() -> home.deleteSeenStraysOf(trace));
     return step.test(current);
   }
 

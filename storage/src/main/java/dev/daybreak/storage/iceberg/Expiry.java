@@ -106,6 +106,7 @@ public final class Expiry {
       List<Expired> chosen, Supplier<TableNeeds> use, Attempt attempt, boolean again) {
     TableHome.Version current = own(home.settled()).orElse(null);
     if (current == null) {
+      var _ = Races.refusalOf(() -> home.deleteSeenStraysOf(new JobTrace(io, root, attempt.job())));
       // Its snapshots have gone with it.
       return true;
     }

@@ -33,10 +33,8 @@ record FolderDrop(StoreIo io, String root, String uuid, @Nullable Supplier<Table
 
   void run(Attempt attempt) {
     Races.until(root, () -> io.briefly(root, () -> isGone(attempt)));
-
-    if (spared().exist()) {
-      attempt.askForSweep();
-    }
+    // For spared files, and for any commit that is still on its way, even as a proxy's copy.
+    attempt.askForSweep();
     // The mark decides, since a refusal may have answered a second copy of the tombstone.
     DropMarks marks = DropMarks.among(io.metadataFiles(root));
     if (marks.numbers().get(uuid) instanceof Integer number
@@ -116,6 +114,7 @@ record FolderDrop(StoreIo io, String root, String uuid, @Nullable Supplier<Table
               var home = new TableFolder(io, root);
               var _ = home.settled();
               finish(home);
+              home.deleteLateCommitsTo(uuid);
               return true;
             });
     return spared().sweep(new TableFolder(io, root), requireNonNull(use));

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -555,17 +556,34 @@ final class TableFolder implements TableHome {
   @Override
   public void deleteStraysOf(JobTrace trace) {
     var _ = current();
+    deleteSeenStraysOf(trace);
+  }
+
+  @Override
+  public void deleteSeenStraysOf(JobTrace trace) {
     String job = trace.job();
-    for (Stray stray : strays) {
-      boolean usedUp =
-          stray.name.number <= marks.floor()
-              && numbered.filter(live -> live.number() <= marks.floor()).isEmpty();
-      if ((job.equals(stray.job) || job.equals(stray.receipt))
-          && (usedUp
-              || io.files().deletesOnCondition(NextVersion.manifestPrefix(root, job) + "trial"))) {
-        io.deleteIfStill(stray.name.file.url(), stray.name.file.etag());
-      }
-    }
+    deleteStrays(
+        stray ->
+            (job.equals(stray.job) || job.equals(stray.receipt))
+                && (isUsedUp(stray)
+                    || io.files()
+                        .deletesOnCondition(NextVersion.manifestPrefix(root, job) + "trial")));
+  }
+
+  /** Deletes the commits that the last look has found to have landed after this table's drop. */
+  void deleteLateCommitsTo(String uuid) {
+    deleteStrays(stray -> stray.uuid.equals(uuid) && stray.receipt != null && isUsedUp(stray));
+  }
+
+  private void deleteStrays(Predicate<Stray> test) {
+    strays.stream()
+        .filter(test)
+        .forEach(stray -> io.deleteIfStill(stray.name.file.url(), stray.name.file.etag()));
+  }
+
+  private boolean isUsedUp(Stray stray) {
+    return stray.name.number <= marks.floor()
+        && numbered.filter(live -> live.number() <= marks.floor()).isEmpty();
   }
 
   @Override

@@ -140,4 +140,7 @@ sealed interface TableHome permits TableFolder, CatalogEntry {
 
   /** Deletes the versions or tables that this job made in vain, as far as that is safe. */
   void deleteStraysOf(JobTrace job);
+
+  /** The same for only those versions that the last look has passed over. */
+  default void deleteSeenStraysOf(JobTrace job) {}
 }
