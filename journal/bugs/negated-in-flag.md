@@ -14,6 +14,8 @@ Spark turns that null to false, but only after its optimizer has brought each `N
 
 ## Fix
 
+This has since been [replaced](flag-cancels-too-much.md).
+
 Such a flag has a negation of its own, which travels beside it as a hidden column (`Negations`).
 
 A tester (a model) broke the first version. It did not note the way back, so a flag that was negated twice was true for a null, and a `DELETE` took that row.

@@ -2,9 +2,6 @@ package dev.daybreak.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.daybreak.sql.syntax.Language;
-import dev.daybreak.sql.syntax.LenientText;
-import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -74,18 +71,7 @@ class SessionAnswersTest {
         rig.run(
             "WITH i(x, g) AS (VALUES (1, 1), (3, 1), (NULL, 1)), k(y, h) AS (VALUES (1, 1), (2, 1)) SELECT count(*) FROM "
                 + from);
-    KnownIssue.shows(
-        "flag-cancels-too-much",
-        "to contain exactly",
-        () -> assertThat(found).containsExactly(count));
-  }
-
-  @Test
-  void anOldScriptsExecuteImmediateKeepsItsNextLine() {
-    String old = "EXECUTE IMMEDIATE r'SELECT 1 -- C:\\\nWHERE false'";
-    var rows = rig.run(LenientText.strict(old, Language.SPARK));
-    KnownIssue.shows(
-        "upgrade-joins-computed-comment", "Expecting empty", () -> assertThat(rows).isEmpty());
+    assertThat(found).containsExactly(count);
   }
 
   @Test
@@ -97,7 +83,6 @@ class SessionAnswersTest {
             SELECT f, count(*) n FROM (SELECT x IN (SELECT y FROM k) f FROM i) GROUP BY f;
             SELECT n FROM v WHERE NOT f
             """);
-    KnownIssue.shows(
-        "not-passes-cache", "to contain exactly", () -> assertThat(found).containsExactly("2"));
+    assertThat(found).containsExactly("2");
   }
 }

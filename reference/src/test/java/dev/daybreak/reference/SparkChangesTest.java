@@ -10,6 +10,7 @@ import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,7 +60,17 @@ class SparkChangesTest {
 
   @TestFactory
   Stream<DynamicTest> aNotReachesAnInWhereSparkBringsIt() throws IOException {
-    return scriptsOf("spark/flags.txt");
+    return Stream.concat(scriptsOf("spark/flags.txt"), scriptsOf("spark/flag-shapes.txt"));
+  }
+
+  @Test
+  void aNotReachesAnInThroughAStruct() throws IOException {
+    String rows =
+        answer(
+            """
+            SELECT n FROM (SELECT n, named_struct('a', n IN (SELECT id FROM range(2))) s
+                           FROM VALUES (1), (3), (NULL) v(n)) WHERE NOT s.a""");
+    KnownIssue.shows("not-meets-in-by-plan", ";3", () -> assertThat(rows).isEqualTo("n | [3]"));
   }
 
   @TestFactory

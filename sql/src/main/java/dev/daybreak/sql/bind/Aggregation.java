@@ -191,7 +191,7 @@ final class Aggregation {
     ranks.addTo(rows, input.keys, input.rewrite);
     List<Expr> args =
         calls.values().stream().flatMap(call -> call.args.stream()).distinct().toList();
-    List<Symbol> argColumns = rows.compute(args.stream().map(input.rewrite).toList());
+    List<Symbol> argColumns = computeArguments(args.stream().map(input.rewrite).toList(), rows);
     List<AggregateCall> aggregateCalls = new ArrayList<>();
     calls.forEach(
         (result, call) ->
@@ -224,6 +224,17 @@ final class Aggregation {
                 result,
                 groupingValue(groupingArgs.isEmpty() ? keys : asKeys(groupingArgs), input.keys)));
     return values;
+  }
+
+  private List<Symbol> computeArguments(List<Expr> args, Relation rows) {
+    List<Expr> values = new ArrayList<>(args);
+    values.replaceAll(Flags::planned);
+    if (context.flags.hasFlags(rows.node())) {
+      values.replaceAll(
+          arg -> FlagInlining.isOfCountIf(arg) ? rows.compute(List.of(arg)).getFirst() : arg);
+      context.flags.stopLists(rows);
+    }
+    return rows.compute(values);
   }
 
   /**

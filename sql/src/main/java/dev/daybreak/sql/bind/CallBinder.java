@@ -13,15 +13,12 @@ import dev.daybreak.sql.scalar.Functions;
 import dev.daybreak.sql.scalar.spark.SparkDialect;
 import dev.daybreak.sql.syntax.Advice;
 import dev.daybreak.sql.syntax.Expression;
-import dev.daybreak.sql.syntax.Expression.In;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Expression.Row;
-import dev.daybreak.sql.syntax.Expression.Subquery;
 import dev.daybreak.sql.syntax.Expression.Truth;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.SparkHint;
 import dev.daybreak.sql.syntax.SqlText;
-import dev.daybreak.sql.syntax.SyntaxTrees;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,22 +67,8 @@ final class CallBinder {
 
   Expr call(Invocation call) {
     List<Expression> args = call.args();
-    if (context.spark
-        && call.isOperator()
-        && call.name().equals("not")
-        && SyntaxTrees.find(call, In.class).anyMatch(in -> in.among() instanceof Subquery)) {
-      return exprs.bindCondition(Memberships.negated(args.getFirst()));
-    }
     if (call.isConnective() && context.spark) {
-      List<Expression> written = withKeyAtStart(call);
-      List<Expr> terms = new ArrayList<>(exprs.bindAll(written));
-      if (context.negations.hasOwn(terms.getFirst())
-          && exprs.shapes.of(Memberships.negated(written.getFirst()))
-              == exprs.shapes.of(written.get(1))) {
-        terms.set(1, context.negations.not(terms.getFirst()));
-      }
-      return context.dialect.call(
-          call.name(), call.name().equals("or") ? context.negations.alternatives(terms) : terms);
+      return context.dialect.call(call.name(), exprs.bindAll(withKeyAtStart(call)));
     }
     if (call.isConnective()) {
       // In DuckDB a part of the chain is no key of GROUP BY, even in parentheses.
@@ -194,9 +177,7 @@ final class CallBinder {
       return clock.get();
     }
     if (context.spark) {
-      List<Expr> values = nested.arguments(call, this::sparksArgument);
-      Optional<Expr> flag = tests.ofFlag(call, values);
-      return flag.isPresent() ? flag.get() : context.dialect.call(name, values);
+      return context.dialect.call(name, nested.arguments(call, this::sparksArgument));
     }
     return DigitColumns.call(
         context,
@@ -210,6 +191,12 @@ final class CallBinder {
   /** Beside a decimal, a numeral has just its own digits. A variable or a call has its type's. */
   private Expr sparksArgument(Expression written) {
     Expr value = exprs.bindOperand(written);
+    if (written instanceof Expression.Name name
+        && value.type().equals(Type.BOOLEAN)
+        && exprs.isOnlyAlias(name)
+        && Flags.areIn(value)) {
+      return Flags.aliased(value);
+    }
     return value instanceof Literal.Exact
             && value.type().integral()
             && !(written instanceof Expression.Numeral)

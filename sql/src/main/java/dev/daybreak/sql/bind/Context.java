@@ -65,7 +65,7 @@ final class Context {
   final Ids ids = new Ids(0);
   final Subqueries subqueries = new Subqueries(this);
   final SparkLists sparkLists = new SparkLists();
-  final Negations negations = new Negations(this);
+  final FlagBarriers flags = new FlagBarriers();
 
   /** For the columns with no value that are not bound as the keyword NULL. */
   final Map<TableColumn, Type> valuelessTypes;

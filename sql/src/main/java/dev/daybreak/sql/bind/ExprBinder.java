@@ -93,10 +93,6 @@ final class ExprBinder {
 
   private Aliases aliasRule = Aliases.AFTER_COLUMNS;
 
-  /** The items of the select list, while it is bound. */
-  private List<Expression> selectList = List.of();
-
-  private boolean selectsFromJoin;
   private boolean afterGrouping;
   private int columnsNamed;
   private int ownColumnsNamed;
@@ -142,35 +138,10 @@ final class ExprBinder {
   }
 
   /** Binds each item of a select list. */
-  void inSelectList(List<Expression> items, boolean overJoin, Consumer<Expression> bind) {
-    selectList = items;
-    selectsFromJoin = overJoin;
+  void inSelectList(List<Expression> items, Consumer<Expression> bind) {
     aliasRule = context.spark ? Aliases.LATERAL : Aliases.AFTER_COLUMNS;
     items.forEach(bind);
     aliasRule = Aliases.AFTER_COLUMNS;
-    selectList = List.of();
-    selectsFromJoin = false;
-  }
-
-  /**
-   * Whether Spark's optimizer would write a value out where this stands, and so see a NOT before
-   * it. It does not in ORDER BY, in the select list of a join, or for a column that a select list
-   * has twice.
-   */
-  boolean isWrittenOut(Expression value) {
-    return !(value instanceof Name name)
-        || (!isOnlyAlias(name)
-            && !selectsFromJoin
-            && aliasRule != Aliases.BEFORE_COLUMNS
-            && selectList.stream().noneMatch(Star.class::isInstance)
-            && selectList.stream()
-                    .flatMap(
-                        item ->
-                            SyntaxTrees.find(
-                                item instanceof Aliased named ? named.value() : item, Name.class))
-                    .filter(other -> NameCase.same(other.last(), name.last()))
-                    .count()
-                < 2);
   }
 
   private Map<String, Alias> visibleAliases() {
@@ -565,9 +536,7 @@ final class ExprBinder {
             .toList();
     Scope around =
         seesKeys() ? scope.withValues(column -> keys.keepingNullUntyped(valueOf(column))) : scope;
-    return new NegatedFilters(context)
-        .moveIn(
-            context.subqueries.inside(
-                () -> new QueryBinder(context).bind(query, around.withAliases(named))));
+    return context.subqueries.inside(
+        () -> new QueryBinder(context).bind(query, around.withAliases(named)));
   }
 }

@@ -97,19 +97,20 @@ final class FromBinder {
       joins.addFirst(context.dialect.equals(Dialect.DUCKDB) ? join : Generators.asInner(join));
     }
     Table done = null;
-    Table item = item(first, scope);
+    Table item = joins.isEmpty() ? item(first, scope) : side(first, scope);
     // How many of the item's columns are of tables before a comma, which a lateral item drew in.
     int drawnIn = 0;
     for (Source.Join join : joins) {
       boolean comma = join.type() == JoinType.COMMA;
       Table before = cross(done, item);
-      Table right =
+      Table next =
           item(
               join.right(),
               (join.seesLeft() || context.origin.lenient())
                       && !(join.right() instanceof Source.Named)
                   ? scope.nested(before.columns())
                   : scope);
+      Table right = next.over(context.flags.joinedTo(before.node(), next.node()));
       boolean lateral =
           !Collections.disjoint(Trees.freeSymbols(right.node()), before.node().outputs());
       if (comma && !lateral) {
@@ -154,6 +155,12 @@ final class FromBinder {
         joined.node(),
         joined.columns(),
         order.stream().allMatch(key -> given.contains(key.symbol())) ? order : leading.order());
+  }
+
+  /** An item that is to be joined. */
+  Table side(Source item, Scope scope) {
+    Table table = item(item, scope);
+    return table.over(context.flags.stoppingLists(table.node()));
   }
 
   private Table item(Source item, Scope scope) {
@@ -289,7 +296,8 @@ final class FromBinder {
             .flatMap(
                 part ->
                     Exprs.operands(
-                        Function.AND, exprs.requirePerRow(exprs.bindCondition(part), part, "ON"))
+                        Function.AND,
+                        Flags.planned(exprs.requirePerRow(exprs.bindCondition(part), part, "ON")))
                         .stream())
             .filter(condition -> !condition.equals(Exprs.TRUE))
             .toList();

@@ -1,13 +1,11 @@
 package dev.daybreak.sql.bind;
 
 import com.google.common.collect.Sets;
-import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JoinKind;
-import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
@@ -183,15 +181,7 @@ final class Laterals {
   }
 
   private List<Expr> failingNulls(Node side, List<Expr> safe) {
-    List<Expr> nulls =
-        side.outputs().stream().<Expr>map(column -> new Literal.Null(column.type())).toList();
-    return within(side, safe).stream()
-        .filter(
-            each ->
-                Constants.fold(Exprs.substitute(each, side.outputs(), nulls))
-                        instanceof Literal value
-                    && !value.equals(Exprs.TRUE))
-        .toList();
+    return within(side, safe).stream().filter(each -> Links.failsNulls(each, side)).toList();
   }
 
   /** Whether it is an outer join with an item on a side that {@link #filterable} leaves out. */

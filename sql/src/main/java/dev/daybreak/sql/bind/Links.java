@@ -1,11 +1,13 @@
 package dev.daybreak.sql.bind;
 
 import com.google.common.collect.Sets;
+import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JoinKind;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
@@ -129,5 +131,14 @@ final class Links {
       }
     }
     Nodes.inputs(node).forEach(input -> collect(input, joins, conditions, links));
+  }
+
+  /** Whether the condition drops each row in which an outer join has padded this side. */
+  static boolean failsNulls(Expr condition, Node side) {
+    List<Expr> nulls =
+        side.outputs().stream().<Expr>map(column -> new Literal.Null(column.type())).toList();
+    return Constants.fold(Exprs.substitute(condition, side.outputs(), nulls))
+            instanceof Literal value
+        && !value.equals(Exprs.TRUE);
   }
 }

@@ -1,5 +1,6 @@
 package dev.daybreak.sql.bind;
 
+import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
@@ -19,10 +20,10 @@ import dev.daybreak.sql.syntax.Expression.Row;
 import dev.daybreak.sql.syntax.Expression.Subquery;
 import dev.daybreak.sql.syntax.Expression.Text;
 import dev.daybreak.sql.syntax.Invocation;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Binds the tests of a value, or a row of values, against several: IN, ANY and LIKE ANY. */
@@ -34,56 +35,37 @@ final class Memberships {
   private final Context context;
   private final ExprBinder exprs;
 
+  /**
+   * By their values and the shape of their subquery. To Spark, no two correlated ones are equal.
+   */
+  private final Map<Map.Entry<List<Expr>, Integer>, Integer> flagIds = new HashMap<>();
+
   Memberships(Context context, ExprBinder exprs) {
     this.context = context;
     this.exprs = exprs;
   }
 
-  /** Spark plans an IN of a subquery as a join, which says false where the standard says null. */
   Expr in(In test) {
     Expr among = isAmong(test);
-    if (!context.spark || !(test.among() instanceof Subquery)) {
-      return test.negated() ? Build.not(among) : among;
-    }
-    Expr found = Exprs.connect(Function.AND, context.subqueries.conjuncts(among));
-    Expr absent = Exprs.connect(Function.AND, context.subqueries.conjuncts(Build.not(among)));
-    Expr result = test.negated() ? absent : found;
-    context.negations.putTest(result, test.negated() ? found : absent);
-    return result;
+    return test.negated() ? Build.not(among) : among;
   }
 
-  /**
-   * In Spark's dialect, NOT of a {@linkplain Negations flag}, or its comparison with a constant.
-   */
-  Optional<Expr> ofFlag(Invocation call, List<Expr> values) {
-    for (int i = 0; i < values.size(); i++) {
-      Expr flag = values.get(i);
-      if (context.negations.hasOwn(flag) && exprs.isWrittenOut(call.args().get(i))) {
-        if (call.name().equals("not")) {
-          return Optional.of(context.negations.not(flag));
-        }
-        if (call.name().matches("=|<>")
-            && call.args().get(1 - i) instanceof Expression.Truth other) {
-          return Optional.of(
-              other.value() == call.name().equals("=") ? flag : context.negations.not(flag));
-        }
-      }
+  private Expr isAmongRows(List<Expr> values, Subquery subquery) {
+    Table rows = exprs.subquery(subquery.query());
+    Expr among =
+        values.size() == 1
+            ? context.subqueries.any(Function.EQUAL, values.getFirst(), rows)
+            : context.subqueries.in(values, rows);
+    if (!context.spark) {
+      return among;
     }
-    return Optional.empty();
-  }
-
-  /** The negation as Spark has it when it plans that join: with each NOT moved inwards. */
-  static Expression negated(Expression test) {
-    return switch (test) {
-      case In in -> new In(in.at(), in.value(), in.among(), !in.negated());
-      case Invocation call when call.isConnective() ->
-          call.with(
-              call.name().equals("and") ? "or" : "and",
-              call.args().stream().map(Memberships::negated).toList());
-      case Invocation call when call.isOperator() && call.name().equals("not") ->
-          call.args().getFirst();
-      default -> Invocation.function(test.at(), "not", List.of(test));
-    };
+    int id =
+        Trees.freeSymbols(rows.node()).isEmpty()
+            ? flagIds.computeIfAbsent(
+                Map.entry(values, exprs.shapes.of(subquery)), _ -> context.flags.newId())
+            : context.flags.newId();
+    List<Expr> cases = ((Call) among).args();
+    return Flags.of(cases.get(0), cases.get(2), id);
   }
 
   private Expr isAmong(In test) {
@@ -93,10 +75,8 @@ final class Memberships {
           exprs.bindAll(candidates.items().stream().map(Memberships::unnamed).toList()));
     }
     List<Expr> values = row(test.value());
-    if (test.among() instanceof Subquery(var _, var query)) {
-      return values.size() == 1
-          ? context.subqueries.any(Function.EQUAL, values.getFirst(), exprs.subquery(query))
-          : context.subqueries.in(values, exprs.subquery(query));
+    if (test.among() instanceof Subquery subquery) {
+      return isAmongRows(values.stream().map(Flags::planned).toList(), subquery);
     }
     List<Expression> items = Row.itemsOf(test.among());
     List<Expression> list = items.size() == 1 ? Lists.written(items.getFirst()) : null;

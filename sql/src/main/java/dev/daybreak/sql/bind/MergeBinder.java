@@ -53,7 +53,7 @@ final class MergeBinder {
     this.merge = merge;
     rules = merge.rules();
     old = target.scan(merge.alias());
-    source = new FromBinder(context).bind(merge.source(), scope);
+    source = new FromBinder(context).side(merge.source(), scope);
   }
 
   Table bind() {

@@ -126,6 +126,9 @@ final class OuterRows {
       awaited.clear();
       startFrom(node);
     }
+    if (context.flags.hasFlags(node) && context.flags.hasFlags(Trees.pruned(node, read))) {
+      startFrom(withFlagsShared(node));
+    }
     Node source = LeanCopies.of(base.outputs().containsAll(read) ? base : node, read, context);
     if (Trees.breaksTies(source)) {
       node = withTiesShared(node);
@@ -212,14 +215,28 @@ final class OuterRows {
     if (!Trees.breaksTies(tree)) {
       return tree;
     }
-    if (Trees.freeSymbols(tree).isEmpty()
-        && awaited.stream().noneMatch(key -> Links.isKey(key, tree))) {
+    if (mayShare(tree)) {
       return shared(tree);
     }
     if (tree instanceof Node.Sort || tree instanceof Node.Window) {
       return Trees.withTiesSettled(tree);
     }
     return Nodes.withInputs(tree, Nodes.inputs(tree).stream().map(this::withTiesShared).toList());
+  }
+
+  /** Whether a NOT reaches a flag depends on what reads the rows, so a copy could have others. */
+  private Node withFlagsShared(Node tree) {
+    if (!context.flags.hasFlags(tree)) {
+      return tree;
+    }
+    return mayShare(tree)
+        ? context.flags.stoppingAll(shared(tree))
+        : Nodes.mapInputs(tree, this::withFlagsShared);
+  }
+
+  private boolean mayShare(Node tree) {
+    return Trees.freeSymbols(tree).isEmpty()
+        && awaited.stream().noneMatch(key -> Links.isKey(key, tree));
   }
 
   private Node shared(Node tree) {

@@ -50,7 +50,7 @@ public final class QueryBinder {
           Table table = new QueryBinder(context).bind(query, context.session.views());
           context.outputs = table.columns();
           SparkColumnNames.requireKnown(table.names(), context);
-          Relation rows = new Relation(context, new NegatedFilters(context).moveIn(table).node());
+          Relation rows = new Relation(context, table.node());
           List<Symbol> columns = rows.compute(table.values());
           if (!checks.isEmpty()) {
             rows.set(afterChecks(rows.node(), checks, context));
@@ -60,7 +60,8 @@ public final class QueryBinder {
           List<SortKey> order = hasOrderBy(query) ? table.order() : List.of();
           Node root =
               WithQuery.inlineSingleUses(
-                  NumberParameters.compareAsNumbers(rows.node(), order, context));
+                  NumberParameters.compareAsNumbers(
+                      FlagInlining.apply(rows.node(), context), order, context));
           var select =
               new Select(
                   root,

@@ -83,7 +83,8 @@ final class Relation {
   }
 
   /** As {@link #filter}, for the rows of a FROM. */
-  void where(Expr condition) {
+  void where(Expr written) {
+    Expr condition = Flags.planned(written);
     boolean correlated = readsOuterRow(condition);
     Node from = context.laterals.narrowed(node(), condition, correlated);
     set(correlated ? QuietRows.withJoinsMarked(from) : from);
@@ -104,7 +105,7 @@ final class Relation {
     Subqueries subqueries = context.subqueries;
     List<Expr> first = new ArrayList<>();
     List<Expr> later = new ArrayList<>();
-    for (Expr conjunct : subqueries.conjuncts(condition)) {
+    for (Expr conjunct : subqueries.conjuncts(Flags.planned(condition))) {
       boolean waits =
           Exprs.symbols(conjunct).stream().anyMatch(subqueries::isResult)
               || (!later.isEmpty() && Failures.mayReject(conjunct));

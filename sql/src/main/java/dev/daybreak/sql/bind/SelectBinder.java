@@ -24,7 +24,6 @@ import dev.daybreak.sql.syntax.Expression.Star;
 import dev.daybreak.sql.syntax.GroupingItem;
 import dev.daybreak.sql.syntax.OrderItem;
 import dev.daybreak.sql.syntax.Query;
-import dev.daybreak.sql.syntax.Source;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -164,16 +163,6 @@ final class SelectBinder {
       }
       joinItems(unnested);
     }
-    if (context.spark) {
-      // A filter may come down to a key's IN, and need its negation.
-      var _ =
-          rows.compute(
-              sets.getFirst().stream()
-                  .map(Key::value)
-                  .filter(context.negations::hasOwn)
-                  .map(context.negations::not)
-                  .toList());
-    }
     multiplies |= sets.size() > 1 || (!groups && exprs.aggregation.isNeeded());
     UnaryOperator<Expr> perGroup =
         exprs.aggregation.isNeeded() ? group(select) : UnaryOperator.identity();
@@ -222,10 +211,7 @@ final class SelectBinder {
   private @Nullable Table bindList(Query.Block select) {
     select.windows().forEach(exprs.windowBinder::declare);
     Table unnested =
-        exprs.calls.allowingUnnest(
-            () ->
-                exprs.inSelectList(
-                    select.items(), select.from() instanceof Source.Join, outputs::add));
+        exprs.calls.allowingUnnest(() -> exprs.inSelectList(select.items(), outputs::add));
     if (outputs.columns().isEmpty()) {
       throw context.text.error(
           ErrorCode.SYNTAX_ERROR, select, "EXCLUDE leaves this SELECT no columns.");
@@ -286,7 +272,6 @@ final class SelectBinder {
     Map<Expr, Expr> values = exprs.aggregation.addTo(rows);
     fromOrder.forEach(key -> values.put(key.value(), new Literal.Null(key.value().type())));
     fromOrder.clear();
-    context.negations.afterGrouping(values);
     rows.node().outputs().forEach(ungrouped::remove);
     context.subqueries.settle(rows.node().outputs());
     return expr -> {
@@ -312,24 +297,17 @@ final class SelectBinder {
       Query.@Nullable Ordered tail) {
     List<Expr> values =
         outputs.columns().stream().map(column -> perGroup.apply(column.value())).toList();
-    List<Boolean> ofAggregates =
-        outputs.columns().stream()
-            .map(
-                column ->
-                    context.negations.hasOwn(column.value()) && exprs.usesAggregate(column.value()))
-            .toList();
-    List<Symbol> symbols = rows.compute(values);
+    List<Symbol> symbols =
+        rows.compute(
+            Streams.zip(
+                    outputs.columns().stream(),
+                    values.stream(),
+                    (column, value) ->
+                        isBeyondFilters(column.value()) ? Flags.planned(value) : value)
+                .toList());
     List<Symbol> visible = symbols.stream().distinct().toList();
     boolean limited =
-        tail != null
-            && (tail.offset() != null || (tail.limit() != null && !dropsLimit(tail, values)));
-    List<Symbol> negations =
-        context.negations.computeFor(
-            values,
-            symbols,
-            sourceRows,
-            rows,
-            i -> limited || !exprs.windows.isEmpty() || ofAggregates.get(i));
+        tail != null && (tail.offset() != null || (tail.limit() != null && !dropsLimit(tail)));
     context.subqueries.settle(visible);
     Map<Expr, Expr> computed = new HashMap<>();
     for (int i = 0; i < values.size(); i++) {
@@ -342,8 +320,7 @@ final class SelectBinder {
             .map(key -> key.by(Trees.replace(perGroup.apply(key.value()), computed)))
             .toList();
     if (distinct) {
-      rows.set(context.negations.distinct(rows.node(), visible));
-      negations = context.negations.of(visible);
+      rows.set(Trees.distinct(rows.node(), visible));
       if (tail != null
           && !keys.stream()
               .allMatch(key -> visible.containsAll(context.subqueries.inputsOf(key.value())))) {
@@ -353,14 +330,16 @@ final class SelectBinder {
             "With SELECT DISTINCT, ORDER BY may use the output columns only.");
       }
     }
+    if (!keys.isEmpty() || !exprs.windows.isEmpty()) {
+      context.flags.stopLists(rows);
+    }
     boolean inherits = keys.isEmpty() && !distinct;
     List<SortKey> sortKeys = rows.computeOrder(inherits ? fromOrder : keys);
     // The output columns come first, so that a LIMIT breaks ties as the output is ordered.
     Node node =
         Nodes.select(
             rows.node(),
-            Streams.concat(
-                    visible.stream(), sortKeys.stream().map(SortKey::symbol), negations.stream())
+            Streams.concat(visible.stream(), sortKeys.stream().map(SortKey::symbol))
                 .distinct()
                 .toList());
     node = context.rowBounds.atMost(mostRows(), node);
@@ -384,9 +363,15 @@ final class SelectBinder {
     return new Table(node, columns, sortKeys).beside(Column.tablesBeside(outputs.columns()));
   }
 
+  /** Whether Spark computes its flags within a grouping or below a window, where no filter goes. */
+  private boolean isBeyondFilters(Expr output) {
+    return Flags.areIn(output)
+        && (exprs.windows.isEmpty() ? exprs.usesAggregate(output) : !exprs.usesWindow(output));
+  }
+
   /** Spark drops one that cannot be reached, which matters only in that a NOT then gets past. */
-  private boolean dropsLimit(Query.Ordered tail, List<Expr> values) {
-    return values.stream().anyMatch(context.negations::hasOwn)
+  private boolean dropsLimit(Query.Ordered tail) {
+    return context.flags.hasFlags(rows.node())
         && mostRows() <= rowCount(tail.limit(), Node.Sort.NO_LIMIT);
   }
 
@@ -421,6 +406,7 @@ final class SelectBinder {
         .orderBeside(rows.node())
         .forEach(
             key -> fromOrder.add(new Ordering(key.symbol(), key.descending(), key.nullsFirst())));
+    context.flags.stopLists(rows);
     rows.join(JoinKind.INNER, unnested.node(), List.of());
   }
 }

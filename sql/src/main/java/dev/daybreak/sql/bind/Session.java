@@ -149,7 +149,9 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
                           seen.enter(
                               definition.origin(),
                               context,
-                              () -> WithQuery.of(view, seen.views, context)),
+                              () ->
+                                  WithQuery.of(
+                                      view, definition.clock() != null, seen.views, context)),
                       context)),
               variables,
               functions);

@@ -18,7 +18,6 @@ import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.Query.SetOperator;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,14 +43,7 @@ final class SetOperations {
         IntStream.range(0, width)
             .mapToObj(i -> inputs.stream().map(input -> input.columns().get(i).value()).toList())
             .toList();
-    List<List<Expr>> typed =
-        new ArrayList<>(columns.stream().map(values -> context.unify(values, true)).toList());
-    List<Integer> flags =
-        IntStream.range(0, kind == SetOperator.UNION ? width : 0)
-            .filter(i -> typed.get(i).stream().anyMatch(context.negations::hasOwn))
-            .boxed()
-            .toList();
-    flags.forEach(i -> typed.add(typed.get(i).stream().map(context.negations::not).toList()));
+    List<List<Expr>> typed = columns.stream().map(values -> context.unify(values, true)).toList();
     List<Node> nodes =
         IntStream.range(0, inputs.size())
             .mapToObj(
@@ -59,18 +51,16 @@ final class SetOperations {
                     context.project(
                         inputs.get(i).node(), typed.stream().map(column -> column.get(i)).toList()))
             .toList();
+    if (kind != SetOperator.UNION && !all) {
+      // In Spark these are joins, of which only the left side is filtered.
+      nodes = List.of(nodes.getFirst(), context.flags.stoppingAll(nodes.getLast()));
+    }
     Node node =
         kind == SetOperator.UNION
             ? union(nodes)
             : compare(kind, all ? nodes.stream().map(this::numberDuplicates).toList() : nodes);
-    if (kind != SetOperator.UNION) {
-      context.negations.afterComparing(nodes.getLast(), all);
-    }
-    for (int i = 0; i < flags.size(); i++) {
-      context.negations.put(node.outputs().get(flags.get(i)), node.outputs().get(width + i));
-    }
     if (kind == SetOperator.UNION && !all) {
-      node = context.negations.distinct(node, node.outputs().subList(0, width));
+      node = Trees.distinct(node, node.outputs());
     }
     List<Symbol> outputs = node.outputs();
     return new Table(

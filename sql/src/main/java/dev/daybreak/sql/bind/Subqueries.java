@@ -84,7 +84,6 @@ final class Subqueries {
     }
     if (givesOneRow(table.node()) && value instanceof Symbol symbol) {
       register(Nodes.select(table.node(), List.of(symbol)));
-      context.negations.forget(symbol);
       return symbol;
     }
     Summary summary = new Summary(table.node(), value);

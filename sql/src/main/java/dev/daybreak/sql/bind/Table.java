@@ -23,6 +23,10 @@ record Table(Node node, List<Column> columns, List<SortKey> order, List<Column> 
     this(node, columns, List.of());
   }
 
+  Table over(Node rows) {
+    return new Table(rows, columns, order, synonyms);
+  }
+
   static Table of(Node node, List<String> names) {
     return new Table(
         node, Streams.zip(names.stream(), node.outputs().stream(), Column::of).toList());

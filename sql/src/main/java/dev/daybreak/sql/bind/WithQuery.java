@@ -12,9 +12,7 @@ import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.Statement;
-import java.util.Iterator;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A query that WITH names. All its uses share its rows. */
@@ -25,9 +23,6 @@ final class WithQuery {
   private final Table table;
 
   private final int id;
-
-  /** The places of the columns that have {@link Negations}, which follow the keys. */
-  private final List<Integer> flags;
 
   private @Nullable ClockedView clocked;
 
@@ -48,14 +43,7 @@ final class WithQuery {
     this.id = id;
     Table query = FromBinder.aliased(given, "", names, context);
     List<Expr> values =
-        Nodes.concat(
-            Nodes.concat(query.values(), query.order().stream().map(SortKey::symbol).toList()),
-            context.negations.of(query.values()));
-    this.flags =
-        IntStream.range(0, query.columns().size())
-            .filter(i -> context.negations.hasOwn(values.get(i)))
-            .boxed()
-            .toList();
+        Nodes.concat(query.values(), query.order().stream().map(SortKey::symbol).toList());
     Node rows = context.project(query.node(), values);
     boolean copied = repeated && !Trees.freeSymbols(rows).isEmpty();
     this.table =
@@ -67,17 +55,21 @@ final class WithQuery {
     this.context = context;
     this.id = id;
     this.table = table;
-    this.flags = List.of();
   }
 
-  static WithQuery of(Statement.View view, Scope scope, Context context) {
+  static WithQuery of(Statement.View view, boolean cached, Scope scope, Context context) {
     int id = context.ids.fresh();
     Table given = new QueryBinder(context).bind(view.query(), scope);
     Table kept =
         view.shape() instanceof Statement.Shape shape
             ? new ViewColumns(context, view, shape).keep(given)
             : given;
-    return new WithQuery(context, id, kept, view.columns(), true);
+    return new WithQuery(
+        context,
+        id,
+        cached ? kept.over(context.flags.stoppingAll(kept.node())) : kept,
+        view.columns(),
+        true);
   }
 
   void follow(ClockedView view) {
@@ -96,8 +88,6 @@ final class WithQuery {
             ? new Node.Shared(id, node, context.symbolsLike(node.outputs()))
             : Trees.copy(node, context);
     List<Symbol> keys = rows.outputs().subList(table.columns().size(), rows.outputs().size());
-    Iterator<Symbol> negations = keys.listIterator(table.order().size());
-    flags.forEach(place -> context.negations.put(rows.outputs().get(place), negations.next()));
     return new Table(
             rows,
             Streams.zip(

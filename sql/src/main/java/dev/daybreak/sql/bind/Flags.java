@@ -1,0 +1,183 @@
+package dev.daybreak.sql.bind;
+
+import com.google.common.collect.Sets;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.sql.scalar.Build;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A flag is Spark's {@code x IN (subquery)}. Spark optimizes a query as the standard allows, and
+ * only then plans each IN and NOT IN as a join, which says false where the standard says null. So
+ * for a null {@code x}, {@code NOT flag} is false if the optimizer has brought the two together, as
+ * {@link FlagInlining} does, and true if it has not.
+ */
+final class Flags {
+  private static final String NAME = "\0flag ";
+
+  private Flags() {}
+
+  /**
+   * Its value is that of {@code found}. The rest is there for a NOT to use.
+   *
+   * @param id the same for two flags that Spark sees to be equal
+   */
+  static Expr of(Expr found, Expr unknown, int id) {
+    Expr name = Build.isNull(Literal.of(NAME + id));
+    return Exprs.test(Function.CASE, found, Exprs.TRUE, unknown, name, Exprs.FALSE);
+  }
+
+  static boolean isOne(Expr expr) {
+    return expr instanceof Call(var function, var args, _)
+        && function == Function.CASE
+        && args.size() == 5
+        && args.get(3) instanceof Call name
+        && name.function() == Function.IS_NULL
+        && name.args().getFirst() instanceof Literal.Text text
+        && text.value().startsWith(NAME);
+  }
+
+  static boolean areIn(Expr expr) {
+    return expr instanceof Call call
+        && (isOne(call) || call.args().stream().anyMatch(Flags::areIn));
+  }
+
+  /**
+   * A use of an alias of the same SELECT. Spark computes that in a list of its own, where only an
+   * outer filter can bring a NOT.
+   */
+  static Expr aliased(Expr condition) {
+    return Build.coalesce(condition, new Literal.Null(condition.type()));
+  }
+
+  static Expr withoutAliases(Expr expr) {
+    if (!(expr instanceof Call(var function, var args, var type))) {
+      return expr;
+    }
+    return function == Function.COALESCE && expr.equals(aliased(args.getFirst()))
+        ? withoutAliases(args.getFirst())
+        : new Call(function, args.stream().map(Flags::withoutAliases).toList(), type);
+  }
+
+  /** The expression with plain conditions for its flags, which no further NOT can reach. */
+  static Expr planned(Expr expr) {
+    return areIn(expr) ? asJoins(simplified(expr)) : expr;
+  }
+
+  static Expr asJoins(Expr simplified) {
+    if (!(simplified instanceof Call(var function, var args, var type))) {
+      return simplified;
+    }
+    if (isOne(simplified)) {
+      return asJoins(args.getFirst());
+    }
+    if (function == Function.NOT && args.getFirst() instanceof Call flag && isOne(flag)) {
+      return Exprs.connect(
+          Function.AND,
+          Exprs.operands(Function.OR, Build.or(flag.args().get(0), flag.args().get(2))).stream()
+              .map(each -> Build.not(asJoins(each)))
+              .toList());
+    }
+    return new Call(function, args.stream().map(Flags::asJoins).toList(), type);
+  }
+
+  /** As Spark's BooleanSimplification leaves it, as far as that bears on a flag. */
+  static Expr simplified(Expr expr) {
+    return cancelled(inwards(expr));
+  }
+
+  /** The expression with each NOT moved inwards. {@code x = false} is one too. */
+  static Expr inwards(Expr expr) {
+    return inwards(expr, false);
+  }
+
+  private static Expr inwards(Expr expr, boolean negated) {
+    if (!(expr instanceof Call(var function, var args, var type)) || isOne(expr)) {
+      return negated ? Build.not(expr) : expr;
+    }
+    if (function == Function.NOT) {
+      return inwards(args.getFirst(), !negated);
+    }
+    if (function == Function.COALESCE
+        && args.getFirst() instanceof Symbol key
+        && expr.equals(aliased(key))) {
+      return inwards(key, negated);
+    }
+    if (function == Function.AND || function == Function.OR) {
+      return Exprs.connect(
+          (function == Function.AND) == negated ? Function.OR : Function.AND,
+          args.stream().map(arg -> inwards(arg, negated)).toList());
+    }
+    int truth = Math.max(args.indexOf(Exprs.TRUE), args.indexOf(Exprs.FALSE));
+    if (truth >= 0 && (function == Function.EQUAL || function == Function.NOT_EQUAL)) {
+      boolean negates = args.get(truth).equals(Exprs.TRUE) != (function == Function.EQUAL);
+      return inwards(args.get(1 - truth), negated != negates);
+    }
+    boolean testsNull = function == Function.IS_NULL || function == Function.IS_NOT_NULL;
+    var rest =
+        new Call(
+            function,
+            args.stream().map(arg -> inwards(testsNull ? withoutNot(arg) : arg)).toList(),
+            type);
+    return negated ? Build.not(rest) : rest;
+  }
+
+  /** Spark reads a chain of ORs from the left, so only its first two terms are ever a pair. */
+  private static Expr cancelled(Expr expr) {
+    if (!(expr instanceof Call call) || isOne(call)) {
+      return expr;
+    }
+    List<Expr> args = new ArrayList<>(call.args());
+    args.replaceAll(Flags::cancelled);
+    return call.function() == Function.OR && either(args.get(0), args.get(1)) instanceof Expr pair
+        ? Exprs.connect(Function.OR, Nodes.concat(List.of(pair), args.subList(2, args.size())))
+        : new Call(call.function(), List.copyOf(args), call.type());
+  }
+
+  /** Null unless they differ only in that one has a flag or a column, and the other its NOT. */
+  private static @Nullable Expr either(Expr first, Expr second) {
+    Set<Expr> differing = Sets.symmetricDifference(conjuncts(first), conjuncts(second));
+    List<Expr> both = new ArrayList<>();
+    for (Expr each : Exprs.operands(Function.AND, first)) {
+      Expr value = withoutNot(each);
+      if (!differing.contains(named(each))) {
+        both.add(each);
+      } else if (!differing.equals(Set.of(named(value), Build.not(named(value))))) {
+        return null;
+      } else if (value instanceof Symbol) {
+        both.add(Build.onlyIf(Build.isNotNull(value), Exprs.TRUE));
+      } else if (!isOne(value)) {
+        return null;
+      }
+    }
+    return conjuncts(second).containsAll(differing) ? null : Exprs.connect(Function.AND, both);
+  }
+
+  private static Set<Expr> conjuncts(Expr condition) {
+    return Set.copyOf(Exprs.operands(Function.AND, named(condition)));
+  }
+
+  /** With each flag's name in its place. */
+  private static Expr named(Expr expr) {
+    if (!(expr instanceof Call(var function, var args, var type))) {
+      return expr;
+    }
+    return isOne(expr)
+        ? args.get(3)
+        : new Call(function, args.stream().map(Flags::named).toList(), type);
+  }
+
+  static Expr withoutNot(Expr condition) {
+    return condition instanceof Call call && call.function() == Function.NOT
+        ? call.args().getFirst()
+        : condition;
+  }
+}
