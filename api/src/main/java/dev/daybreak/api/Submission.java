@@ -79,20 +79,9 @@ public record Submission(
         dialect);
   }
 
-  public Submission withSql(String text) {
+  public Submission withSql(String text, Map<String, String> values) {
     return new Submission(
-        text,
-        tables,
-        parameters,
-        output,
-        overwrite,
-        team,
-        name,
-        key,
-        deadline,
-        after,
-        write,
-        dialect);
+        text, tables, values, output, overwrite, team, name, key, deadline, after, write, dialect);
   }
 
   public Submission withOutput(String url) {

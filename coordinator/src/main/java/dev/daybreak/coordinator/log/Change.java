@@ -73,11 +73,11 @@ public sealed interface Change {
       implements Change {
     /** Migrates an older job's SQL, which would otherwise lose a line when it is planned. */
     public Submitted {
-      if (!longComments && LenientText.mayContinueComment(submission.sql())) {
+      if (!longComments && LenientText.mayContinueComment(submission.sql(), submission.dialect())) {
         submission =
             submission.withSql(
-                LenientText.withShortComments(
-                    submission.sql(), Language.named(submission.dialect())));
+                LenientText.withShortComments(submission.sql(), Language.SPARK),
+                LenientText.withShortComments(submission.parameters()));
       }
     }
 
@@ -127,7 +127,7 @@ public sealed interface Change {
           script,
           part,
           null,
-          LenientText.mayContinueComment(submission.sql()));
+          LenientText.mayContinueComment(submission.sql(), submission.dialect()));
     }
 
     public Submitted with(@Nullable Trail begun) {

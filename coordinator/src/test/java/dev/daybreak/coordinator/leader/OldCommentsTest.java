@@ -7,11 +7,18 @@ import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.script.SessionState;
+import dev.daybreak.sql.syntax.Expression;
+import dev.daybreak.sql.syntax.Identifiers;
+import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.StatementText;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** In what 0.4.0 has logged, a comment that ends in a backslash does not take in the next line. */
 class OldCommentsTest {
@@ -28,6 +35,37 @@ class OldCommentsTest {
     Map<?, ?> older = Stored.decode(today, Map.class);
     older.remove("longComments");
     assertThat(sqlIn(Stored.encode(older))).isEqualTo(MIGRATED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT 1 -- ${dir}\nWHERE ${no}",
+        "EXECUTE IMMEDIATE r'SELECT 1 -- C:\\\nWHERE false'",
+        "EXECUTE IMMEDIATE 'SELECT 1 -- C:\\\\' || '\\nWHERE ${no}'",
+        "EXECUTE IMMEDIATE variable"
+      })
+  void inATextThatAJobComputes(String sql) {
+    Submission job =
+        Submission.of(sql, Map.of(), "").inDialect("spark").withSql(sql, Map.of("no", "false"));
+    byte[] today = Stored.encode(Change.Submitted.of("s", job, null, Instant.EPOCH));
+    assertThat(queryOf(today).where()).isNull();
+
+    Map<?, ?> older = Stored.decode(today, Map.class);
+    older.remove("longComments");
+    byte[] migrated = Stored.encode(Stored.decode(Stored.encode(older), Change.class));
+    assertThat(queryOf(migrated).where()).isInstanceOf(Expression.Truth.class);
+  }
+
+  private static Query.Block queryOf(byte[] logged) {
+    Submission job = ((Change.Submitted) Stored.decode(logged, Change.class)).submission();
+    StatementText filled =
+        Identifiers.fill(
+            new StatementText(job.sql(), 1, 1).filled(Map.of("dir", "C:\\"), job.parameters()),
+            job.parameters(),
+            _ -> Optional.of("SELECT 1 -- C:\\\nWHERE false"),
+            Map.of());
+    return (Query.Block) filled.parse(Language.SPARK, Map.of());
   }
 
   private static String sqlIn(byte[] logged) {

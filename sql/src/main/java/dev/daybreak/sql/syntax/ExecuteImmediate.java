@@ -78,7 +78,8 @@ final class ExecuteImmediate {
         .equalsIgnoreCase("EXECUTE IMMEDIATE")) {
       throw text.malformed(Position.of(rule), "Syntax error. Did you mean EXECUTE IMMEDIATE?");
     }
-    var written = new SqlText(joined(queries.exprs.expr(rule.expr())));
+    var written =
+        new SqlText(LenientText.computed(joined(queries.exprs.expr(rule.expr())), parameters));
     Map<String, String> values = Substitution.withinString(parameters);
 
     // A variable's value may spell a reference too, which is then only text.
@@ -87,7 +88,7 @@ final class ExecuteImmediate {
     String sql = withValues(filled.sql(), rule);
     return rule.INTO() == null
         ? sql
-        : "SET VAR (%s) = (%s\n)"
+        : "SET VAR (%s) = (%s \n)"
             .formatted(
                 rule.name().stream().map(NameContext::getText).collect(Collectors.joining(", ")),
                 sql);

@@ -3,11 +3,17 @@ package dev.daybreak.sql.syntax;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.sql.grammar.SqlParser;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
 
 /** Migrates SQL that 0.4.0 has stored. No character moves. */
 public final class LenientText {
+  /** A parameter that marks a job of 0.4.0. No reference can name it. */
+  private static final String SHORT_COMMENTS = "daybreak short comments";
+
   private LenientText() {}
 
   /**
@@ -18,9 +24,22 @@ public final class LenientText {
     return blanked(sql, language, true);
   }
 
-  /** Whether a comment of this text may take in its next line. */
-  public static boolean mayContinueComment(String sql) {
-    return sql.contains("\\\n");
+  /** Whether a comment may take in its next line, in a job's text or in any that it computes. */
+  public static boolean mayContinueComment(String sql, @Nullable String dialect) {
+    return "spark".equalsIgnoreCase(dialect)
+        && (sql.contains("\\\n") || sql.contains("${") || Names.fold(sql).contains("execute"));
+  }
+
+  /** For a job of 0.4.0, so that the texts which it computes are migrated too. */
+  public static Map<String, String> withShortComments(Map<String, String> parameters) {
+    Map<String, String> marked = new LinkedHashMap<>(parameters);
+    marked.put(SHORT_COMMENTS, "true");
+    return marked;
+  }
+
+  /** A text that a job with these parameters has computed. */
+  static String computed(String sql, Map<String, String> parameters) {
+    return parameters.containsKey(SHORT_COMMENTS) ? withShortComments(sql, Language.SPARK) : sql;
   }
 
   /**
@@ -28,7 +47,7 @@ public final class LenientText {
    */
   public static String withShortComments(String sql, Language language) {
     try {
-      return mayContinueComment(sql) ? blanked(sql, language, false) : sql;
+      return sql.contains("\\\n") ? blanked(sql, language, false) : sql;
     } catch (JobException _) {
       return sql;
     }

@@ -45,7 +45,7 @@ public final class Substitution {
     if (!written.sql().contains("${")) {
       return written;
     }
-    return withParameters(withOwnVariables(written, settings), parameters);
+    return withParameters(withOwnVariables(written, settings, parameters), parameters);
   }
 
   /** Those in a setting, and in the text of EXECUTE IMMEDIATE, have not landed yet, and stay. */
@@ -197,12 +197,13 @@ public final class Substitution {
     return found.appendTail(out).toString();
   }
 
-  private static SqlText withOwnVariables(SqlText text, Map<String, String> settings) {
+  private static SqlText withOwnVariables(
+      SqlText text, Map<String, String> settings, Map<String, String> parameters) {
     Map<String, String> variables = new HashMap<>(settings);
     StringBuilder out = new StringBuilder();
     int copied = 0;
     for (List<Token> statement : Lexer.statements(text, Language.SPARK)) {
-      String filled = plain(source(statement, text), variables);
+      String filled = LenientText.computed(plain(source(statement, text), variables), parameters);
       requireSize(
           out.append(text.sql(), copied, statement.getFirst().getStartIndex()).append(filled));
       copied = statement.getLast().getStopIndex() + 1;
@@ -240,7 +241,9 @@ public final class Substitution {
       if (token.getType() == SqlParser.REFERENCE) {
         boolean inName =
             isOfName(text, token.getStartIndex() - 1) || isOfName(text, token.getStopIndex() + 1);
-        return inName && filled.matches("\\w*") ? filled : values(filled);
+        return inName && filled.matches("\\w*")
+            ? filled
+            : values(LenientText.computed(filled, parameters));
       }
       if (Lexer.scan(new SqlText(filled), Language.SPARK).getFirst().getText().equals(filled)) {
         return filled;
