@@ -51,7 +51,11 @@ record TableFit(Select select, TableOutput output) {
             partitioning.derived(),
             null,
             List.of(),
-            table != null && table.hashedNames()));
+            table != null && table.hashedNames(),
+            select.fields().stream()
+                .filter(
+                    field -> table == null && !field.type().equals(TableCasts.storedType(field)))
+                .toList()));
   }
 
   /** A column that was left out by mistake would be null in every row, with no sign of it. */

@@ -16,7 +16,6 @@ import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.CatalogPlace;
 import dev.daybreak.storage.store.ObjectStores;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -356,14 +355,33 @@ INSERT INTO u SELECT named_struct('f', 1234567.89D); SELECT s.f FROM w"""))
   }
 
   /** As in a table of DuckDB 1.5.1's own. */
-  @Test
-  void aStoredSumOfIntegersIsAnInteger() throws IOException {
-    String half =
-        run(
-            "CREATE TABLE t AS SELECT sum(x) AS n FROM range(3) r(x); SELECT n // 2 AS half FROM t",
-            Environment.at(Instant.EPOCH));
-    KnownIssue.shows(
-        "stored-sum-divides-with-fraction", "1\\.5", () -> assertThat(half).isEqualTo("half\n1\n"));
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "SELECT n // 2 AS half FROM t | 1",
+        "ALTER TABLE t RENAME COLUMN n TO m; SELECT m // 2 AS half FROM t | 1",
+        "INSERT INTO t VALUES (5); DELETE FROM t WHERE n // 2 = 1; SELECT n // 2 AS half FROM t | 2",
+        "UPDATE t SET n = n // 2; SELECT n AS half FROM t | 1",
+        "DELETE FROM t WHERE EXISTS (FROM range(2) r(x) WHERE x >= n // 2); SELECT count(*) AS half FROM t | 0",
+        "MERGE INTO t USING (SELECT 3 AS k) s ON n = k WHEN MATCHED THEN UPDATE SET n = n // 2; SELECT n AS half FROM t | 1",
+        "ALTER TABLE t ADD COLUMN m HUGEINT; UPDATE t SET m = 5; SELECT m // 2 + n // 2 AS half FROM t | 3",
+        "CREATE TABLE u (n HUGEINT); INSERT INTO u VALUES (3); SELECT n // 2 AS half FROM u | 1",
+        "CREATE TABLE u AS SELECT {'a': [n], 'b': MAP {n: n}} AS s FROM t; SELECT s.a[1] // 2 + s.b[3] // 2 AS half FROM u | 2",
+        "CREATE VIEW v AS FROM t; SELECT n // 2 AS half FROM v | 1",
+        "CREATE OR REPLACE TABLE t AS SELECT 1 AS k, n AS m FROM t; SELECT m // 2 AS half FROM t | 1",
+        "CREATE OR REPLACE TABLE t AS SELECT 3::DECIMAL(38, 0) AS n; SELECT n // 2 AS half FROM t | 1.5",
+        "CREATE OR REPLACE TABLE t (n DECIMAL(38, 0)); INSERT INTO t VALUES (3); SELECT n // 2 AS half FROM t | 1.5",
+        "ALTER TABLE t ALTER COLUMN n TYPE DECIMAL(38, 0); SELECT n // 2 AS half FROM t | 1.5",
+        "CREATE TABLE u AS SELECT 3::DECIMAL(38, 0) AS n; ALTER TABLE u ALTER COLUMN n TYPE HUGEINT; SELECT n // 2 AS half FROM u | 1"
+      })
+  void aStoredSumOfIntegersIsAnInteger(String script, String half) throws IOException {
+    assertThat(
+            run(
+                "CREATE TABLE t AS SELECT sum(x) AS n FROM range(3) r(x); " + script,
+                Environment.at(Instant.EPOCH)))
+        .isEqualTo("half\n" + half + "\n");
   }
 
   @Test

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,15 +25,17 @@ import org.jspecify.annotations.Nullable;
  *     which the mapping says all
  * @param children by the id of a nested column, its fields
  * @param defaults by a column's name, its value in the files that lack it, unless that is null
+ * @param integers the names of the decimal columns that were written as HUGEINT
  */
 public record FieldIds(
     Map<Integer, String> columns,
     Map<String, Integer> mapping,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<Integer>> holders,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, FieldIds> children,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Literal> defaults) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Literal> defaults,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> integers) {
   public FieldIds(Map<Integer, String> columns, Map<String, Integer> mapping) {
-    this(columns, mapping, Map.of(), Map.of(), Map.of());
+    this(columns, mapping, Map.of(), Map.of(), Map.of(), List.of());
   }
 
   /** 0.3.0 stored a name's first holder, and its later ones before the mapping's, in two maps. */
@@ -42,6 +46,7 @@ public record FieldIds(
       @JsonProperty("holders") @Nullable Map<String, List<Integer>> holders,
       @JsonProperty("children") @Nullable Map<Integer, FieldIds> children,
       @JsonProperty("defaults") @Nullable Map<String, Literal> defaults,
+      @JsonProperty("integers") @Nullable List<String> integers,
       @JsonProperty("formerIds") @Nullable Map<String, Integer> first,
       @JsonProperty("laterIds") @Nullable Map<String, List<Integer>> later) {
     Map<String, List<Integer>> all = new TreeMap<>(requireNonNullElse(holders, Map.of()));
@@ -59,7 +64,17 @@ public record FieldIds(
         mapping,
         all,
         requireNonNullElse(children, Map.of()),
-        requireNonNullElse(defaults, Map.of()));
+        requireNonNullElse(defaults, Map.of()),
+        requireNonNullElse(integers, List.of()));
+  }
+
+  /** A column's type with HUGEINT wherever it was written so. */
+  public Type writtenType(Field column) {
+    Type type = column.type();
+    if (type.nested() && within(column.name()) instanceof FieldIds inner) {
+      return type.holding(type.children().stream().map(inner::writtenType).toList());
+    }
+    return integers.contains(column.name()) ? Type.HUGEINT : type;
   }
 
   boolean namesAlike(FieldIds other) {

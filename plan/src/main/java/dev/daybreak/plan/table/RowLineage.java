@@ -63,7 +63,13 @@ public record RowLineage(long firstId, long sequence) {
             columns,
             schema.url(),
             schema.unusable(),
-            new FieldIds(names, ids.mapping(), ids.holders(), ids.children(), ids.defaults())));
+            new FieldIds(
+                names,
+                ids.mapping(),
+                ids.holders(),
+                ids.children(),
+                ids.defaults(),
+                ids.integers())));
   }
 
   public static TargetTable shownIn(TargetTable table) {

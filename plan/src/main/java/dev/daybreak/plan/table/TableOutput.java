@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param reads the versions of the table, other than the base's, that the job's input was pinned at
  * @param hashedNames null unless the table asks for a hash before each file's name, so that a
  *     bucket can spread them
+ * @param retyped the columns of a new table that it keeps in other types, with the query's types
  */
 public record TableOutput(
     TableWrite.Mode mode,
@@ -37,7 +38,8 @@ public record TableOutput(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TargetTable.PartitionField> derived,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RowEdit edit,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TableRead> reads,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean hashedNames) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean hashedNames,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Field> retyped) {
   public static final String HASHED_NAMES_KEY = "write.object-storage.enabled";
 
   public TableOutput(
@@ -49,7 +51,8 @@ public record TableOutput(
       @Nullable List<TargetTable.PartitionField> derived,
       @Nullable RowEdit edit,
       @Nullable List<TableRead> reads,
-      @Nullable Boolean hashedNames) {
+      @Nullable Boolean hashedNames,
+      @Nullable List<Field> retyped) {
     this.mode = mode;
     this.base = base;
     this.columns = columns;
@@ -58,6 +61,7 @@ public record TableOutput(
     this.derived = Objects.requireNonNullElse(derived, List.of());
     this.edit = edit;
     this.reads = Objects.requireNonNullElse(reads, List.of());
+    this.retyped = Objects.requireNonNullElse(retyped, List.of());
     // A statement's own properties come before the table's.
     String asked =
         edit == null || edit.properties() == null ? null : edit.properties().get(HASHED_NAMES_KEY);
@@ -71,23 +75,32 @@ public record TableOutput(
       List<Column> columns,
       List<Integer> partition,
       List<Integer> keys) {
-    this(mode, base, columns, partition, keys, List.of(), null, List.of(), false);
+    this(mode, base, columns, partition, keys, List.of(), null, List.of(), false, List.of());
   }
 
   public TableOutput with(RowEdit other) {
     return new TableOutput(
-        mode, base, columns, partition, keys, derived, other, reads, hashedNames);
+        mode, base, columns, partition, keys, derived, other, reads, hashedNames, retyped);
   }
 
   public TableOutput keyedBy(List<Integer> others) {
     return new TableOutput(
-        mode, base, columns, partition, others, derived, edit, reads, hashedNames);
+        mode, base, columns, partition, others, derived, edit, reads, hashedNames, retyped);
   }
 
   /** The same files, committed on what another plan of the job saw of the table. */
   public TableOutput basedAs(TableOutput other) {
     return new TableOutput(
-        mode, other.base, columns, partition, keys, derived, edit, other.reads, hashedNames);
+        mode,
+        other.base,
+        columns,
+        partition,
+        keys,
+        derived,
+        edit,
+        other.reads,
+        hashedNames,
+        retyped);
   }
 
   /** Another writer may have come between the look at the table and the pinning of these. */
@@ -108,7 +121,7 @@ public record TableOutput(
       }
     }
     return new TableOutput(
-        mode, base, columns, partition, keys, derived, edit, others, hashedNames);
+        mode, base, columns, partition, keys, derived, edit, others, hashedNames, retyped);
   }
 
   /** Without those of {@link RowLineage}. */

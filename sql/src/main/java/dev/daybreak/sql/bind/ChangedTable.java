@@ -70,7 +70,8 @@ final class ChangedTable {
   }
 
   Rows scan(@Nullable Name alias) {
-    List<Field> fields = requireNonNull(context.tables.get(RowEdit.ROWS)).columns();
+    var schema = requireNonNull(context.tables.get(RowEdit.ROWS));
+    List<Field> fields = schema.columns();
     context.count(fields.size());
     List<Symbol> symbols =
         fields.stream().map(field -> context.ids.symbol(field.name(), field.type())).toList();
@@ -82,7 +83,14 @@ final class ChangedTable {
         new Node.Scan(context.ids.fresh(), RowEdit.ROWS, symbols, List.of(), symbols),
         symbols.stream()
             .limit(symbols.size() - 1L)
-            .map(symbol -> new Column(qualifier, symbol.name(), symbol, false, Set.of()))
+            .map(
+                symbol ->
+                    new Column(
+                        qualifier,
+                        symbol.name(),
+                        context.asWritten(symbol, schema),
+                        false,
+                        Set.of()))
             .toList(),
         symbols.getLast());
   }
@@ -232,17 +240,15 @@ final class ChangedTable {
 
   /** The table was looked at before its rows were pinned. */
   Expr valueOf(TargetTable.Column column, Rows rows) {
-    return rows.columns.stream()
-        .filter(
-            each -> each.name().equals(column.name()) && each.value().type().equals(column.type()))
+    return rows.node.outputs().stream()
+        .filter(each -> each.name().equals(column.name()) && each.type().equals(column.type()))
         .findFirst()
         .orElseThrow(
             () ->
                 new JobException(
                     ErrorCode.WRITE_CONFLICT,
                     "Another writer has just changed the table's column \"%s\"."
-                        .formatted(column.name())))
-        .value();
+                        .formatted(column.name())));
   }
 
   /** A value, and the path of fields within a column that gets it. */

@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Ids;
 import dev.daybreak.plan.Interrupts;
@@ -14,6 +15,7 @@ import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.FieldIds;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Coercion;
@@ -74,6 +76,10 @@ final class Context {
   final List<Column> outerColumnsNamed = new ArrayList<>();
 
   final RowBounds rowBounds = new RowBounds();
+
+  /** Of the trees that are {@linkplain Trees#stored stored}, by their ids. */
+  final Map<Integer, Integer> storedHeights = new HashMap<>();
+
   final LateColumns lateColumns = new LateColumns();
   final Laterals laterals = new Laterals(this);
 
@@ -265,6 +271,13 @@ final class Context {
     if (expr instanceof Call call) {
       call.args().forEach(arg -> charge(arg, depth + 1));
     }
+  }
+
+  /** A table's column as a query sees it. To Spark's dialect, a stored HUGEINT is a decimal. */
+  Expr asWritten(Symbol column, TableSchema table) {
+    return !spark && table.fieldIds() instanceof FieldIds ids
+        ? Coercion.to(ids.writtenType(new Field(column.name(), column.type())), column)
+        : column;
   }
 
   /** Counts parts of the plan. A short text can stand for a huge plan, which must not be built. */

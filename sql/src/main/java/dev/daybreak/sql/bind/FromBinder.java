@@ -1,6 +1,7 @@
 package dev.daybreak.sql.bind;
 
 import com.google.common.collect.Streams;
+import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
@@ -237,6 +238,10 @@ final class FromBinder {
         Symbol instant = context.ids.symbol(column.name(), Type.TIMESTAMPTZ);
         computed.put(instant, context.cast(value, instant.type()));
         value = instant;
+      } else if (context.asWritten(column, schema) instanceof Call written) {
+        Symbol integers = context.ids.symbol(column.name(), written.type());
+        computed.put(integers, written);
+        value = integers;
       }
       bound.add(Column.of(column.name(), value).copying(new TableColumn(table, column.name())));
     }

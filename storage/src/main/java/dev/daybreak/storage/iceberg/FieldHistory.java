@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FieldHistory {
   private final TableMetadata table;
+  private final IntegerFields integerFields;
 
   /** The current one is last. */
   private final List<Schema> schemas;
@@ -49,6 +50,7 @@ final class FieldHistory {
 
   FieldHistory(TableMetadata table) {
     this.table = table;
+    integerFields = new IntegerFields(table);
     schemas =
         table.schemas().stream()
             .sorted(
@@ -93,7 +95,7 @@ final class FieldHistory {
     return idsOf(schemas.stream().<NestedType>map(Schema::asStruct).toList(), mapping);
   }
 
-  private static FieldIds idsOf(List<NestedType> versions, @Nullable MappedFields mapped) {
+  private FieldIds idsOf(List<NestedType> versions, @Nullable MappedFields mapped) {
     Map<Integer, String> names = new TreeMap<>();
     Map<Integer, FieldIds> children = new TreeMap<>();
     Map<String, Literal> defaults = new TreeMap<>();
@@ -116,14 +118,19 @@ final class FieldHistory {
         children.put(id, idsOf(inner, own == null ? null : own.nestedMapping()));
       }
     }
+    List<String> integers =
+        versions.getLast().fields().stream()
+            .filter(integerFields::has)
+            .map(NestedField::name)
+            .toList();
     Map<String, Integer> mapping = new TreeMap<>();
     if (mapped == null) {
-      return new FieldIds(names, mapping, Map.of(), children, defaults);
+      return new FieldIds(names, mapping, Map.of(), children, defaults, integers);
     }
     mapped.fields().stream()
         .filter(field -> field.id() != null)
         .forEach(field -> field.names().forEach(name -> mapping.put(name, field.id())));
-    return new FieldIds(names, mapping, holdersIn(versions, mapping), children, defaults);
+    return new FieldIds(names, mapping, holdersIn(versions, mapping), children, defaults, integers);
   }
 
   private static Map<String, List<Integer>> holdersIn(

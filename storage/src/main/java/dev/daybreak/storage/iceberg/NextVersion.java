@@ -299,7 +299,7 @@ final class NextVersion {
     if (!next.schema().sameSchema(schema)) {
       throw changed("its columns");
     }
-    return next;
+    return IntegerFields.defined(next, output.retyped());
   }
 
   static Schema schemaOf(TableOutput output) {
@@ -404,7 +404,9 @@ final class NextVersion {
     all.putIfAbsent(TableProperties.FORMAT_VERSION, FORMAT_VERSION);
     all.put(CREATOR_KEY, job);
     TableMetadata table =
-        TableMetadata.newTableMetadata(schema, specOf(schema), IcebergUrl.location(url), all);
+        IntegerFields.defined(
+            TableMetadata.newTableMetadata(schema, specOf(schema), IcebergUrl.location(url), all),
+            output.retyped());
     // By this UUID the job knows the mark of its table, once that has been dropped.
     return IcebergUrl.isInCatalog(url)
         ? table

@@ -125,6 +125,7 @@ public final class ReplacedTable {
             .toList(),
         created.edit(),
         List.of(),
-        FilePlaces.hashesNames(table));
+        FilePlaces.hashesNames(table),
+        created.retyped());
   }
 }

@@ -3,6 +3,7 @@ package dev.daybreak.storage.iceberg;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NameCase;
@@ -38,6 +39,9 @@ final class TableEdits {
   private final SchemaDraft draft;
   private final boolean isNew;
 
+  /** Each field that has been given a type, by its path. */
+  private final List<Field> typed = new ArrayList<>();
+
   private TableEdits(Draft draft, boolean isNew) {
     this.draft = new SchemaDraft(draft);
     this.isNew = isNew;
@@ -59,21 +63,24 @@ final class TableEdits {
     TableMetadata empty =
         TableMetadata.newTableMetadata(
             new Schema(), PartitionSpec.unpartitioned(), location, Map.of());
+    var editor = new TableEdits(new Draft(io, empty), true);
     TableMetadata made =
-        new TableEdits(new Draft(io, empty), true)
-            .apply(
-                edits.stream().filter(edit -> !(edit instanceof TableEdit.SetProperties)).toList());
-    return judged(
-        () ->
-            replaced == null
-                ? TableMetadata.newTableMetadata(made.schema(), made.spec(), location, properties)
-                : ReplacedTable.baseFor(replaced, made.schema())
-                    .buildReplacement(
-                        made.schema(),
-                        made.spec(),
-                        made.sortOrder(),
-                        replaced.location(),
-                        properties));
+        editor.apply(
+            edits.stream().filter(edit -> !(edit instanceof TableEdit.SetProperties)).toList());
+    TableMetadata table =
+        judged(
+            () ->
+                replaced == null
+                    ? TableMetadata.newTableMetadata(
+                        made.schema(), made.spec(), location, properties)
+                    : ReplacedTable.baseFor(replaced, made.schema())
+                        .buildReplacement(
+                            made.schema(),
+                            made.spec(),
+                            made.sortOrder(),
+                            replaced.location(),
+                            properties));
+    return IntegerFields.defined(table, editor.typed);
   }
 
   private TableMetadata apply(List<TableEdit> edits) {
@@ -87,7 +94,7 @@ final class TableEdits {
     if (made.schema().columns().isEmpty()) {
       throw invalid("A table needs at least one column.");
     }
-    return made;
+    return IntegerFields.altered(made, typed);
   }
 
   private static <T> T judged(Supplier<T> work) {
@@ -114,6 +121,7 @@ final class TableEdits {
       case TableEdit.ChangeType(var path, var type) -> {
         Schema schema = draft.schemaFor(path);
         String column = nameOf(path, schema);
+        typed.add(new Field(column, type));
         var wanted = typeOf(type, new AtomicInteger());
         if (wanted.isPrimitiveType()) {
           draft.update().updateColumn(column, wanted.asPrimitiveType());
@@ -212,6 +220,8 @@ final class TableEdits {
     }
     String parent = path.size() == 1 ? null : nameOf(parentOf(path), schema);
     var type = withParts(typeOf(add.type(), new AtomicInteger()), List.of(), add.parts());
+    typed.add(
+        new Field(parent == null ? path.getLast() : parent + "." + path.getLast(), add.type()));
     UpdateSchema update = draft.update();
     var ofOldRows = isNew ? null : otherwise;
     if (add.required()) {

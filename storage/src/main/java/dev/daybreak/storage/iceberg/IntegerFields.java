@@ -1,0 +1,67 @@
+package dev.daybreak.storage.iceberg;
+
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.Type;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.types.Types;
+
+/**
+ * Iceberg keeps a HUGEINT as {@code decimal(38, 0)}, of which {@code 3 // 2} is 1.5. So a property
+ * lists the ids of the fields that are integers.
+ */
+final class IntegerFields {
+  private static final String KEY = "daybreak.integers";
+  private static final Types.DecimalType KEPT_AS = Types.DecimalType.of(Type.MAX_PRECISION, 0);
+
+  private final Set<String> ids;
+
+  IntegerFields(TableMetadata table) {
+    ids = new TreeSet<>(List.of(table.property(KEY, "").split(",", -1)));
+    ids.remove("");
+  }
+
+  /** Another engine may have replaced the table, and kept the ids but not the types. */
+  boolean has(Types.NestedField field) {
+    return ids.contains(Integer.toString(field.fieldId())) && field.type().equals(KEPT_AS);
+  }
+
+  /** A table that has been made, or replaced, with these among its columns. */
+  static TableMetadata defined(TableMetadata table, List<Field> columns) {
+    var integers = new IntegerFields(table);
+    integers.ids.clear();
+    return integers.recorded(table, columns);
+  }
+
+  /** A table that has been given these fields, each named by its path with dots. */
+  static TableMetadata altered(TableMetadata table, List<Field> fields) {
+    return new IntegerFields(table).recorded(table, fields);
+  }
+
+  private TableMetadata recorded(TableMetadata table, List<Field> fields) {
+    for (Field field : fields) {
+      if (table.schema().findField(field.name()) instanceof Types.NestedField kept) {
+        note(kept, field.type());
+      }
+    }
+    String list = String.join(",", ids);
+    return list.equals(table.property(KEY, ""))
+        ? table
+        : TableMetadata.buildFrom(table).setProperties(Map.of(KEY, list)).build();
+  }
+
+  private void note(Types.NestedField kept, Type type) {
+    String id = Integer.toString(kept.fieldId());
+    var _ = type.equals(Type.HUGEINT) ? ids.add(id) : ids.remove(id);
+    if (kept.type().isNestedType()) {
+      for (Types.NestedField part : kept.type().asNestedType().fields()) {
+        type.children().stream()
+            .filter(child -> child.name().equals(part.name()))
+            .forEach(child -> note(part, child.type()));
+      }
+    }
+  }
+}
