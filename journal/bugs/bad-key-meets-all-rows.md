@@ -2,8 +2,8 @@
 
 - **Harm:** never ends
 - **Found by:** the author of the fix of `guard-before-cast-key-pairs`, with random queries
-- **Test:** `JoinKeysTest.aRowWithABadKeyMeetsOnlyThePartnersThatItsSubqueryGives`, expected to fail
-- **Open**
+- **Test:** `JoinKeysTest.tablesAreJoinedThroughASubqueryThatReadsBoth`, and `aRowWithABadKeyMeetsOnlyThePartnersThatItsSubqueryGives`, expected to fail
+- **Open:** for a subquery that is no `EXISTS` or `IN` by equalities
 
 ## How it showed
 
@@ -15,5 +15,6 @@ The key may fail only on a pair that passes the subquery. `RejectedKeys` makes a
 
 ## Fix
 
-None. Faults do not help, since the cast is not in the subquery. The bad rows would have to be joined to `a` through `c`, and `JoinOrder` never uses a subquery's table
-to link two others: without the key, the same query pairs all rows. That was not built.
+Two large tables with no safe key are now joined through the distinct keys of an `EXISTS` or `IN` that has an equality with each (`SubqueryLinks`). That also mends the query without the cast, which paired all rows.
+
+A count or a `NOT EXISTS` can pass a pair for which the subquery has no row, so its keys do not list the pairs. Nor do those of a range. Nothing was built for these.

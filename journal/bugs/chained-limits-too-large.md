@@ -2,8 +2,7 @@
 
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), of SQL
-- **Test:** `JoinKeysTest.limitsThatEachReadTheTwoBeforeAreNotRefused`, expected to fail, and `totalsThatEachReadTheTwoBeforeAreNotRefused`
-- **Open:** items without a `LIMIT` or a window were mended for small tables
+- **Test:** `JoinKeysTest.itemsThatEachReadTheTwoBeforeAreNotRefused`
 
 ## How it showed
 
@@ -15,6 +14,12 @@ An item's value and its search each copy the rows before it, so the plan triples
 
 ## Fix
 
-A copy now leaves out the searches of earlier items, whose faults the rows themselves raise. The plan still doubles, so with small lanes nine items need over 2,000 stages.
-Rows that break ties are shared whole, though, and the limit counts each use. Counting them once needs every walk of the tree to skip repeats, and was not built.
-Pairing the origins of several columns was rejected: on large tables the job would not end.
+A first fix left the searches of earlier items out of a copy. The plan still doubled, and nine items needed over 2,000 stages with small lanes.
+
+Rows that the binder stores now count once against the limit, and `Nodes` walks a shared subquery once. Twenty items with a `LIMIT` have 80 joins.
+A large copy's distinct values are stored too, so 9 items with an aggregate have 420 joins, and 14 have 880.
+
+- Storing the outer rows themselves was tried. An outer query's filter could then not have guarded their casts.
+- Fourteen items made an estimate infinite, and the planner threw. Estimates now have a ceiling.
+- Counting a `WITH` query once in `LeanCopies` had a chain of them refused, since the limit counts each use.
+- Pairing the origins of several columns was rejected: on large tables the job would not end.

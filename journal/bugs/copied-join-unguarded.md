@@ -2,8 +2,7 @@
 
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), of SQL, and `RandomSubqueriesTest` with more seeds
-- **Test:** `GuardsTest.aRangeGuardsAJoinThatALateralItemCopies`, expected to fail
-- **Open:** a correlation by equality was mended
+- **Test:** `GuardsTest.aRangeGuardsAJoinThatALateralItemCopies`
 
 ## How it showed
 
@@ -15,5 +14,7 @@ The item needs a `Domain`, which copies the join. That copy lies below the corre
 
 ## Fix
 
-`Laterals` now tests a correlation by equality before such an item, and so in the copy too. Other conditions are still tested after it.
-Letting the copy drop its bad rows was rejected: the search for the join's fault is joined to the item, would find no partner there, and would turn an error into an answer.
+`Laterals` tests a correlation by equality before such an item, and so in the copy too.
+
+For other conditions the copy now drops its bad rows, and seeks no fault. It still counts as having lost rows, so the original's search is not joined to the item, where it would find no partner and turn an error into an answer.
+The first try changed nothing: the copy's filters were made lenient, and its mark of a correlated subquery with them.

@@ -2,8 +2,8 @@
 
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), of SQL
-- **Test:** `GuardsTest.aListThatNoRowAsksForMayBeTooLong`, expected to fail
-- **Open**
+- **Test:** `GuardsTest.aValueThatNoRowAsksForMayBeTooLarge`, and `aTextThatOnlyASmallWorkerCannotMakeIsAFaultToo`, expected to fail
+- **Open:** on a worker with under 2.5 GiB of heap
 
 ## How it showed
 
@@ -15,5 +15,7 @@ A subquery that gives [faults](../subquery-faults.md) is computed for all rows, 
 
 ## Fix
 
-None was built. `LIMIT_EXCEEDED` also stands for a lack of memory, which `TRY` and `FAULT` could meet in different rows, and a value would then be null with no fault.
-The limits on one value need an error of their own first.
+The limits on one value have an exception of their own, which `FAULT` and its `TRY` catch. A lack of memory has not: they could meet it in different rows, and a value would be null with no fault.
+
+For the same reason it does not cover a size that a larger worker could make. The value and the search for its fault may run on workers with different heaps.
+One limit for all workers would mend that, but would refuse values of 4 to 64 MiB that pass today.

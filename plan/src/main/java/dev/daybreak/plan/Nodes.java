@@ -2,8 +2,11 @@ package dev.daybreak.plan;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -70,23 +73,41 @@ public final class Nodes {
     return withInputs(node, changed);
   }
 
-  /** The tree with the change applied to each node, after it has been to the node's inputs. */
+  /**
+   * The tree with the change applied to each node, after it has been to the node's inputs. A shared
+   * subquery is changed once for all its uses.
+   */
   public static Node rewrite(Node node, UnaryOperator<Node> change) {
-    return change.apply(mapInputs(node, input -> rewrite(input, change)));
+    return rewrite(node, change, new HashMap<>());
   }
 
-  /** The nodes of one class in a tree, parents first. */
+  private static Node rewrite(Node node, UnaryOperator<Node> change, Map<Integer, Node> shared) {
+    if (!(node instanceof Node.Shared use)) {
+      return change.apply(mapInputs(node, input -> rewrite(input, change, shared)));
+    }
+    Node input = shared.get(use.id());
+    if (input == null) {
+      input = rewrite(use.input(), change, shared);
+      shared.put(use.id(), input);
+    }
+    return change.apply(withInput(use, input));
+  }
+
+  /** The nodes of one class in a tree, parents first. Those of a shared subquery come once. */
   public static <T extends Node> List<T> find(Node root, Class<T> type) {
     List<T> found = new ArrayList<>();
-    collect(root, type, found);
+    collect(root, type, found, new HashSet<>());
     return found;
   }
 
-  private static <T extends Node> void collect(Node node, Class<T> type, List<T> found) {
+  private static <T extends Node> void collect(
+      Node node, Class<T> type, List<T> found, Set<Integer> shared) {
     if (type.isInstance(node)) {
       found.add(type.cast(node));
     }
-    inputs(node).forEach(input -> collect(input, type, found));
+    if (!(node instanceof Node.Shared use) || shared.add(use.id())) {
+      inputs(node).forEach(input -> collect(input, type, found, shared));
+    }
   }
 
   /** The node's rows with just these of its columns, in this order. */

@@ -3,14 +3,17 @@ package dev.daybreak.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.daybreak.engine.text.TextWriter;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.ValueTooLargeException;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.planner.stage.Sizing;
 import dev.daybreak.testkit.DuckDb;
 import dev.daybreak.testkit.KnownIssue;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -121,20 +124,44 @@ class GuardsTest extends StagedQueries {
                 WHERE e.device <= d.device) AS x
         FROM devices d WHERE device < 2""";
     check(sql.replace(", unnest([a, b])", ""), SMALL);
-    KnownIssue.shows("copied-join-unguarded", "n/a", () -> check(sql, SMALL));
+    check(sql, SMALL);
+    assertThatThrownBy(
+            () -> write(sql.replace("device < 2", "device < 99"), "csv", SMALL, new ArrayList<>()))
+        .hasMessageContaining("'n/a'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "max(len(range(%s))) FROM events e WHERE",
+        "max(length(repeat('ab', %s))) FROM events e WHERE",
+        "count(*) FROM events e WHERE len(range(%s)) > 3 AND"
+      })
+  void aValueThatNoRowAsksForMayBeTooLarge(String subquery) throws IOException {
+    assertThat(withUnaskedSize(subquery, 9_000_000_000L, "="))
+        .isEqualTo(withUnaskedSize(subquery, 9, "="));
+    assertThatThrownBy(() -> withUnaskedSize(subquery, 9_000_000_000L, "<>"))
+        .isInstanceOfSatisfying(
+            JobException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.LIMIT_EXCEEDED));
   }
 
   @Test
-  void aListThatNoRowAsksForMayBeTooLong() {
-    String sql =
-        """
-        SELECT (SELECT max(len(range(CAST(replace(body, 'n/a', '9000000000') AS BIGINT))))
-                FROM events e WHERE e.kind = k.kind) AS x FROM kinds k""";
-    check(sql.replace("9000000000", "9"), SMALL);
+  void aTextThatOnlyASmallWorkerCannotMakeIsAFaultToo() {
+    var ofSmallWorker = new TextWriter(4 << 20, _ -> {});
     KnownIssue.shows(
         "unasked-value-too-large",
-        "elements at most",
-        () -> write(sql, "csv", Sizing.DEFAULT, new ArrayList<>()));
+        "to be an instance of",
+        () ->
+            assertThatThrownBy(() -> ofSmallWorker.reserve(5 << 20))
+                .isInstanceOf(ValueTooLargeException.class));
+  }
+
+  private String withUnaskedSize(String subquery, long size, String comparison) throws IOException {
+    String value = "CAST(replace(body, 'n/a', '%d') AS BIGINT)".formatted(size);
+    String sql =
+        "SELECT (SELECT %s e.kind %s k.kind) AS x FROM kinds k"
+            .formatted(subquery.formatted(value), comparison);
+    return Files.readString(write(sql, "csv", Sizing.DEFAULT, new ArrayList<>()));
   }
 
   @Test

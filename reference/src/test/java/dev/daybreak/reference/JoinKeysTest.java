@@ -8,7 +8,6 @@ import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.stage.Stage;
-import dev.daybreak.planner.stage.Sizing;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.testkit.DuckDb;
@@ -311,26 +310,25 @@ class JoinKeysTest extends StagedQueries {
     joinsOfCount(from, count);
   }
 
-  @Test
-  void totalsThatEachReadTheTwoBeforeAreNotRefused() throws IOException {
-    String from = itemsThatReadTwo("max(code::INT)", "");
-    Path output =
-        write("SELECT count(*) AS n FROM " + from, "csv", Sizing.DEFAULT, new ArrayList<>());
-    assertThat(Files.readAllLines(output)).containsExactly("n", "98");
+  @ParameterizedTest
+  @CsvSource({
+    "9, max(code::INT), ''",
+    "12, max(code::INT), ''",
+    "9, id, ORDER BY id DESC LIMIT 1",
+    "20, id, ORDER BY id DESC LIMIT 1",
+    "14, id, QUALIFY row_number() OVER (ORDER BY id DESC) = 1"
+  })
+  void itemsThatEachReadTheTwoBeforeAreNotRefused(int items, String value, String end)
+      throws IOException {
+    joinsOfCount(itemsThatReadTwo(items, value, end), 98);
   }
 
-  @Test
-  void limitsThatEachReadTheTwoBeforeAreNotRefused() {
-    String from = itemsThatReadTwo("id", "ORDER BY id DESC LIMIT 1");
-    KnownIssue.shows("chained-limits-too-large", "more than 1000000 parts", () -> explain(from));
-  }
-
-  private static String itemsThatReadTwo(String value, String end) {
+  private static String itemsThatReadTwo(int items, String value, String end) {
     String item =
         " LEFT JOIN LATERAL (SELECT %s AS id FROM few WHERE few.id <= coalesce(t%d.id, t%d.id) AND code::INT >= 2 %s) t%d ON true";
-    return IntStream.range(0, 9)
+    return IntStream.range(0, items)
         .mapToObj(i -> item.formatted(value, i, Math.max(i - 1, 0), end, i + 1))
-        .collect(Collectors.joining("", "few t0", " WHERE t9.id = t0.id"));
+        .collect(Collectors.joining("", "few t0", " WHERE t%d.id = t0.id".formatted(items)));
   }
 
   @Test
@@ -510,11 +508,33 @@ class JoinKeysTest extends StagedQueries {
     assertThat(plan).doesNotContainPattern(TOO_MANY_ROWS);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "EXISTS (FROM b c WHERE c.id = a.id AND c.id = b.id AND c.kind < 9) AND a.id = b.body::INT",
+        "EXISTS (FROM b c WHERE c.id = a.id AND c.code = b.code AND c.kind + a.kind < 18) AND a.id = b.body::INT",
+        "(a.id, b.id) IN (SELECT id, id FROM b, range(2) WHERE kind < 9) AND a.id = b.body::INT",
+        "EXISTS (FROM b c WHERE c.id = a.id AND c.body = b.code)"
+      })
+  void tablesAreJoinedThroughASubqueryThatReadsBoth(String where) throws IOException {
+    assertThat(explain("a, b WHERE " + where))
+        .doesNotContain("Join inner where")
+        .doesNotContainPattern(TOO_MANY_ROWS);
+    joinsOfCount("a, b WHERE " + where, 63_000);
+  }
+
+  @Test
+  void aBadKeyThatSuchASubqueryPassesFails() {
+    String from =
+        "a, b WHERE EXISTS (FROM b c WHERE c.id = a.id AND c.id = b.id) AND a.id = b.body::INT";
+    assertThatThrownBy(() -> joinsOfCount(from, 0)).hasMessageContaining("'n/a'");
+  }
+
   @Test
   void aRowWithABadKeyMeetsOnlyThePartnersThatItsSubqueryGives() {
     String plan =
         explain(
-            "a, b WHERE EXISTS (FROM b c WHERE c.id = a.id AND c.id = b.id AND c.kind < 9) AND a.id = b.body::INT");
+            "a, b WHERE (SELECT count(*) FROM b c WHERE c.id = a.id AND c.id = b.id AND c.kind < 9) > 0 AND a.id = b.body::INT");
     KnownIssue.shows(
         "bad-key-meets-all-rows",
         "Join inner where",

@@ -9,6 +9,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.ValueTooLargeException;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Set;
@@ -52,29 +53,35 @@ final class Attempt implements Evaluator {
 
   private void fill(Batch batch, int from, int count) {
     int[] rows = Arrays.copyOfRange(Batch.ALL_ROWS, from, from + count);
+    Column values;
     try {
-      Column values = branch.evaluate(batch, rows, count);
-      if (givesFault) {
-        for (int row : rows) {
-          result.at(row).setNull();
-        }
-      } else {
-        result.scatter(values, rows, count, branch.coversBatch(batch, count));
-      }
+      values = branch.evaluate(batch, rows, count);
     } catch (JobException e) {
-      if (!CAUSED_BY_VALUES.contains(e.code())
-          && !(hidesObjections && e.code() == ErrorCode.NOT_SUPPORTED)) {
-        throw e;
+      fillAfter(e, batch, from, count);
+      return;
+    }
+    if (givesFault) {
+      for (int row : rows) {
+        result.at(row).setNull();
       }
-      if (count == 1 && givesFault) {
-        result.at(from).set((e.code().name() + " " + e.getMessage()).getBytes(UTF_8));
-      } else if (count == 1) {
-        result.at(from).setNull();
-      } else {
-        int part = Math.ceilDiv(count, PARTS);
-        for (int done = 0; done < count; done += part) {
-          fill(batch, from + done, Math.min(part, count - done));
-        }
+    } else {
+      result.scatter(values, rows, count, branch.coversBatch(batch, count));
+    }
+  }
+
+  private void fillAfter(JobException e, Batch batch, int from, int count) {
+    boolean objects = e.code() == ErrorCode.NOT_SUPPORTED || e instanceof ValueTooLargeException;
+    if (!CAUSED_BY_VALUES.contains(e.code()) && !(hidesObjections && objects)) {
+      throw e;
+    }
+    if (count == 1 && givesFault) {
+      result.at(from).set((e.code().name() + " " + e.getMessage()).getBytes(UTF_8));
+    } else if (count == 1) {
+      result.at(from).setNull();
+    } else {
+      int part = Math.ceilDiv(count, PARTS);
+      for (int done = 0; done < count; done += part) {
+        fill(batch, from + done, Math.min(part, count - done));
       }
     }
   }

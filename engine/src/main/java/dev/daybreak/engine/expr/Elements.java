@@ -4,8 +4,7 @@ import dev.daybreak.engine.memory.Effort;
 import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.engine.nested.NestedReader;
 import dev.daybreak.engine.nested.NestedWriter;
-import dev.daybreak.plan.ErrorCode;
-import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.ValueTooLargeException;
 import java.util.function.IntBinaryOperator;
 
 /** The elements of one array, by position and in order. */
@@ -40,8 +39,8 @@ final class Elements {
 
   static void requireFew(long count) {
     if (count > MAX_ELEMENTS) {
-      throw new JobException(
-          ErrorCode.LIMIT_EXCEEDED,
+      throw ValueTooLargeException.ofSize(
+          4.0 * count,
           "An array that is generated, sorted or used as a set may have %d elements at most. Unnest it into rows."
               .formatted(MAX_ELEMENTS));
     }

@@ -1,8 +1,7 @@
 package dev.daybreak.engine.expr;
 
 import dev.daybreak.plan.Call;
-import dev.daybreak.plan.ErrorCode;
-import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.ValueTooLargeException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -60,8 +59,7 @@ final class LikePattern {
       throw row.invalid("the escape must be one character.");
     }
     if (row.text(1).size() > Regexes.MAX_PATTERN_BYTES) {
-      throw new JobException(
-          ErrorCode.LIMIT_EXCEEDED,
+      throw new ValueTooLargeException(
           "A LIKE pattern may have %d bytes at most. For plain text, use contains."
               .formatted(Regexes.MAX_PATTERN_BYTES));
     }

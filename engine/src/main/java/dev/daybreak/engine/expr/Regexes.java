@@ -7,6 +7,7 @@ import dev.daybreak.engine.text.TextWriter;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.ValueTooLargeException;
 import java.util.function.Supplier;
 import java.util.regex.PatternSyntaxException;
 import org.safere.Pattern;
@@ -37,8 +38,7 @@ final class Regexes {
 
   private Regexes(Row row) {
     if (row.text(1).size() > MAX_PATTERN_BYTES) {
-      throw new JobException(
-          ErrorCode.LIMIT_EXCEEDED,
+      throw new ValueTooLargeException(
           "A regular expression may have %d bytes at most. Cut it into several."
               .formatted(MAX_PATTERN_BYTES));
     }
@@ -154,8 +154,7 @@ final class Regexes {
     Text text = row.text(0);
     long steps = stepsPerByte * text.size();
     if (steps > MAX_STEPS) {
-      throw new JobException(
-          ErrorCode.LIMIT_EXCEEDED,
+      throw new ValueTooLargeException(
           "This regular expression may search %d bytes at most, and a text has %d. Shorten either, or write its groups as (?:...)."
               .formatted(MAX_STEPS / stepsPerByte, text.size()));
     }

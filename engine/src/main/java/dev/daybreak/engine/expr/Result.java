@@ -11,6 +11,7 @@ import dev.daybreak.engine.column.WideColumn;
 import dev.daybreak.engine.nested.NestedReader;
 import dev.daybreak.engine.text.TextWriter;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.ValueTooLargeException;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 
@@ -21,7 +22,8 @@ import java.util.function.LongConsumer;
 public final class Result {
   /** The operators that take such a value copy it before they ask for memory. */
   static final int MAX_TEXT_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 40, 4 << 20, 64 << 20);
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() / 40, 4 << 20, ValueTooLargeException.MAX_TEXT_BYTES);
 
   private final Type type;
   private final boolean single;

@@ -15,6 +15,7 @@ import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.ValueTooLargeException;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.util.Arrays;
@@ -183,8 +184,8 @@ final class SparkCalls implements Args {
   @Override
   public void requireRoom(long length) {
     if (length > Result.MAX_TEXT_BYTES) {
-      throw new JobException(
-          ErrorCode.LIMIT_EXCEEDED,
+      throw ValueTooLargeException.ofSize(
+          (double) length,
           "The result of %s for a row passes the limit of %d MiB."
               .formatted(row.text(0), Result.MAX_TEXT_BYTES >> 20));
     }
@@ -207,8 +208,7 @@ final class SparkCalls implements Args {
   private Object compile(int arg, java.util.function.Function<String, ?> compiler) {
     String text = text(arg);
     if (text.length() > MOST_COMPILED_CHARS) {
-      throw new JobException(
-          ErrorCode.LIMIT_EXCEEDED,
+      throw new ValueTooLargeException(
           "A pattern, format or path of %s can have %d characters."
               .formatted(row.text(0), MOST_COMPILED_CHARS));
     }

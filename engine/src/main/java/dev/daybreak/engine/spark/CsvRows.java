@@ -14,6 +14,7 @@ import dev.daybreak.engine.nested.NestedReader;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.ValueTooLargeException;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.Arrays;
@@ -69,8 +70,7 @@ final class CsvRows {
     try {
       return requireNonNullElse(parser.parseLine(line), new String[0]);
     } catch (TextParsingException _) {
-      throw new JobException(
-          ErrorCode.LIMIT_EXCEEDED,
+      throw new ValueTooLargeException(
           "A text of from_csv has over %,d fields.".formatted(MAX_FIELDS));
     }
   }

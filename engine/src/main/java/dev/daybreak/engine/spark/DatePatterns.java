@@ -2,6 +2,7 @@ package dev.daybreak.engine.spark;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.ValueTooLargeException;
 import java.text.ParsePosition;
 import java.time.LocalDate;
 import java.time.LocalTime;
@@ -32,8 +33,7 @@ public final class DatePatterns {
   /** A bad pattern fails the job even where a bad value gives null. */
   public static DateTimeFormatter compile(String pattern, boolean parses) {
     if (pattern.length() > MAX_CHARS) {
-      throw new JobException(
-          ErrorCode.LIMIT_EXCEEDED,
+      throw new ValueTooLargeException(
           "A pattern of times can have %d characters.".formatted(MAX_CHARS));
     }
     var builder = new DateTimeFormatterBuilder().parseCaseInsensitive();

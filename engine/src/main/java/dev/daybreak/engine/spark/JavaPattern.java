@@ -1,8 +1,7 @@
 package dev.daybreak.engine.spark;
 
 import dev.daybreak.engine.memory.Effort;
-import dev.daybreak.plan.ErrorCode;
-import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.ValueTooLargeException;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
@@ -40,8 +39,7 @@ final class JavaPattern {
 
   Matcher on(String text) {
     if (blindSteps * (text.length() + 1.0) > MAX_BLIND_STEPS) {
-      throw new JobException(
-          ErrorCode.LIMIT_EXCEEDED,
+      throw new ValueTooLargeException(
           "This regular expression has too many ways to match nothing. Write (a*)? as (a*), or leave out (?x).");
     }
     // An empty text has nothing to read, but with such bounds a look at it asks for its length.

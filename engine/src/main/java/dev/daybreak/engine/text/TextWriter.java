@@ -11,9 +11,8 @@ import dev.daybreak.engine.column.Reals;
 import dev.daybreak.engine.column.StringColumn;
 import dev.daybreak.engine.column.WideColumn;
 import dev.daybreak.engine.memory.Heap;
-import dev.daybreak.plan.ErrorCode;
-import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.ValueTooLargeException;
 import java.util.function.LongConsumer;
 
 /** A growing buffer of UTF-8 that prints values as DuckDB does. */
@@ -199,8 +198,8 @@ public final class TextWriter {
 
   private void grow(long more) {
     if (more > maxBytes - size) {
-      throw new JobException(
-          ErrorCode.LIMIT_EXCEEDED,
+      throw ValueTooLargeException.ofSize(
+          (double) size + more,
           "The strings or nested values made for a row pass the limit of %d MiB. Make them shorter."
               .formatted(maxBytes >> 20));
     }

@@ -9,6 +9,13 @@ import java.util.stream.Collectors;
 
 /** What is believed of an operator's output. */
 public record Estimate(double rows, Map<Symbol, Spread> columns) {
+  /** Each join of a chain may square the rows, which must not become infinite. */
+  private static final double MOST_ROWS = 1e60;
+
+  public Estimate {
+    rows = Math.min(rows, MOST_ROWS);
+  }
+
   public Spread column(Symbol symbol) {
     Spread known = columns.get(symbol);
     return known == null ? Spread.unknown(symbol.type(), rows) : known;

@@ -20,6 +20,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -256,7 +257,8 @@ public final class JoinOrder {
         known.values().forEach(moves -> best.trees().forEach(moves::remove));
         trees.removeIf(tree -> best.trees().stream().anyMatch(used -> isSame(used, tree)));
         attachments.removeIf(attachment -> isSame(attachment, best.attachment()));
-        trees.add(filtered(make(best)));
+        Optional<Node> linked = throughSubquery(best);
+        trees.add(filtered(linked.isPresent() ? linked.get() : make(best)));
       }
       return Nodes.extend(trees.getFirst(), computedLast);
     }
@@ -271,6 +273,36 @@ public final class JoinOrder {
       return smallest.mayReject() && safest.attachment() == null && triesManyPairs(safest.join())
           ? smallest
           : safest;
+    }
+
+    /**
+     * In place of a join that would try many pairs, of all rows or of those with a bad key. This
+     * uses the subquery up, and leaves the move's conditions to be tested.
+     */
+    private Optional<Node> throughSubquery(Move move) {
+      Node left = move.trees().getFirst();
+      Node right = move.trees().getLast();
+      if (move.attachment() != null
+          || move.pair().on().stream()
+              .anyMatch(
+                  each ->
+                      !Failures.mayReject(each)
+                          && !Joins.equatedSides(each, left, right).isEmpty())) {
+        return Optional.empty();
+      }
+      var links = new SubqueryLinks(estimator, ids, JoinOrder.this::triesManyPairs);
+      Node.Join all = Joins.of(JoinKind.INNER, left, right, List.of(), ids);
+      for (Attachment each : attachments) {
+        if (each.kind() == JoinKind.SEMI
+            && all.outputs().containsAll(each.needs())
+            && triesManyPairs(all)
+            && links.join(left, right, each.node(), each.conditions()).orElse(null)
+                instanceof Node pairs) {
+          attachments.removeIf(other -> isSame(other, each));
+          return Optional.of(pairs);
+        }
+      }
+      return Optional.empty();
     }
 
     /** Uses the move's conditions up, but for a key whose guards have yet to come. */

@@ -27,26 +27,42 @@ final class LeanCopies {
 
   /** Rows that have every combination of these columns that the tree has. */
   static Node of(Node tree, List<Symbol> columns, Context context) {
-    if (Trees.allExprs(tree).stream().noneMatch(each -> Exprs.calls(each, Function.FAULT))) {
+    if (!hasFaults(tree)) {
       return tree;
     }
     Node exact = Trees.pruned(withoutRaisingColumns(tree), columns);
-    if (size(exact) <= LARGE) {
+    if (size(exact, context) <= LARGE) {
       return exact;
     }
     Node more = Trees.pruned(withoutFailingFilters(exact), columns);
-    if (standsAlone(more) && size(more) <= size(exact) / 2) {
+    if (standsAlone(more) && size(more, context) <= size(exact, context) / 2) {
       return more;
     }
-    return size(exact) <= HUGE
+    return size(exact, context) <= HUGE
         ? exact
         : origin(exact, List.copyOf(columns), context)
             .map(rows -> withNulls(rows, columns, context))
             .orElse(exact);
   }
 
-  static int size(Node tree) {
-    return Nodes.find(tree, Node.class).size();
+  /** Whether even this lean tree is too large to copy for a value and each of its searches. */
+  static boolean wouldMultiply(Node lean, Node tree, Context context) {
+    return size(lean, context) > SMALL && hasFaults(tree);
+  }
+
+  private static boolean hasFaults(Node tree) {
+    return Trees.allExprs(tree).stream().anyMatch(each -> Exprs.calls(each, Function.FAULT));
+  }
+
+  /** The operators that a copy counts as against the limits. */
+  static int size(Node tree, Context context) {
+    int size = 1;
+    if (!(tree instanceof Node.Shared use && context.storedHeights.containsKey(use.id()))) {
+      for (Node input : Nodes.inputs(tree)) {
+        size += size(input, context);
+      }
+    }
+    return size;
   }
 
   /** Whether it needs nothing that was left out, to break its ties or to guard it. */
@@ -89,7 +105,7 @@ final class LeanCopies {
     if (!columns.stream().allMatch(tree.outputs()::contains)) {
       return Optional.empty();
     }
-    if (size(tree) <= SMALL && standsAlone(tree)) {
+    if (size(tree, context) <= SMALL && standsAlone(tree)) {
       return Optional.of(new Node.Project(tree, context.symbolsLike(columns), columns));
     }
     return switch (tree) {

@@ -69,7 +69,7 @@ final class OuterRows {
   /** Spares later subqueries the rows that have been dropped, if that is cheap. */
   void forgetDropped() {
     if (awaited.isEmpty()
-        && LeanCopies.size(node) <= LeanCopies.SMALL
+        && LeanCopies.size(node, context) <= LeanCopies.SMALL
         && Trees.freeSymbols(node).isEmpty()
         && !QuietRows.failsWithin(node)) {
       base = node;
@@ -139,7 +139,12 @@ final class OuterRows {
     }
     Node all = withLenientFilters(belowLeftJoins(source, read));
     Node rows = wanted.equals(Exprs.TRUE) ? all : Nodes.filter(all, List.of(wanted));
-    return OuterValues.of(rows, used, Trees.allExprs(subquery), context);
+    var values = OuterValues.of(QuietRows.asCopy(rows), used, Trees.allExprs(subquery), context);
+    return LeanCopies.wouldMultiply(rows, node, context)
+            && mayShare(rows)
+            && !QuietRows.failsWithin(rows)
+        ? new OuterValues(Trees.stored(values.rows(), context), used, values.keys())
+        : values;
   }
 
   /**
@@ -178,6 +183,7 @@ final class OuterRows {
             below,
             each ->
                 Failures.mayReject(each)
+                        && !each.equals(QuietRows.MARK)
                         && ((Exprs.calls(each, Function.RAISE) && !Links.isEquality(each))
                             || joinsNothing(each, tree))
                     ? Failures.lenient(each)
@@ -216,7 +222,7 @@ final class OuterRows {
       return tree;
     }
     if (mayShare(tree)) {
-      return shared(tree);
+      return Trees.stored(tree, context);
     }
     if (tree instanceof Node.Sort || tree instanceof Node.Window) {
       return Trees.withTiesSettled(tree);
@@ -230,18 +236,12 @@ final class OuterRows {
       return tree;
     }
     return mayShare(tree)
-        ? context.flags.stoppingAll(shared(tree))
+        ? context.flags.stoppingAll(Trees.stored(tree, context))
         : Nodes.mapInputs(tree, this::withFlagsShared);
   }
 
   private boolean mayShare(Node tree) {
     return Trees.freeSymbols(tree).isEmpty()
         && awaited.stream().noneMatch(key -> Links.isKey(key, tree));
-  }
-
-  private Node shared(Node tree) {
-    return tree instanceof Node.Shared
-        ? tree
-        : new Node.Shared(context.ids.fresh(), Trees.copy(tree, context), tree.outputs());
   }
 }

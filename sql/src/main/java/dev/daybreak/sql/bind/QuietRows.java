@@ -9,6 +9,7 @@ import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JoinKind;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Raises;
@@ -44,7 +45,14 @@ final class QuietRows {
           new WindowCall.Bound(WindowCall.Side.UNBOUNDED_FOLLOWING, null));
 
   /** A condition that is true, and marks an operator of a correlated subquery. */
-  private static final Expr MARK = Exprs.test(Function.RAISE, Faults.first(List.of()));
+  static final Expr MARK = Exprs.test(Function.RAISE, Faults.first(List.of()));
+
+  /** Another, which marks a {@linkplain #asCopy copy}. */
+  private static final Expr COPY = Build.isNotNull(Literal.of("\0copy"));
+
+  /** Stands for a copy's searches, to say that rows have been lost. It is never run. */
+  private static final FaultSearch OF_COPY =
+      new FaultSearch(FromBinder.ONE_ROW, Faults.first(List.of()));
 
   private final Context context;
   private final List<FaultSearch> searches = new ArrayList<>();
@@ -109,6 +117,14 @@ final class QuietRows {
     return Nodes.filter(rows, List.of(MARK));
   }
 
+  /**
+   * For rows that a {@link Domain} copies. No correlation reaches them there, so their faults are
+   * left for the original's searches to find.
+   */
+  static Node asCopy(Node rows) {
+    return failsWithin(rows) ? Nodes.filter(rows, List.of(COPY)) : rows;
+  }
+
   static QuietRows of(Node subquery, Context context) {
     QuietRows rows = rewritten(Trees.pruned(subquery, subquery.outputs()), context);
     rows.node = Trees.pruned(rows.node, rows.node.outputs());
@@ -136,7 +152,10 @@ final class QuietRows {
 
   /** Subqueries that each give one fault, which counts for the rows and all their columns. */
   List<Node> searches() {
-    return searches.stream().map(search -> search.least(context)).toList();
+    return searches.stream()
+        .filter(search -> !search.fault().equals(OF_COPY.fault()))
+        .map(search -> search.least(context))
+        .toList();
   }
 
   private static QuietRows rewritten(Node written, Context context) {
@@ -170,6 +189,10 @@ final class QuietRows {
   }
 
   private void filter(Node.Filter filter) {
+    if (filter.conjuncts().contains(COPY)) {
+      searches.replaceAll(_ -> OF_COPY);
+      return;
+    }
     List<Expr> conditions = raising(filter.conjuncts());
     guardBy(filter.conjuncts());
     seek(Faults.waysToFail(conditions, node));

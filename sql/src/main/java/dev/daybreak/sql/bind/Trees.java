@@ -142,14 +142,35 @@ final class Trees {
 
   /** Counts a tree against the limits. */
   static void charge(Node node, Context context) {
-    charge(node, context, 0);
+    var _ = charge(node, context, 0);
   }
 
-  private static void charge(Node node, Context context, int depth) {
-    requireDepth(depth);
+  /** Gives the tree's height. */
+  private static int charge(Node node, Context context, int depth) {
     context.count(1);
+    if (node instanceof Node.Shared use
+        && context.storedHeights.get(use.id()) instanceof Integer height) {
+      requireDepth(depth + height);
+      return height;
+    }
+    requireDepth(depth);
     exprs(node).forEach(context::charge);
-    Nodes.inputs(node).forEach(input -> charge(input, context, depth + 1));
+    int height = 0;
+    for (Node input : Nodes.inputs(node)) {
+      height = Math.max(height, 1 + charge(input, context, depth + 1));
+    }
+    return height;
+  }
+
+  /** The same rows, computed and counted against the limits once, however often they are copied. */
+  static Node stored(Node tree, Context context) {
+    if (tree instanceof Node.Shared) {
+      return tree;
+    }
+    var use =
+        new Node.Shared(context.ids.fresh(), copy(tree, new HashMap<>(), context), tree.outputs());
+    context.storedHeights.put(use.id(), charge(use, context, 0));
+    return use;
   }
 
   static void requireDepth(int depth) {
