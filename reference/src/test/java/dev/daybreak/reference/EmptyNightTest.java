@@ -87,6 +87,20 @@ class EmptyNightTest {
     assertThat(table.query("FROM t")).containsExactly(row);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SELECT id k, hub x FROM n | 2,007",
+        "SELECT id k, max(hub) x FROM n GROUP BY id | 2,007",
+        "SELECT id k, hub x, amount + 1 > 0 y FROM n | 2,007,true"
+      })
+  void aColumnThatIsEmptyOnTheFirstNightIsText(String sql, String row) throws IOException {
+    night("1,,,,\n", sql);
+    night("2,007,,,1\n", sql);
+    assertThat(table.query("FROM t WHERE k = 2")).containsExactly(row);
+  }
+
   @Test
   void aMistakeIsStillRefused() throws IOException {
     night("1,,,,2.5\n", "SELECT id k, amount a FROM n");

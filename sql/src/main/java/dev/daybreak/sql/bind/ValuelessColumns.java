@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,10 @@ public final class ValuelessColumns {
       List<Column> outputs,
       @Nullable JobException failure,
       long progress) {
+    Type typeOf(int output) {
+      return outputs.get(output).value().type();
+    }
+
     boolean isFinal() {
       return progress == Long.MAX_VALUE
           || (failure != null && !MAY_BE_OF_TYPES.contains(failure.code()));
@@ -108,7 +113,37 @@ public final class ValuelessColumns {
     if (best.failure != null) {
       throw best.failure;
     }
-    return best;
+    Set<TableColumn> typed = best.types.keySet();
+    return asText(best, names.stream().filter(name -> !typed.contains(name)).toList());
+  }
+
+  /**
+   * To Spark and DuckDB such a column is text, and a new table that had it as an integer would
+   * round the values of later nights. Only Spark computes with text, so in DuckDB's dialect no
+   * output may become anything else.
+   */
+  private Attempt asText(Attempt start, List<TableColumn> names) {
+    if (names.isEmpty() || work >= MAX_WORK) {
+      return start;
+    }
+    Map<TableColumn, Type> types = new HashMap<>(start.types);
+    names.forEach(name -> types.put(name, Type.VARCHAR));
+    Attempt text = attempt(types);
+    if (text.progress >= start.progress) {
+      List<Type> changed =
+          IntStream.range(0, text.outputs.size())
+              .filter(i -> !text.typeOf(i).equals(start.typeOf(i)))
+              .mapToObj(text::typeOf)
+              .toList();
+      if (script.origin().spark() != null
+          || changed.stream().allMatch(type -> type.string() || type.nested())) {
+        return changed.isEmpty() ? start : text;
+      }
+    }
+    int half = names.size() / 2;
+    return half == 0
+        ? start
+        : asText(asText(start, names.subList(0, half)), names.subList(half, names.size()));
   }
 
   /** Binds the query, and gives by table the names that would mean its column if it had one. */
