@@ -123,6 +123,14 @@ class TimesTest {
         .isEqualTo(name.equals("a.csv") ? "2025-10-26" : "2025-10-25;2025-10-26");
   }
 
+  @ParameterizedTest
+  @CsvSource({"12", "14"})
+  void strptimeReadsAFilesDateOnAnyDayOfTheMonth(int day) throws IOException {
+    Files.writeString(file("a.json"), "{\"v\":\"01/%d/2026\"}".formatted(day));
+    assertThat(run("SELECT day(strptime(v, '%m/%d/%Y')), day(try_strptime(v, '%m/%d/%Y')) FROM t"))
+        .isEqualTo(day + "," + day);
+  }
+
   @Test
   void anOffsetInAFolderCounts() throws IOException {
     Files.writeString(file("at=2026-01-01 23%3A30%3A00-06%3A00/a.csv"), "id\n1\n");

@@ -265,6 +265,13 @@ public final class TimeFunctions {
     String format = args.constantText(1);
     String fields = format.replace("%%", "").replace("%-", "%");
     Type type = Type.timestamp(fields.contains("%z"), fields.contains("%n"));
+    if (args.get(0).type().moment()) {
+      // A file's 01/14/2026 may have been inferred as a date, which no longer prints in its format.
+      return Functions.call(
+          "coalesce",
+          Call.of(Function.TRY_STRPTIME, type, args.text(0), Literal.of(format)),
+          Coercion.to(type, args.get(0)));
+    }
     return Call.of(function, type, args.text(0), Literal.of(format));
   }
 
