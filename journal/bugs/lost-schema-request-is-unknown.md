@@ -3,6 +3,7 @@
 - **Harm:** an unjust failure, and a false statement
 - **Found by:** an independent tester (a model), of the manual
 - **Test:** `CatalogRacesTest.aSchemasRequestThatIsSentAgainActsOnce`, `soDoesItsCreation`, and `LateSchemaRequestsTest`
+- **Open:** for a creation in a catalog that ignores keys and forbids hidden namespaces, as `late-request-revives-schema`
 
 ## How it showed
 In a REST catalog, `ALTER SCHEMA` and `DROP SCHEMA` failed after one lost request. `CREATE SCHEMA` sent another, and the first could land after a drop.

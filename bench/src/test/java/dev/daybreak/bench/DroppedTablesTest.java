@@ -230,4 +230,15 @@ class DroppedTablesTest {
                 Interrupted.run(rig, statement, Interrupted.COMMIT, Interrupted.after(rig, rival)));
     assertThat(rig.files(table)).isNotEmpty().noneMatch(name -> name.endsWith(".metadata.json"));
   }
+
+  @Test
+  void aCascadeRunsAgainIfAnotherDropsItsSecondView() {
+    rig.run("CREATE VIEW lake.a AS SELECT 1 n; CREATE VIEW lake.b AS SELECT 1 n");
+    Interrupted.run(
+        rig,
+        "DROP SCHEMA lake CASCADE",
+        "put .*/view.json",
+        Interrupted.after(rig, "DROP VIEW lake.b"));
+    assertThat(rig.run("SHOW SCHEMAS")).containsExactly("default");
+  }
 }

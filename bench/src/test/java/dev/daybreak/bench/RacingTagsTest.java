@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.ExpireSnapshots;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -290,5 +291,31 @@ class RacingTagsTest {
     rig.run(EXPIRE);
     assertThat(dataFiles()).isEqualTo(1);
     assertThat(rig.files("t")).noneMatch(name -> name.startsWith("expiring-"));
+  }
+
+  /** As Spark's procedure would, once no snapshot has the tag's rows. */
+  private void expireAsAnotherEngine(Path freed) {
+    table.refresh();
+    table
+        .expireSnapshots()
+        .expireOlderThan(Long.MAX_VALUE)
+        .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
+        .commit();
+    rig.stores.delete(freed.toString());
+  }
+
+  @Test
+  void soDoesAnotherEnginesExpiry() throws Exception {
+    start(2);
+    Path freed = Path.of(rig.run("SELECT file_path FROM lake.t.files").getFirst());
+    KnownIssue.shows(
+        "foreign-expiry-empties-racing-tag",
+        freed.getFileName().toString(),
+        () ->
+            whileATagIsAway(
+                () -> {
+                  rig.run("INSERT OVERWRITE lake.t VALUES (6)");
+                  expireAsAnotherEngine(freed);
+                }));
   }
 }

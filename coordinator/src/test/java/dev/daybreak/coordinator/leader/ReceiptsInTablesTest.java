@@ -3,6 +3,7 @@ package dev.daybreak.coordinator.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.Api;
+import dev.daybreak.api.JobState;
 import dev.daybreak.coordinator.FakeTable;
 import dev.daybreak.coordinator.log.Snapshot;
 import dev.daybreak.plan.table.IcebergUrl;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,6 +55,23 @@ class ReceiptsInTablesTest {
     world.settle();
     assertThat(world.status("job").errorCode()).isEqualTo(code);
     assertThat(FakeTable.jobsIn(store, table)).containsExactly(files.split(" ", -1));
+  }
+
+  @Test
+  void soTheyDoForAJobThatIsOlderThanItsTable() throws IOException {
+    String table = IcebergUrl.of(root + "/table");
+    var world = new World(store, store, root.resolve("state"));
+    world.hangs = call -> call instanceof BlockingCall.Publish && call.job().equals("job");
+    world.submit("job", World.job(table).writing(new TableWrite(Mode.APPEND, List.of())), null);
+    world.runUntil(() -> world.status("job").state() == JobState.COMMITTING);
+    List.of("old", "other", "rewriter").forEach(job -> FakeTable.append(store, table, job));
+    expire(true);
+
+    var _ = world.crash(false);
+    world.hangs = _ -> false;
+    world.settle();
+    assertThat(world.status("job").errorCode()).isNull();
+    assertThat(FakeTable.jobsIn(store, table)).containsExactly("job", "old", "other", "rewriter");
   }
 
   private void expire(boolean keepReceipts) throws IOException {

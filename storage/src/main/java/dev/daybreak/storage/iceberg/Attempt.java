@@ -4,6 +4,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.StoreException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class Attempt {
   private final String job;
   private final BooleanSupplier stillLeads;
+  private final boolean again;
   private boolean mayHaveActed;
+  private boolean hasParts;
   private boolean needsSweep;
 
   /** For a caller that has no successor. Takes whether an earlier try may have had an effect. */
@@ -24,7 +27,20 @@ public final class Attempt {
   public Attempt(String job, boolean again, BooleanSupplier stillLeads) {
     this.job = job;
     this.stillLeads = stillLeads;
+    this.again = again;
     mayHaveActed = again;
+  }
+
+  /** Runs one of the statement's changes, which those before it leave in no doubt. */
+  void inPart(Consumer<Attempt> change) {
+    var part = new Attempt(job, again, stillLeads);
+    try {
+      change.accept(part);
+    } finally {
+      mayHaveActed = (mayHaveActed && hasParts) || part.mayHaveActed;
+      needsSweep |= part.needsSweep;
+      hasParts = true;
+    }
   }
 
   /**

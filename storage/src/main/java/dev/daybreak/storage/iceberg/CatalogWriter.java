@@ -53,7 +53,7 @@ public record CatalogWriter(
   /** Takes what unfinished jobs need of the table. */
   public void dropTable(
       String name, String url, String uuid, boolean purge, Supplier<TableNeeds> use) {
-    catalog.directory(name).drop(url, uuid, purge, use, below(url), attempt);
+    attempt.inPart(part -> catalog.directory(name).drop(url, uuid, purge, use, below(url), part));
   }
 
   public void renameTable(String from, String to, String uuid, @Nullable String receipt) {
@@ -126,9 +126,11 @@ public record CatalogWriter(
 
   public void dropStored(
       StoredSql.Kind kind, String name, String folder, String uuid, @Nullable String receipt) {
-    catalog
-        .directory(name)
-        .drop(kind, name, folder, uuid, receipt, new StoreIo(store, check), attempt);
+    attempt.inPart(
+        part ->
+            catalog
+                .directory(name)
+                .drop(kind, name, folder, uuid, receipt, new StoreIo(store, check), part));
   }
 
   private Slot<ViewMetadata> slot(StoredSql.Kind kind, String name) {

@@ -224,6 +224,9 @@ public final class Expiry {
 
   private List<Snapshot> removable(
       List<Expired> chosen, TableMetadata table, TableNeeds use, DeadFiles files) {
+    if (use.allSnapshots()) {
+      return List.of();
+    }
     Set<Long> ids = chosen.stream().map(Expired::id).collect(Collectors.toCollection(HashSet::new));
     table.refs().values().stream().map(SnapshotRef::snapshotId).forEach(ids::remove);
     for (TargetTable.Version base : use.bases()) {

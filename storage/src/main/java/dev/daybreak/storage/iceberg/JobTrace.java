@@ -74,8 +74,14 @@ record JobTrace(StoreIo io, String root, String job) {
         .anyMatch(id -> id != null && table.snapshot(id) == null);
   }
 
-  /** The job that made the oldest snapshot of a table that has some; null if another engine did. */
+  /**
+   * The job that made the first snapshot of a table that has some. Null if another engine did, or
+   * that may have expired.
+   */
   static @Nullable String firstWriterOf(TableMetadata table) {
+    if (!hasSnapshotsSince(null, table)) {
+      return null;
+    }
     return NextVersion.jobOf(
         Collections.min(
             table.snapshots(),
@@ -107,9 +113,12 @@ record JobTrace(StoreIo io, String root, String job) {
       // A replica may give a version from before the base.
       return false;
     }
-    if (base != null && Receipts.of(table).has(base.receipt())) {
-      return true;
-    }
+    String first = base == null ? table.properties().get(NextVersion.CREATOR_KEY) : base.receipt();
+    return Receipts.of(table).has(first) || hasSnapshotsSince(base, table);
+  }
+
+  private static boolean hasSnapshotsSince(
+      TargetTable.@Nullable Version base, TableMetadata table) {
     long since = base == null ? 0 : base.sequence();
     long kept = table.snapshots().stream().filter(each -> each.sequenceNumber() > since).count();
     // Version 1 of the format numbers no snapshot, and a table may leave it at any time.

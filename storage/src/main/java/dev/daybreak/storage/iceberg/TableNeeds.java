@@ -16,9 +16,10 @@ import java.util.stream.Stream;
  *
  * @param files the URLs of the files that they have pinned
  * @param bases the versions on which they have planned their commits
+ * @param allSnapshots whether one has planned its commit before the table existed
  */
-public record TableNeeds(Set<String> files, List<TargetTable.Version> bases) {
-  public static final TableNeeds NONE = new TableNeeds(Set.of(), List.of());
+public record TableNeeds(Set<String> files, List<TargetTable.Version> bases, boolean allSnapshots) {
+  public static final TableNeeds NONE = new TableNeeds(Set.of(), List.of(), false);
 
   /** What these queries need of the table in this folder. */
   public static TableNeeds of(Stream<Query> queries, String folder) {
@@ -36,7 +37,11 @@ public record TableNeeds(Set<String> files, List<TargetTable.Version> bases) {
             bases.add(output.base());
           }
         });
-    return new TableNeeds(files, bases);
+    return new TableNeeds(files, bases, false);
+  }
+
+  public TableNeeds withAllSnapshots() {
+    return new TableNeeds(files, bases, true);
   }
 
   Set<String> among(Set<String> urls) {
