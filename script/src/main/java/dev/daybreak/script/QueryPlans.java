@@ -27,7 +27,13 @@ public final class QueryPlans {
 
   public static Query plan(
       Script script, Map<String, PinnedTable> listed, QueryTarget target, Environment environment) {
-    return plan(script, listed, target::misfits, target::queryOf, environment);
+    return plan(
+        script,
+        listed,
+        target::misfits,
+        (rows, tables) ->
+            target.queryOf(OutputZones.convert(rows, target.table(), script.origin()), tables),
+        environment);
   }
 
   /** The same, where {@code finish} gets the checked query and its tables. */
