@@ -218,7 +218,10 @@ class ViewMeaningsTest {
       strings = {
         "SELECT n FROM VALUES (1), (3) v(n) -- from C:\\feeds\\\nWHERE n > 2",
         "SELECT length('a\\\nb') AS n -- it's C:\\\nFROM t",
-        "SELECT n FROM t, (SELECT length(t.dest) - 1 AS n)"
+        "SELECT n FROM t, (SELECT length(t.dest) - 1 AS n)",
+        "SELECT z.b AS n FROM VALUES (struct(1 AS a, 3 AS b)) v(z)",
+        "SELECT day(max(a)) AS n FROM VALUES (DATE '2026-01-01'), ('2026-01-03') v(a)",
+        "SELECT sum(id) AS n FROM range(5) NATURAL JOIN (SELECT 3 AS ID)"
       })
   void anOldViewKeepsItsMeaning(String query) {
     oldView(query, "n").create();

@@ -25,6 +25,7 @@ import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Names;
+import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.Source;
 import dev.daybreak.sql.syntax.Source.JoinType;
 import dev.daybreak.sql.syntax.SqlText;
@@ -168,6 +169,14 @@ final class FromBinder {
     return switch (item) {
       case Source.Named(var _, var name) ->
           aliased(inDialectsTypes(table(name, scope)), name.toString(), List.of(), context);
+      // To 0.4.0, a row that is one struct was one column.
+      case Source.Renamed(var _, Source.Derived rows, var alias, var columns)
+          when context.origin.lenient() && rows.query() instanceof Query.Values values ->
+          aliased(
+              item(rows, scope),
+              alias.last(),
+              columns.stream().limit(values.written().getFirst().size()).toList(),
+              context);
       case Source.Renamed(var _, var source, var alias, var columns) ->
           aliased(item(source, scope), alias.last(), columns, context);
       case Source.Join join -> bind(join, scope);
@@ -364,7 +373,9 @@ final class FromBinder {
                 column ->
                     right.names().stream()
                         .anyMatch(
-                            context.spark ? column.name()::equals : NameCase.sameAs(column.name())))
+                            context.spark && !context.origin.lenient()
+                                ? column.name()::equals
+                                : NameCase.sameAs(column.name())))
             .map(column -> new Name(join.at(), column.name()))
             .toList();
     if (names.isEmpty() && !context.spark) {

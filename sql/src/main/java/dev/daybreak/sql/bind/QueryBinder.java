@@ -137,7 +137,8 @@ public final class QueryBinder {
               case Query.Values values ->
                   context.dialect.equals(Dialect.DUCKDB)
                       ? values(values.rows(), scope)
-                      : orderedValues(values.rows(), scope);
+                      : orderedValues(
+                          context.origin.lenient() ? values.written() : values.rows(), scope);
             });
   }
 
@@ -228,7 +229,7 @@ public final class QueryBinder {
         IntStream.range(0, width)
             .mapToObj(i -> context.unify(rows.stream().map(row -> row.get(i)).toList(), false))
             .toList();
-    for (int i = 0; context.spark && i < width; i++) {
+    for (int i = 0; context.spark && !context.origin.lenient() && i < width; i++) {
       for (List<Expr> row : rows) {
         SparkTypes.requireSameTexts(row.get(i), typed.get(i).getFirst().type());
       }

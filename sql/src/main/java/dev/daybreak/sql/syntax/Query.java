@@ -40,7 +40,13 @@ public sealed interface Query extends Statement {
       boolean distinct,
       boolean needsRows) {}
 
-  record Values(Position at, List<List<Expression>> rows) implements Query {}
+  /**
+   * Rows that are written out.
+   *
+   * @param written the same, before Spark's dialect takes apart a row that is one struct
+   */
+  record Values(Position at, List<List<Expression>> rows, List<List<Expression>> written)
+      implements Query {}
 
   record SetOperation(
       Position at, SetOperator operator, boolean all, boolean byName, Query left, Query right)

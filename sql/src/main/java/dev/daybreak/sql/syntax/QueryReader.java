@@ -276,18 +276,18 @@ final class QueryReader {
   }
 
   Query.Values values(Position at, List<RowContext> rows) {
-    return new Query.Values(
-        at,
+    List<List<Expression>> written =
         rows.stream()
             .map(
                 row ->
                     row.literal() == null
-                        ? columnsOf(exprs.all(row.exprs()))
+                        ? exprs.all(row.exprs())
                         : List.of(
                             ExpressionReader.signed(
                                 row.DASH() == null ? null : row.getStart(),
                                 terminals.literal(row.literal()))))
-            .toList());
+            .toList();
+    return new Query.Values(at, written.stream().map(this::columnsOf).toList(), written);
   }
 
   /** In Spark a row is a struct, so one that is written as a struct has its fields for columns. */
