@@ -11,6 +11,7 @@ import dev.daybreak.coordinator.log.Trail;
 import dev.daybreak.coordinator.log.Upload;
 import dev.daybreak.coordinator.trails.Announcement;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Query;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.protocol.ToWorker;
@@ -212,13 +213,13 @@ final class Commit {
   }
 
   /** Workers have written every file of a table. */
-  void written(LoggedJob logged, WrittenFiles files) {
+  void written(LoggedJob logged, Query query, WrittenFiles files) {
     Upload upload = logged.upload();
     if (!upload.equals(handled) && !upload.publishable()) {
       handled = upload;
       calls.run(
           new BlockingCall.ListFiles(
-              job, url, upload.attempt(), files, creationKey(), requestOf(logged, files)));
+              job, url, upload.attempt(), files, creationKey(), requestOf(logged, query, files)));
     }
   }
 
@@ -227,15 +228,16 @@ final class Commit {
     return mayBeRestored ? UUID.nameUUIDFromBytes((job + context.now()).getBytes(UTF_8)) : null;
   }
 
-  private static @Nullable String requestOf(LoggedJob logged, WrittenFiles files) {
+  private static @Nullable String requestOf(LoggedJob logged, Query query, WrittenFiles files) {
     if (logged.submitted().part() instanceof Change.Submitted.Part part) {
       return part.request();
     }
     Submission job = logged.submission();
-    // A table that it reads may be its own, by another name.
+    // A table that it reads may be its own, by another name or behind a function.
     boolean accumulates =
         files.table().mode() == TableWrite.Mode.APPEND
-            || job.tables().values().stream().anyMatch(input -> IcebergUrl.is(input.path()));
+            || job.tables().values().stream().anyMatch(input -> IcebergUrl.is(input.path()))
+            || query.tables().values().stream().anyMatch(input -> input.read() != null);
     return job.key() != null && accumulates
         ? String.join(" ", logged.team(), logged.submitted().fingerprint(), job.key())
         : null;

@@ -442,7 +442,7 @@ final class QueryRun extends JobRun implements Commit.Context {
     if (plan.uploadsTo(stage, upload) && failure == null) {
       List<String> parts = summary.results().stream().map(StageSummary.Result::etag).toList();
       if (plan.table() instanceof TableOutput table) {
-        commit.written(logged(), new WrittenFiles(table, parts));
+        commit.written(logged(), plan.query(), new WrittenFiles(table, parts));
       } else {
         commit.uploaded(upload, parts);
       }

@@ -7,7 +7,6 @@ import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Query;
-import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.storage.iceberg.Catalog;
@@ -97,22 +96,12 @@ final class TablePublisher implements Publisher {
     var commit =
         new TableCommit(store, catalog, recall.url(), recall.job(), outputCheck)
             .vouchingFor(recall.rival());
-    return switch (commit.recall(base)) {
+    return switch (commit.recall(base, !recall.forgotten().isEmpty())) {
       case TableCommit.Committed() -> new BlockingCall.Published();
-      case TableCommit.Uncommitted(boolean noTable) when noTable && mayHaveBeenDeleted(recall) ->
-          new BlockingCall.Vanished();
       case TableCommit.Uncommitted(boolean provisional) ->
           new BlockingCall.NoneRecalled(provisional);
       case TableCommit.Untraceable lack -> untraceable(lack);
     };
-  }
-
-  /** A commit that did not land leaves its manifests. The deletion of a folder takes them. */
-  private boolean mayHaveBeenDeleted(BlockingCall.Recall recall) {
-    String folder = IcebergUrl.place(recall.url()) + "/metadata/";
-    return !recall.forgotten().isEmpty()
-        && store.list(folder, Integer.MAX_VALUE).stream()
-            .noneMatch(file -> file.url().startsWith(folder + recall.job() + "-"));
   }
 
   /** Only an upload that has not been decided is asked about: its workers could write no file. */

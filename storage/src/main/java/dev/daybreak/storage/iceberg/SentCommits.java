@@ -40,13 +40,15 @@ record SentCommits(JobTrace job) {
     }
   }
 
-  /** Whether the list of this key is still there, and all that it has passes the test. */
-  boolean hasOnly(String key, Predicate<String> harmless) {
+  /** Whether a list of such a key is still there, and all that it has passes the test. */
+  boolean hasOnly(Predicate<String> key, Predicate<String> harmless) {
     return job.io()
         .files()
         .get(url())
         .map(SentCommits::linesOf)
-        .filter(lines -> lines.indexOf(key) == 0 && lines.stream().skip(1).allMatch(harmless))
+        .filter(
+            lines ->
+                lines.stream().limit(1).anyMatch(key) && lines.stream().skip(1).allMatch(harmless))
         .isPresent();
   }
 

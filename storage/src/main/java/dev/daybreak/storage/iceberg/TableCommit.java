@@ -199,6 +199,14 @@ public final class TableCommit {
    * @param base a version from before any such commit
    */
   public Recalled recall(Supplier<TargetTable.@Nullable Version> base) {
+    return recall(base, false);
+  }
+
+  /**
+   * The same. If a commit was announced by a job that had found no table, it may have gone to one
+   * that has come and gone since.
+   */
+  public Recalled recall(Supplier<TargetTable.@Nullable Version> base, boolean announced) {
     try {
       return io.<Recalled>briefly(
           root,
@@ -209,7 +217,15 @@ public final class TableCommit {
               return new Committed();
             }
             TableMetadata table = current == null ? null : current.metadata();
-            return switch (new CommitEvidence(home, trace, base.get(), table).weigh(true, false)) {
+            var evidence = new CommitEvidence(home, trace, base.get(), table);
+            CommitEvidence.Finding finding = evidence.weigh(true, false);
+            if (announced
+                && evidence.base() == null
+                && finding != CommitEvidence.Finding.COMMITTED
+                && !sentCommits.hasOnly(_ -> true, target -> isHarmless(target, table))) {
+              return new Untraceable(null);
+            }
+            return switch (finding) {
               case COMMITTED -> new Committed();
               case UNCOMMITTED -> new Uncommitted(false);
               case NO_TABLE ->
@@ -354,8 +370,11 @@ public final class TableCommit {
   private boolean reachedNoOther(@Nullable TableMetadata table, WrittenFiles written) {
     return table != null
         && written.sentKey() instanceof String key
-        && sentCommits.hasOnly(
-            key, target -> target.equals(table.uuid()) || home.hasKeptBack(trace, target));
+        && sentCommits.hasOnly(key::equals, target -> isHarmless(target, table));
+  }
+
+  private boolean isHarmless(String target, @Nullable TableMetadata table) {
+    return (table != null && target.equals(table.uuid())) || home.hasKeptBack(trace, target);
   }
 
   /** A catalog's drop leaves the job's files, so their absence cannot stop a second commit. */
