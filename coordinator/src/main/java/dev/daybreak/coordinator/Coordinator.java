@@ -206,6 +206,7 @@ public final class Coordinator implements AutoCloseable {
     var trailPlaces =
         new TrailPlaces(
             PathGuard.configured(config.state()),
+            credentials.derive("name of trails").substring(0, 16),
             planning.catalog(),
             url -> disks.guarding(url, null, () -> guard.checkWrite(url, null)));
     var transport = new Transport(credentials, self.name(), NETWORK_THREADS);

@@ -6,6 +6,7 @@ import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableEdit;
 import dev.daybreak.sql.syntax.CatalogStatement.IfTaken;
 import dev.daybreak.storage.iceberg.Attempt;
+import dev.daybreak.storage.iceberg.CatalogLookup;
 import dev.daybreak.storage.iceberg.CatalogSweep;
 import dev.daybreak.storage.iceberg.CatalogWriter;
 import dev.daybreak.storage.iceberg.Expiry;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Carries out changes of the catalog. */
 public final class CatalogChanges {
@@ -192,7 +194,7 @@ public final class CatalogChanges {
               if (old.isEmpty() && !attempt.mayHaveActed()) {
                 throw attempt.overtaken(name);
               }
-              return old.filter(_ -> requireEmpty(name));
+              return old.filter(_ -> requireEmpty(name, receipt));
             });
       }
     }
@@ -207,8 +209,15 @@ public final class CatalogChanges {
     }
   }
 
-  private boolean requireEmpty(String schema) {
-    if (!CatalogNames.forWriting(resources).contents(schema, false).isEmpty()) {
+  private boolean requireEmpty(String schema, @Nullable String receipt) {
+    CatalogLookup lookup = CatalogNames.forWriting(resources);
+    if (!lookup.contents(schema, false).isEmpty()) {
+      // An earlier try may have dropped the schema, and this be a newer one.
+      if (attempt.mayHaveActed()
+          && receipt != null
+          && !lookup.historyOfSchema(schema).receipts().contains(receipt)) {
+        throw attempt.overtaken(schema);
+      }
       throw new JobException(
           ErrorCode.OUTPUT_EXISTS,
           "Cannot drop the schema %s: another writer has created something in it."

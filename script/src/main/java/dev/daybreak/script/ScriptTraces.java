@@ -24,6 +24,7 @@ import dev.daybreak.storage.iceberg.StatementId;
 import dev.daybreak.storage.iceberg.StoredSql;
 import dev.daybreak.storage.iceberg.Targets;
 import dev.daybreak.storage.store.StoreException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -125,6 +126,39 @@ public final class ScriptTraces {
     return target.kind() == Kind.SCHEMA
         ? TableNames.schema(target.name())
         : TableNames.qualified(target.name(), origin);
+  }
+
+  /** Whether the script acts on nothing. */
+  public boolean isEmpty() {
+    return uses.isEmpty();
+  }
+
+  /** It lacks what the script may not write. */
+  public Footprint footprint() {
+    List<Use> all = uses.values().stream().map(List::getFirst).toList();
+    return new Footprint(
+        !all.stream().allMatch(Use::isOfUrl),
+        all.stream()
+            .filter(Use::isOfUrl)
+            .flatMap(use -> folderOf(requireNonNull(use.name)).stream())
+            .toList());
+  }
+
+  private Optional<String> folderOf(String url) {
+    try {
+      String place = IcebergUrl.place(resources.writable(url));
+      return Optional.of(IcebergUrl.is(url) ? place : place.substring(0, place.lastIndexOf('/')));
+    } catch (JobException | StoreException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Whether a table that the script acts on has the commit of one of these keyed requests. */
+  public boolean showAnyOf(List<String> requests, Instant now) {
+    List<Use> tables =
+        uses.values().stream().map(List::getFirst).filter(use -> use.kind == Kind.TABLE).toList();
+    return SideBySide.map(tables, use -> historyIfAllowed(use).hasAnyOf(requests, now))
+        .contains(true);
   }
 
   /** Whether the table is gone, and is one that the script drops or renames. */

@@ -93,7 +93,7 @@ public final class BlockingCalls {
 
   /** Lets it run scripts. Call this before it is used. */
   public BlockingCalls with(ScriptPlanning scriptPlanning) {
-    scripts = new ScriptCalls(scriptPlanning, plans, this::trails);
+    scripts = new ScriptCalls(scriptPlanning, plans, this::trails, this::asCommitted);
     return this;
   }
 
@@ -351,9 +351,13 @@ public final class BlockingCalls {
         .toList();
   }
 
+  /** What a table keeps of a keyed request. */
+  String asCommitted(String request) {
+    return Stored.digest(state.url() + " " + request);
+  }
+
   private BlockingCall.FilesListed listFiles(BlockingCall.ListFiles list) {
-    String request =
-        list.request() == null ? null : Stored.digest(state.url() + " " + list.request());
+    String request = list.request() == null ? null : asCommitted(list.request());
     String sentKey =
         list.files().table().base() == null && list.creationKey() == null
             ? onDisk(list.url(), held -> tables(held).beginList(list.job(), list.url()))

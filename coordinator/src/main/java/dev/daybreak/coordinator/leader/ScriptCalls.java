@@ -38,7 +38,6 @@ import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.LenientText;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.storage.iceberg.Attempt;
-import dev.daybreak.storage.iceberg.StatementId;
 import dev.daybreak.storage.store.HeapBudget;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -50,6 +49,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the blocking calls of scripts: binds their statements to jobs, and changes the catalog. */
@@ -86,7 +87,15 @@ public final class ScriptCalls {
   private final StoredPlans plans;
   private final Supplier<Trails> trails;
 
-  ScriptCalls(ScriptPlanning planning, StoredPlans plans, Supplier<Trails> trails) {
+  /** Gives what a table keeps of a keyed request. */
+  private final UnaryOperator<String> asCommitted;
+
+  ScriptCalls(
+      ScriptPlanning planning,
+      StoredPlans plans,
+      Supplier<Trails> trails,
+      UnaryOperator<String> asCommitted) {
+    this.asCommitted = asCommitted;
     this.trails = trails;
     this.planning = planning;
     this.plans = plans;
@@ -191,7 +200,7 @@ public final class ScriptCalls {
           ? new BlockingCall.Unbound(call.statement(), doubt)
           : new BlockingCall.NoneForgotten();
     }
-    if (isRepeatOfForgotten(call)) {
+    if (isRepeatOfForgotten(call, job, statements)) {
       return new BlockingCall.Unbound(
           0,
           new BlockingCall.Failed(
@@ -240,14 +249,36 @@ public final class ScriptCalls {
     return new BlockingCall.Unbound(fits, FULL_SESSION, session);
   }
 
-  /** It is asked before the first turn, so whatever has been announced is another run's. */
-  private boolean isRepeatOfForgotten(BlockingCall.Bind call) {
+  /**
+   * A run that had no trail, as under 0.4.0, has still left its key in the tables that it wrote.
+   */
+  private boolean isRepeatOfForgotten(
+      BlockingCall.Bind call, ScriptPlanning.Job job, List<StatementText> statements) {
     Change.Submitted script = call.script();
-    return call.statement() == 0
-        && call.attempt() == 1
-        && script.submission().key() != null
-        && script.trail() != null
-        && !trails.get().underKeyOf(script).isEmpty();
+    if (call.statement() > 0
+        || call.attempt() > 1
+        || script.submission().key() == null
+        || !(planning
+                .traces(job, statements, unpack(call.session(), job.submission().dialect()))
+                .orElse(null)
+            instanceof ScriptTraces traces)
+        || traces.isEmpty()) {
+      return false;
+    }
+    List<String> requests =
+        IntStream.rangeClosed(1, statements.size())
+            .mapToObj(number -> asCommitted.apply(requestOf(script, number, 0)))
+            .toList();
+    // A lone statement's commit makes that check itself.
+    return !trails.get().underKeyOf(script, traces.footprint()).isEmpty()
+        || (statements.size() > 1 && traces.showAnyOf(requests, call.now()));
+  }
+
+  /** The same for this effect of any script that has the same team, key and text. */
+  static String requestOf(Change.Submitted script, int statement, int insert) {
+    Submission whole = script.submission();
+    return "%s %s %d.%d %s"
+        .formatted(whole.team(), script.fingerprint(), statement, insert, whole.key());
   }
 
   private Next afterAssignment(
@@ -298,12 +329,7 @@ public final class ScriptCalls {
   }
 
   static BlockingCall.Failed goneOnTo(List<Announcement> forgotten) {
-    return goneOnTo(
-        forgotten.stream()
-            .flatMap(commit -> StatementId.of(commit.job()).stream())
-            .mapToInt(StatementId::statement)
-            .max()
-            .orElse(1));
+    return goneOnTo(Math.max(1, Announcement.lastStatementOf(forgotten)));
   }
 
   /** Takes a statement's number, from 1. */
@@ -482,11 +508,7 @@ public final class ScriptCalls {
               ids.isEmpty() ? List.of() : List.of(ids.getLast()),
               table == null ? null : new TableWrite(table.mode(), List.of()),
               whole.dialect());
-      String request =
-          whole.key() == null
-              ? null
-              : "%s %s %d.%d %s"
-                  .formatted(whole.team(), script.fingerprint(), number, before(), whole.key());
+      String request = whole.key() == null ? null : requestOf(script, number, before());
       changes.add(
           new Change.Submitted(
                   id,

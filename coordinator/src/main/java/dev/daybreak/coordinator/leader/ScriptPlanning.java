@@ -102,6 +102,12 @@ public interface ScriptPlanning {
       @Nullable Grants grants,
       Function<String, TableNeeds> use);
 
+  /** Empty if the script's names cannot be looked at. */
+  default Optional<ScriptTraces> traces(
+      Job job, List<StatementText> statements, SessionState start) {
+    return Optional.empty();
+  }
+
   /** As {@link ScriptTraces#lastShown}. It takes the script's trail, if that has cleared it. */
   int lastShown(
       Job job,

@@ -58,17 +58,20 @@ final class ScriptRun extends JobRun {
   /** Whether this leader has added the turn's change to the trail. */
   private boolean announced;
 
-  /** How far the announcement of a turn that is no change has got. It gets one try. */
+  /** How far the announcement of a turn that is no change has got. */
   private enum Progress {
     DUE,
     UNDER_WAY,
-    TRIED
+    OVER
   }
 
   private Progress progress;
 
-  /** Whether an earlier leader may have reported its end. */
-  private final boolean inheritedEnd;
+  /** A statement that could not be bound. The script fails once that turn has been announced. */
+  private BlockingCall.@Nullable Unbound unbound;
+
+  /** What its trail has and the log lacks, until the next turn. */
+  private List<Announcement> unknown = List.of();
 
   /** Whether a change is on its way to the log, before which the next move cannot be chosen. */
   private boolean proposing;
@@ -100,7 +103,6 @@ final class ScriptRun extends JobRun {
                 && last > restoredUpTo);
     trailDue = !accountedFor && job.submitted().trail() != null;
     inDoubt = inherited;
-    inheritedEnd = job.ending() != null;
     progress = progressOf(job);
     place = leader.reruns().placeFor(id);
     cleanup = new ScriptCleanup(job, calls, leader);
@@ -112,14 +114,14 @@ final class ScriptRun extends JobRun {
             && cursor.turn() instanceof Turn turn
             && turn.intent() == null
         ? Progress.DUE
-        : Progress.TRIED;
+        : Progress.OVER;
   }
 
   /** A DROP TABLE IF EXISTS that found no table must not drop a newer one after a restore. */
   private void announceProgress(LoggedJob job) {
-    if (progressOf(job) == Progress.TRIED) {
+    if (progressOf(job) == Progress.OVER) {
       // The history has stripped it.
-      progress = Progress.TRIED;
+      progress = Progress.OVER;
     } else if (turnVersion > leader.witnessed()) {
       leader.awaitWitness(this);
     } else {
@@ -131,11 +133,17 @@ final class ScriptRun extends JobRun {
     }
   }
 
-  /** A success also waits for its announcement, since its client may then reuse its names. */
-  @Override
-  boolean endStands() {
-    return super.endStands()
-        && (progress == Progress.TRIED || inheritedEnd || logged().state() != JobState.SUCCEEDED);
+  /** The script's next move waits for it. So does its end, since a client may then reuse names. */
+  private void progressTried(BlockingCall call, BlockingCall.Result result) {
+    boolean needless =
+        logged().ending() != null
+            || (cancelled() && requireNonNull(logged().cursor()).done() < statements);
+    if (result instanceof BlockingCall.Failed cause && !needless && !givesUpTrail(cause)) {
+      calls.retry(call, cause);
+    } else if (progress == Progress.UNDER_WAY) {
+      progress = Progress.OVER;
+      failedChanges = 0;
+    }
   }
 
   @Override
@@ -152,19 +160,33 @@ final class ScriptRun extends JobRun {
       return;
     }
     Cursor cursor = requireNonNull(job.cursor());
-    if (!calls.areOver() && !(binding && cancelled())) {
+    passOnCancel(cursor);
+    if (progress != Progress.OVER || (!calls.areOver() && !(binding && cancelled()))) {
       return;
     }
     if (trailDue) {
       calls.run(new BlockingCall.ReadTrail(job.submitted()));
+    } else if (unbound
+        instanceof BlockingCall.Unbound(int statement, BlockingCall.Failed cause, var _)) {
+      failAt(statement, cause.code(), cause.message());
     } else if (!(cursor.turn() instanceof Turn turn)) {
       goOn(0, 1, null);
     } else if (turn.intent() instanceof Blob intent) {
       followChange(turn, intent);
     } else if (turn.acts()) {
-      followJobs(turn, cursor);
+      followJobs(turn);
     } else {
       goOn(turn.statement(), 1, null);
+    }
+  }
+
+  private void passOnCancel(Cursor cursor) {
+    if (cursor.cancelled() instanceof String reason
+        && cursor.turn() instanceof Turn turn
+        && !cancelPassedOn
+        && !turn.jobs().stream().allMatch(leader::endStands)) {
+      cancelPassedOn = true;
+      turn.jobs().forEach(job -> leader.cancel(job, reason));
     }
   }
 
@@ -178,6 +200,11 @@ final class ScriptRun extends JobRun {
       goOn(turn.statement() + 1, 1, null);
     } else if (forgotten instanceof BlockingCall.Failed doubt) {
       failAt(turn.statement(), doubt.code(), doubt.message());
+    } else if (Announcement.lastStatementOf(unknown) > turn.statement() + 1) {
+      // It has succeeded in a time that is forgotten, and its effect may have been undone since.
+      goOn(turn.statement() + 1, 1, null);
+    } else if (Announcement.lastStatementOf(unknown) > turn.statement()) {
+      failAt(turn.statement(), ErrorCode.OUTCOME_UNKNOWN, ScriptCalls.goneOnTo(unknown).message());
     } else if (turnVersion > leader.witnessed()) {
       leader.awaitWitness(this);
     } else if (!announced && logged().submitted().trail() instanceof Trail trail) {
@@ -195,7 +222,7 @@ final class ScriptRun extends JobRun {
     }
   }
 
-  private void followJobs(Turn turn, Cursor cursor) {
+  private void followJobs(Turn turn) {
     if (leader.log().find(turn.jobs().getFirst()) == null) {
       // The log has refused the job: one unfinished job owns an object.
       failedIn(
@@ -205,10 +232,6 @@ final class ScriptRun extends JobRun {
       return;
     }
     if (!turn.jobs().stream().allMatch(leader::endStands)) {
-      if (cursor.cancelled() instanceof String reason && !cancelPassedOn) {
-        cancelPassedOn = true;
-        turn.jobs().forEach(job -> leader.cancel(job, reason));
-      }
       return;
     }
     int succeeded = succeededIn(turn);
@@ -270,7 +293,7 @@ final class ScriptRun extends JobRun {
             ? new Failure(ErrorCode.CANCELLED, reason, -1)
             : failure;
     if (statement == statements && assigned == null && statements > 0) {
-      end(statements, null, JobState.SUCCEEDED, null, null);
+      succeed(null);
     } else if (stop != null && accountedFor) {
       failAt(assigned == null ? statement : assigned.statement(), stop.code(), stop.message());
     } else if (stop == null && place.awaited(statement) instanceof String first) {
@@ -319,7 +342,7 @@ final class ScriptRun extends JobRun {
   void callDone(BlockingCall call, BlockingCall.Result result) {
     calls.returned(result);
     if (call instanceof BlockingCall.Announce note && note.commit().isProgress()) {
-      progress = progress == Progress.UNDER_WAY ? Progress.TRIED : progress;
+      progressTried(call, result);
       return;
     }
     if (call instanceof BlockingCall.SweepCatalog) {
@@ -350,8 +373,7 @@ final class ScriptRun extends JobRun {
 
   private void trailRead(BlockingCall call, BlockingCall.Result result) {
     if (result instanceof BlockingCall.TrailRead(Trails.Reading reading)) {
-      List<Announcement> unknown =
-          Announcement.forgotten(reading.announced(), logged(), leader.log());
+      unknown = Announcement.forgotten(reading.announced(), logged(), leader.log());
       // Each of its jobs finds out for itself what became of its own commits.
       List<String> jobs = requireNonNull(logged().cursor()).jobs().toList();
       List<Announcement> others =
@@ -418,8 +440,7 @@ final class ScriptRun extends JobRun {
     }
     switch (result) {
       case BlockingCall.NoneForgotten() -> accountedFor = true;
-      case BlockingCall.Bound next when next.statement() == statements ->
-          end(statements, next.session(), JobState.SUCCEEDED, null, null);
+      case BlockingCall.Bound next when next.statement() == statements -> succeed(next.session());
       case BlockingCall.Bound next when place.givesWay(next.statement(), next.jobs()) -> {}
       case BlockingCall.Bound next when bind.begun() != null && !readsAsBefore(next) -> {
         JobException cause = Inserts.changed("A table");
@@ -441,6 +462,11 @@ final class ScriptRun extends JobRun {
                 next.inserts(),
                 ScriptCalls.cascades(next.intent()));
         propose(turned(next.session(), turn), next.jobs(), granted);
+      }
+      case BlockingCall.Unbound(int statement, var _, var session)
+          when !bind.look() && mustAnnounce(statement) -> {
+        unbound = (BlockingCall.Unbound) result;
+        comeTo(statement, session);
       }
       case BlockingCall.Unbound(int statement, BlockingCall.Failed cause, var session) ->
           failAt(statement, session, cause.code(), cause.message());
@@ -530,6 +556,26 @@ final class ScriptRun extends JobRun {
                     && found.action() instanceof Action.ReturnRows);
   }
 
+  private void succeed(@Nullable Blob session) {
+    if (mustAnnounce(statements)) {
+      comeTo(statements, session);
+    } else {
+      end(statements, session, JobState.SUCCEEDED, null, null);
+    }
+  }
+
+  /** Whether it has a trail, and no turn of this statement yet to announce there. */
+  private boolean mustAnnounce(int statement) {
+    return logged().submitted().trail() != null
+        && !(requireNonNull(logged().cursor()).turn() instanceof Turn turn
+            && turn.statement() >= statement);
+  }
+
+  private void comeTo(int statement, @Nullable Blob session) {
+    propose(
+        turned(session, Turn.last(statement, leader.now().wall())), List.of(), Precondition.NONE);
+  }
+
   private void end(
       int statement,
       @Nullable Blob session,
@@ -537,13 +583,14 @@ final class ScriptRun extends JobRun {
       @Nullable ErrorCode code,
       @Nullable String reason) {
     var ended = new Change.Ended(id, leader.ending(this, state, code, reason));
-    // A last turn would take a change that may be half done out of the log.
-    boolean unfinished =
-        code == ErrorCode.OUTCOME_UNKNOWN
-            && requireNonNull(logged().cursor()).turn() instanceof Turn turn
+    // A further turn would take a change that may be half done out of the log.
+    boolean hasLastTurn =
+        requireNonNull(logged().cursor()).turn() instanceof Turn turn
             && turn.statement() == statement
-            && turn.intent() != null;
-    if (isAdmitted() && !unfinished) {
+            && (turn.acts()
+                ? turn.intent() != null && code == ErrorCode.OUTCOME_UNKNOWN
+                : session == null);
+    if (isAdmitted() && !hasLastTurn) {
       propose(
           turned(session, Turn.last(statement, leader.now().wall())),
           List.of(ended),
@@ -578,6 +625,7 @@ final class ScriptRun extends JobRun {
     if (accepted && change instanceof Change.Turned) {
       turnVersion = logged().version();
       progress = progressOf(logged());
+      unknown = List.of();
       announced = false;
       inDoubt = false;
       failedChanges = 0;

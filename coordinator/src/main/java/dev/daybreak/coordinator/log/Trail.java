@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * request. So after a restart the log knows every announcement, and after a restore any commit that
  * the log has forgotten has one.
  *
- * @param place the catalog's folder; null for the one that holds the state, which may be moved
+ * @param place the catalog's folder, or one above an output; null for the one that holds the state,
+ *     which may be moved
  * @param path of the trail's first object, within the trails of that place
  * @param imagedWithState whether a copy of the local folder that holds the state includes it
  */

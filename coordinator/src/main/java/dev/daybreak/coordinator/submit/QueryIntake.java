@@ -18,6 +18,7 @@ import dev.daybreak.plan.table.AsOf;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
+import dev.daybreak.script.Footprint;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.sql.syntax.Language;
@@ -89,11 +90,9 @@ record QueryIntake(
     var bare =
         new Change.Submitted(
             job, submission, fingerprint, replaces, now, sender.grants() != null, version, null);
+    boolean byName = IcebergUrl.isInCatalog(IcebergUrl.ofOutput(request.output()));
     var submitted =
-        bare.with(
-            calls
-                .trails()
-                .begin(bare, IcebergUrl.isInCatalog(IcebergUrl.ofOutput(request.output()))));
+        bare.with(calls.trails().begin(bare, byName ? Footprint.CATALOG : Footprint.of(output)));
     if (query == null) {
       return new Change[] {submitted};
     }

@@ -76,7 +76,8 @@ record ScriptIntake(SqlScripts scripts, BlockingCalls calls, Sessions sessions) 
     StatementBinder.Checked checked = scripts.check(job, session);
     List<StatementText> statements = checked.statements();
     Requests.require(!statements.isEmpty() || terms.takesAnswer(), "The script has no statement.");
-    ScriptTraces.Pins pins = scripts.tracesOf(job, statements, session).pin();
+    ScriptTraces traces = scripts.tracesOf(job, statements, session);
+    ScriptTraces.Pins pins = traces.pin();
     var whole =
         new Change.Submitted(
             id,
@@ -93,7 +94,7 @@ record ScriptIntake(SqlScripts scripts, BlockingCalls calls, Sessions sessions) 
     boolean atOnce = !script.output().isEmpty() && script.after().isEmpty() && !checked.writes();
     Optional<Prepared> bound =
         atOnce ? bind(whole, job, statements, session, terms) : Optional.empty();
-    Trail trail = checked.writes() ? calls.trails().begin(whole, true) : null;
+    Trail trail = checked.writes() ? calls.trails().begin(whole, traces.footprint()) : null;
     return bound.orElse(new Prepared.Job(List.of(whole.with(trail))));
   }
 

@@ -158,6 +158,12 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
     return traces.lastShown(script, done, job.begun() == null ? 0 : job.begun().done(), pins);
   }
 
+  @Override
+  public Optional<ScriptTraces> traces(
+      Job job, List<StatementText> statements, SessionState start) {
+    return Optional.of(tracesOf(job, statements, start));
+  }
+
   ScriptTraces tracesOf(Job job, List<StatementText> statements, SessionState start) {
     return planning.aside(
         () -> new ScriptTraces(statements, start, environmentOf(job), resourcesOf(job, "")));

@@ -8,6 +8,7 @@ import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.coordinator.log.Turn;
 import dev.daybreak.coordinator.log.Upload;
+import dev.daybreak.storage.iceberg.StatementId;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -54,6 +55,15 @@ public record Announcement(String job, int attempt, String tag) {
 
   public boolean isOfUpload(String uploadId) {
     return tag.equals(tagOf(uploadId));
+  }
+
+  /** The number, from 1, of the last statement that any is of; 0 if there is none. */
+  public static int lastStatementOf(List<Announcement> some) {
+    return some.stream()
+        .flatMap(each -> StatementId.of(each.job).stream())
+        .mapToInt(StatementId::statement)
+        .max()
+        .orElse(0);
   }
 
   /** Those of a job's trail that the log does not know. */

@@ -4,10 +4,10 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.storage.store.StoreException;
 import java.io.File;
 import java.time.Instant;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** Deletes the old trails of jobs that the history no longer has, one shard at a time. */
 public final class TrailSweeper {
@@ -24,8 +24,21 @@ public final class TrailSweeper {
 
   public void sweep(Instant now, Predicate<String> isInLog) {
     shard = Math.floorMod(shard + 1, TrailObject.SHARDS);
-    Stream.concat(places.ofCatalogIfKnown().stream(), places.besideState().stream())
-        .flatMap(at -> TrailObject.in(store, Trails.urlOf(at, TrailObject.pathOfShard(shard))))
+    RuntimeException failure = null;
+    for (TrailPlaces.Place place : places.known().toList()) {
+      try {
+        sweep(places.urlOf(place.trailAt(TrailObject.pathOfShard(shard))), now, isInLog);
+      } catch (StoreException e) {
+        failure = e.refusesTheCall() ? failure : e;
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  private void sweep(String folder, Instant now, Predicate<String> isInLog) {
+    TrailObject.in(store, folder)
         .filter(object -> object.submitted().plus(Trails.KEPT_FOR).isBefore(now))
         .collect(groupingBy(TrailObject::owner))
         .forEach(

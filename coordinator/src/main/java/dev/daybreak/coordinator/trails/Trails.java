@@ -6,10 +6,12 @@ import dev.daybreak.api.Submission;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.coordinator.log.Trail;
+import dev.daybreak.coordinator.trails.TrailPlaces.Place;
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.script.Footprint;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectStore;
-import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +48,7 @@ public final class Trails {
 
   private final ObjectStore store;
   private final TrailPlaces places;
-  private final Set<String> listable = ConcurrentHashMap.newKeySet();
+  private final Set<Place> listable = ConcurrentHashMap.newKeySet();
 
   public Trails(ObjectStore store, TrailPlaces places) {
     this.store = store;
@@ -53,59 +56,94 @@ public final class Trails {
   }
 
   /**
-   * Begins the trail of a job that is about to be logged. Null if no place takes it.
+   * Begins the trail of a job that is about to be logged. Null if every place refuses it.
    *
-   * <p>It lies with the catalog's tables if the job may change those. Any other job depends on the
-   * catalog's store only if the state is local.
+   * <p>Invariant: a fault that may pass costs no job its proof. Unless another place gives as much,
+   * it is thrown, and the job is submitted again.
    */
-  public @Nullable Trail begin(Change.Submitted job, boolean usesCatalog) {
-    String path = TrailObject.firstPath(scopeOf(job), job.at(), job.job());
-    Supplier<Optional<Trail>> withCatalog =
-        () ->
-            (usesCatalog ? places.ofCatalog() : places.ofCatalogIfSoonKnown())
-                .filter(places::standsForCatalog)
-                .map(place -> new Trail(place, path, places.isImagedWithState(place)));
-    Supplier<Optional<Trail>> withState =
-        () -> places.besideState().map(at -> new Trail(null, path, places.isImagedWithState(at)));
-    List<Supplier<Optional<Trail>>> choices = List.of(withCatalog, withState);
-    for (var choice :
-        usesCatalog || ObjectStores.isLocal(places.state()) ? choices : choices.reversed()) {
-      try {
-        if (choice.get().orElse(null) instanceof Trail trail) {
-          requireListable(trail);
-          add(urlOf(trail));
+  public @Nullable Trail begin(Change.Submitted job, Footprint changes) {
+    var search = new Search(job);
+    List<Place> own = search.noting(() -> places.of(changes)).orElse(places.besideState().toList());
+    // Beside a local state a trail vouches for nothing, so even a spare place is better.
+    Predicate<Place> vouches = place -> place.folder() != null || !place.imagedWithState();
+    if (search.first(own.stream().filter(vouches).toList()) instanceof Trail trail) {
+      return trail;
+    }
+    if (search.passing instanceof JobException fault) {
+      throw fault;
+    }
+    return !changes.catalog() && search.first(places.spare()) instanceof Trail spare
+        ? spare
+        : new Search(job).first(own.stream().filter(vouches.negate()).toList());
+  }
+
+  /** Tries places for one job. */
+  private final class Search {
+    private final Change.Submitted job;
+    private @Nullable JobException passing;
+
+    Search(Change.Submitted job) {
+      this.job = job;
+    }
+
+    @Nullable Trail first(List<Place> some) {
+      for (Place place : some) {
+        if ((passing == null || !place.imagedWithState())
+            && noting(() -> beginAt(place, job)).orElse(null) instanceof Trail trail) {
           return trail;
         }
-      } catch (StoreException | JobException e) {
-        LOG.warn("Job {} cannot keep its trail in one place: {}", job.job(), e.getMessage());
       }
+      return null;
     }
-    return null;
+
+    <T> Optional<T> noting(Supplier<T> call) {
+      JobException fault;
+      try {
+        return Optional.of(call.get());
+      } catch (StoreException e) {
+        fault = e.asJobException();
+      } catch (JobException e) {
+        fault = e;
+      }
+      LOG.warn("Job {} cannot keep its trail in one place: {}", job.job(), fault.getMessage());
+      passing = fault.codeAtLeader().fault() == ErrorCode.Fault.ENVIRONMENT ? fault : passing;
+      return Optional.empty();
+    }
+  }
+
+  /** A store may take objects where it refuses a listing. Each place is asked once. */
+  private Trail beginAt(Place place, Change.Submitted job) {
+    Trail trail = place.trailAt(pathOf(job));
+    if (!listable.contains(place)) {
+      var _ = beside(places.urlOf(trail), Instant.EPOCH);
+      if (place.folder() instanceof String folder && place.prefix().isEmpty()) {
+        notes().ifPresent(notes -> notes.add(folder));
+      }
+      listable.add(place);
+    }
+    add(places.urlOf(trail));
+    return trail;
+  }
+
+  private Optional<PlaceNotes> notes() {
+    return places.urlOfNotes().map(url -> new PlaceNotes(store, url));
   }
 
   /**
    * The runs of one script under one key share a folder, so that each sees the others, wherever the
    * state has been restored.
    */
-  private static String scopeOf(Change.Submitted job) {
+  private static String pathOf(Change.Submitted job) {
     Submission asked = job.submission();
-    return Stored.digest(
+    String scope =
         job.script() == null || asked.key() == null
             ? job.job()
-            : String.join(" ", asked.team(), job.fingerprint(), asked.key()));
-  }
-
-  /** A store may take objects where it refuses a listing. Each place is asked once. */
-  private void requireListable(Trail trail) {
-    String place = String.valueOf(trail.place());
-    if (!listable.contains(place)) {
-      var _ = beside(urlOf(trail), Instant.EPOCH);
-      listable.add(place);
-    }
+            : String.join(" ", asked.team(), job.fingerprint(), asked.key());
+    return TrailObject.firstPath(Stored.digest(scope), job.at(), job.job());
   }
 
   public void announce(Trail trail, Announcement commit) {
-    String url = TrailObject.urlOf(urlOf(trail), commit);
+    String url = TrailObject.urlOf(places.urlOf(trail), commit);
     try {
       add(url);
     } catch (StoreException e) {
@@ -137,21 +175,38 @@ public final class Trails {
   }
 
   public Reading read(Change.Submitted job) {
-    String first = urlOf(requireNonNull(job.trail()));
-    List<Announcement> announced = beside(first, job.at());
+    String first = places.urlOf(requireNonNull(job.trail()));
+    List<Announcement> announced = announcements(beside(first, job.at()));
     // A sweep deletes the first object first, and a listing is not of one moment.
     return new Reading(store.head(first).isPresent(), announced);
   }
 
-  /** What has been announced under a script's key, in either place. */
-  public List<Announcement> underKeyOf(Change.Submitted script) {
-    Trail own = requireNonNull(script.trail());
-    List<Announcement> found = new ArrayList<>(beside(urlOf(own), script.at()));
-    for (String place :
-        Stream.concat(places.ofCatalog().stream(), places.besideState().stream()).toList()) {
-      String other = urlOf(place, own.path());
+  /** What other runs have announced under a script's key, wherever their trails may lie. */
+  public List<Announcement> underKeyOf(Change.Submitted script, Footprint changes) {
+    Stream<Place> former =
+        notes().filter(_ -> changes.catalog()).stream()
+            .flatMap(notes -> notes.folders().stream())
+            .flatMap(folder -> places.inCatalog(Optional.of(folder)));
+    List<Announcement> found =
+        new ArrayList<>(
+            underKeyIn(
+                Stream.concat(places.of(changes).stream(), former).distinct().toList(), script));
+    if (script.trail() instanceof Trail own) {
+      found.addAll(ofOthersBeside(own, script));
+    }
+    if (!changes.catalog()) {
+      found.addAll(TrailPlaces.ifSoonKnown(() -> underKeyIn(places.spare(), script)));
+    }
+    return found;
+  }
+
+  /** Leaves out the script's own place. One that refuses the listing has got no trail either. */
+  private List<Announcement> underKeyIn(List<Place> some, Change.Submitted script) {
+    List<Announcement> found = new ArrayList<>();
+    for (Place place : some) {
+      Trail there = place.trailAt(pathOf(script));
       try {
-        found.addAll(other.equals(urlOf(own)) ? List.of() : beside(other, script.at()));
+        found.addAll(there.equals(script.trail()) ? List.of() : ofOthersBeside(there, script));
       } catch (StoreException e) {
         if (!e.refusesTheCall()) {
           throw e;
@@ -161,20 +216,18 @@ public final class Trails {
     return found;
   }
 
-  private List<Announcement> beside(String first, Instant submitted) {
+  private List<Announcement> ofOthersBeside(Trail trail, Change.Submitted script) {
+    return announcements(
+        beside(places.urlOf(trail), script.at())
+            .filter(object -> !object.owner().equals(script.job())));
+  }
+
+  private Stream<TrailObject> beside(String first, Instant submitted) {
     return TrailObject.in(store, first.substring(0, first.lastIndexOf('/') + 1))
-        .filter(object -> object.submitted().plus(KEPT_FOR).isAfter(submitted))
-        .flatMap(object -> Stream.ofNullable(object.announcement()))
-        .toList();
+        .filter(object -> object.submitted().plus(KEPT_FOR).isAfter(submitted));
   }
 
-  private String urlOf(Trail trail) {
-    return urlOf(
-        trail.place() == null ? places.besideState().orElse(places.state()) : trail.place(),
-        trail.path());
-  }
-
-  static String urlOf(String place, String path) {
-    return String.join("/", place, FOLDER, path);
+  private static List<Announcement> announcements(Stream<TrailObject> objects) {
+    return objects.flatMap(object -> Stream.ofNullable(object.announcement())).toList();
   }
 }

@@ -16,9 +16,11 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
+import dev.daybreak.script.Footprint;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.Targets;
 import dev.daybreak.storage.store.Condition;
+import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
@@ -346,19 +348,22 @@ class RestoredJobTest {
   }
 
   @Test
-  void norIfItsTrailWasPutBackWithTheState() throws IOException {
-    Path output = root.resolve("taken.csv");
-    var world = new World(store, store, root.resolve("state"));
+  void norIfTheWholeFolderOfTheStateWasPutBack() throws IOException {
+    Path output = root.resolve("pool/taken.csv");
+    var world = new World(store, store, root.resolve("pool/state"));
     world.keepsTrails = true;
     world.submit(JOB, World.job(output), null);
     Snapshot backup = world.backUp();
+    List<ObjectInfo> copied = store.list(root + "/pool/" + Trails.FOLDER, 10);
     world.settle();
     Files.delete(output);
-    store.delete(store.list(root + "/" + Trails.FOLDER, 2).getLast().url());
+    store.list(root + "/pool/" + Trails.FOLDER, 10).stream()
+        .filter(object -> !copied.contains(object))
+        .forEach(object -> store.delete(object.url()));
+    world.reported.clear();
     world.restore(backup);
     world.settle();
-    KnownIssue.shows(
-        "restored-trail-publishes-twice", "not to exist", () -> assertThat(output).doesNotExist());
+    assertThat(output).doesNotExist();
   }
 
   @Test
@@ -373,6 +378,26 @@ class RestoredJobTest {
     world.settle();
     assertThat(world.status(JOB).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
     assertThat(root.resolve("job/metadata/v1.metadata.json")).doesNotExist();
+  }
+
+  @Test
+  void norAnAppendToAYoungerTableWhoseDropHasLeftItsManifests() {
+    var world = withTrails(store);
+    String table = job(JOB, true).output();
+    world.workerIsUp(false);
+    world.submit(JOB, job(JOB, true), null);
+    Snapshot backup = world.backUp();
+    FakeTable.append(store, table, "creator");
+    world.workerIsUp(true);
+    world.settle();
+    store.list(root + "/job/metadata", 100).stream()
+        .filter(file -> !file.url().endsWith(".avro"))
+        .forEach(file -> store.delete(file.url()));
+    world.reported.clear();
+    world.restore(backup);
+    world.settle();
+    assertThat(FakeTable.jobsIn(store, table)).isEmpty();
+    assertThat(world.status(JOB).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
   }
 
   @Test
@@ -423,12 +448,10 @@ class RestoredJobTest {
   }
 
   @Test
-  void alsoIfItsTrailLiesBesideALocalState() {
-    var world = new World(store, store, root.resolve("state"));
+  void alsoWithALocalStateAndNoWarehouse() {
+    var world = new World(store, store, root.resolve("pool/state"));
     world.keepsTrails = true;
-    String code = endOfAppendToYoungerTable(world);
-    KnownIssue.shows(
-        "local-restart-doubts-job", "OUTCOME_UNKNOWN", () -> assertThat(code).isNull());
+    assertThat(endOfAppendToYoungerTable(world)).isNull();
   }
 
   private String endOfAppendToYoungerTable(World world) {
@@ -456,7 +479,7 @@ class RestoredJobTest {
             false,
             Targets.versionAt(store, Catalog.NONE, insert.output(), _ -> {}),
             null);
-    Trail trail = trailsIn(store).begin(bare, true);
+    Trail trail = trailsIn(store).begin(bare, Footprint.CATALOG);
     var world = withTrails(store);
     Snapshot older = world.backUp();
     world.propose(bare.with(trail));
@@ -509,10 +532,7 @@ class RestoredJobTest {
     world.submit(JOB, job(JOB, false), null);
     throttled.set(true);
     world.runUntil(() -> world.status(JOB).state().ended() || world.micros() > 60_000_000);
-    KnownIssue.shows(
-        "trail-holds-up-job",
-        "(?i)but was: committing",
-        () -> assertThat(world.status(JOB).state()).isEqualTo(JobState.SUCCEEDED));
+    assertThat(world.status(JOB).state()).isEqualTo(JobState.SUCCEEDED);
   }
 
   private Trails trailsIn(ObjectStore leaders) {

@@ -3,7 +3,9 @@ package dev.daybreak.coordinator.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.JobState;
+import dev.daybreak.coordinator.FakeTable;
 import dev.daybreak.coordinator.FaultyStore;
+import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Snapshot;
 import dev.daybreak.coordinator.submit.RealScripts;
 import dev.daybreak.coordinator.trails.Trails;
@@ -12,6 +14,8 @@ import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.Random;
 import org.apache.ratis.util.FileUtils;
@@ -26,7 +30,7 @@ class ScriptRunTest {
       "CREATE SCHEMA IF NOT EXISTS a; CREATE OR REPLACE TABLE a.t (n INT); DROP SCHEMA a CASCADE";
 
   /** More than that script takes. */
-  private static final int MOVES = 24;
+  private static final int MOVES = 30;
 
   @TempDir private Path root;
   private boolean trailsAreDown;
@@ -218,6 +222,22 @@ class ScriptRunTest {
     assertThat(run("check", "DROP TABLE t", null)).isNull();
   }
 
+  @ParameterizedTest
+  @CsvSource({"monday,OUTCOME_UNKNOWN,2", "tuesday,TABLE_NOT_FOUND,0"})
+  void aForgottenScriptThatHadNoTrailIsFoundInItsTable(String key, String code, int files) {
+    String sql = "DROP TABLE IF EXISTS a.t; CREATE TABLE a.t AS SELECT * FROM consumed";
+    String table = "iceberg:" + root + "/tables/a/t";
+    world.clockError = Duration.between(World.START, Instant.now());
+    assertThat(run("schema", "CREATE SCHEMA a", null)).isNull();
+    String request = ScriptCalls.requestOf(real.withoutTrail("first", sql, "monday"), 2, 0);
+    var store = ObjectStores.fromEnvironment();
+    FakeTable.append(store, table, "first-2", real.calls().asCommitted(request));
+    FakeTable.append(store, table, "newer");
+
+    assertThat(run("again", sql, key)).isEqualTo(code);
+    assertThat(FakeTable.jobsIn(store, table)).hasSize(files);
+  }
+
   @Test
   void aForgottenScriptThatHadNoTrailDropsNoNewerTable() {
     Snapshot backup = world.backUp();
@@ -232,22 +252,71 @@ class ScriptRunTest {
     KnownIssue.shows("no-trail-repeats-script", "NOT_FOUND", () -> assertThat(code).isNull());
   }
 
-  @Test
-  void anIdleDropWhoseAnnouncementWasLostDropsNoNewerTable() {
+  @ParameterizedTest
+  @CsvSource({"DROP TABLE IF EXISTS t", "DROP TABLE t", "DROP TABLE IF EXISTS t; DROP TABLE u"})
+  void anIdleDropWhoseAnnouncementWasLostDropsNoNewerTable(String sql) {
     world.hangs = _ -> true;
-    world.propose(real.submitted("s", "DROP TABLE IF EXISTS t"));
+    world.propose(real.submitted("s", sql, "monday"));
     Snapshot backup = world.backUp();
     world.hangs = _ -> false;
     trailsAreDown = true;
-    world.runUntil(() -> world.status("s").state().ended());
+    world.runUntil(() -> world.status("s").state().ended() || world.micros() > 60_000_000);
+    world.crash(false);
+    world.runUntil(() -> world.micros() > 120_000_000);
     trailsAreDown = false;
+    world.runUntil(() -> world.status("s").state().ended());
+    assertThat(world.status("s").errorCode()).isIn(null, "TABLE_NOT_FOUND");
     assertThat(run("newer", "CREATE TABLE t (n INT)", null)).isNull();
 
     world.reported.clear();
     world.restore(backup);
     world.settle();
-    String code = run("check", "DROP TABLE t", null);
-    KnownIssue.shows("no-trail-repeats-script", "TABLE_NOT_FOUND", () -> assertThat(code).isNull());
+    assertThat(run("check", "DROP TABLE t", null)).isNull();
+  }
+
+  /** Runs a script, and gives a backup from between the logging and the making of its change. */
+  private Snapshot backUpDuringChangeOf(Change.Submitted script) {
+    world.hangs = BlockingCall.ChangeCatalog.class::isInstance;
+    world.propose(script);
+    world.run(MOVES);
+    Snapshot backup = world.backUp();
+    world.hangs = _ -> false;
+    world.settle();
+    assertThat(world.status("s").state()).isEqualTo(JobState.SUCCEEDED);
+    return backup;
+  }
+
+  /** With its folder a schema loses its receipts, as in a REST catalog. */
+  private void eraseSchema() throws IOException {
+    FileUtils.deleteFully(root.resolve("tables/a"));
+  }
+
+  @Test
+  void aRestoredCreationBringsNoDroppedSchemaBack() throws IOException {
+    Snapshot backup = backUpDuringChangeOf(real.submitted("s", "CREATE SCHEMA a"));
+    eraseSchema();
+    world.restore(backup);
+    world.settle();
+    assertThat(world.status("s").state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(run("check", "CREATE SCHEMA a", null)).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,", "false,OUTCOME_UNKNOWN"})
+  void aRestoredCascadeIsNotSaidToHaveFailed(boolean hasTrail, String code) throws IOException {
+    String fill = "CREATE SCHEMA a; CREATE TABLE a.t (n INT)";
+    String drop = "DROP SCHEMA a CASCADE";
+    assertThat(run("older", "CREATE SCHEMA a", null)).isNull();
+    Snapshot backup =
+        backUpDuringChangeOf(
+            hasTrail ? real.submitted("s", drop) : real.withoutTrail("s", drop, null));
+    eraseSchema();
+    assertThat(run("newer", fill, null)).isNull();
+    world.reported.clear();
+    world.restore(backup);
+    world.settle();
+    assertThat(world.status("s").errorCode()).isEqualTo(code);
+    assertThat(run("check", "DROP TABLE a.t", null)).isNull();
   }
 
   private String run(String id, String sql, String key) {

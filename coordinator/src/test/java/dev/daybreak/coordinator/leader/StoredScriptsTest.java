@@ -180,7 +180,7 @@ class StoredScriptsTest {
     var call =
         new BlockingCall.Bind(
             ofThree, Map.of(), null, null, 1, 1, null, null, false, false, false, Instant.EPOCH);
-    assertThat(new ScriptCalls(planning, null, null).bind(call, _ -> null))
+    assertThat(new ScriptCalls(planning, null, null, null).bind(call, _ -> null))
         .isInstanceOfSatisfying(
             BlockingCall.Unbound.class,
             end -> assertThat(end.cause().message()).contains("other statements"));

@@ -20,6 +20,7 @@ import dev.daybreak.coordinator.log.Verdict;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.scheduler.Event;
 import dev.daybreak.scheduler.Tuning;
+import dev.daybreak.script.Footprint;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.Targets;
 import dev.daybreak.storage.store.ObjectStore;
@@ -40,7 +41,7 @@ import java.util.stream.IntStream;
 final class World {
   private static final int MAX_MOVES = 200_000;
   private static final long TICK_MICROS = 50_000;
-  private static final Instant START = Instant.parse("2030-01-01T00:00:00Z");
+  static final Instant START = Instant.parse("2030-01-01T00:00:00Z");
 
   final FakeWorker worker;
   final Map<Long, Verdict> answers = new HashMap<>();
@@ -116,7 +117,8 @@ final class World {
             ? Targets.versionAt(workerStore, Catalog.NONE, submission.output(), _ -> {})
             : null;
     var job = new Change.Submitted(id, submission, "", replaces, START, false, table, null);
-    return propose(keepsTrails ? job.with(calls.trails().begin(job, true)) : job);
+    return propose(
+        keepsTrails ? job.with(calls.trails().begin(job, Footprint.of(submission.output()))) : job);
   }
 
   Verdict propose(Change change) {

@@ -52,7 +52,9 @@ public record RealScripts(SqlScripts scripts, BlockingCalls calls) {
 
   public Change.Submitted submitted(String id, String sql, String key) {
     Change.Submitted script = withoutTrail(id, sql, key);
-    return script.with(calls.trails().begin(script, true));
+    var job = new ScriptPlanning.Job(script.submission(), Instant.EPOCH, Map.of(), null);
+    var traces = scripts.tracesOf(job, scripts.statements(job), SessionState.INITIAL);
+    return script.with(calls.trails().begin(script, traces.footprint()));
   }
 
   /** As 0.4.0 logged it. */

@@ -8,6 +8,9 @@ import dev.daybreak.coordinator.FaultyStore;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Trail;
 import dev.daybreak.coordinator.submit.PathGuard;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.script.Footprint;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
@@ -20,8 +23,11 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TrailsTest {
   private static final Announcement COMMIT = new Announcement("s-2", 1, "at5");
@@ -35,6 +41,10 @@ class TrailsTest {
   }
 
   private static Change.Submitted script(Trails trails, String id, int day) {
+    return script(trails, id, day, Footprint.CATALOG);
+  }
+
+  private static Change.Submitted script(Trails trails, String id, int day, Footprint changes) {
     var bare =
         new Change.Submitted(
             id,
@@ -47,7 +57,7 @@ class TrailsTest {
             null,
             new Change.Submitted.Script(1, null),
             null);
-    return bare.with(trails.begin(bare, true));
+    return bare.with(trails.begin(bare, changes));
   }
 
   private static Instant at(int day) {
@@ -88,8 +98,9 @@ class TrailsTest {
     trails.announce(first, COMMIT);
     Files.delete(obstacle);
 
-    assertThat(trails.underKeyOf(script(trails, "soon", 34))).containsExactly(COMMIT);
-    assertThat(trails.underKeyOf(script(trails, "late", 35))).isEmpty();
+    assertThat(trails.underKeyOf(script(trails, "soon", 34), Footprint.CATALOG))
+        .containsExactly(COMMIT);
+    assertThat(trails.underKeyOf(script(trails, "late", 35), Footprint.CATALOG)).isEmpty();
   }
 
   @Test
@@ -125,6 +136,101 @@ class TrailsTest {
         .isEqualTo(root + "/lake");
   }
 
+  private Trails failingIn(String folder, StoreException.Kind fault) {
+    return new Trails(
+        FaultyStore.of(
+            store,
+            (_, url, real) -> {
+              if (url.startsWith(root + folder)) {
+                throw new StoreException(fault, "Not now.");
+              }
+              return real.get();
+            }),
+        places("/lake"));
+  }
+
+  @Test
+  void norDoesALongerOneLeaveItWithATrailThatProvesLess() {
+    assertThatThrownBy(() -> script(failingIn("/lake/", StoreException.Kind.TRY_AGAIN), "s", 0))
+        .isInstanceOfSatisfying(
+            JobException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.STORE_UNAVAILABLE));
+  }
+
+  @Test
+  void aKeyIsFoundByAScriptThatHasNoTrail() {
+    var trails = new Trails(store, places("/lake"));
+    trails.announce(script(trails, "s", 0).trail(), COMMIT);
+    assertThat(trails.underKeyOf(script(trails, "again", 1).with(null), Footprint.CATALOG))
+        .containsExactly(COMMIT);
+  }
+
+  @Test
+  void aKeyIsFoundWithoutAWarehouseThatTheScriptDoesNotUse() {
+    Trails trails = failingIn("/lake/", StoreException.Kind.TRY_AGAIN);
+    Footprint export = Footprint.of(root + "/out/day");
+    trails.announce(script(trails, "s", 0, export).trail(), COMMIT);
+    assertThat(trails.underKeyOf(script(trails, "again", 1, export), export))
+        .containsExactly(COMMIT);
+  }
+
+  @Test
+  void theWarehouseTakesATrailThatTheOutputsStoreRefuses() {
+    Trails trails = failingIn("/" + Trails.FOLDER, StoreException.Kind.REFUSED);
+    Footprint export = Footprint.of(root + "/out/day");
+    Trail trail = script(trails, "s", 0, export).trail();
+    assertThat(trail.place()).isEqualTo(root + "/lake");
+    trails.announce(trail, COMMIT);
+    assertThat(trails.underKeyOf(script(trails, "again", 1, export), export))
+        .containsExactly(COMMIT);
+  }
+
+  @Test
+  void poolsThatShareOnlyADiskShareNoKeys() {
+    Footprint export = Footprint.of(root + "/out/day");
+    var trails = new Trails(store, places("/lake"));
+    trails.announce(script(trails, "s", 0, export).trail(), COMMIT);
+    var others =
+        new Trails(store, new TrailPlaces(root + "/pool/state", "new", Catalog.NONE, url -> url));
+    assertThat(others.underKeyOf(script(others, "again", 1, export), export)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ROOT/pool/state, false, s3://out/a/b.csv, s3://out",
+    "ROOT/pool/state, false, ROOT/out/a/b.csv, ROOT",
+    "ROOT/pool/state, false, ROOT/pool/b.csv, ROOT",
+    "ROOT/pool/state, true, s3://out/a, s3://out",
+    "ROOT/pool/state, true, s3://out, ROOT/pool/lake",
+    "/elsewhere/pool/state, false, ROOT/out/a/b.csv, ROOT",
+    "s3://whole, false, s3://out/a/b.csv, s3://out",
+    "s3://own/state, false, s3://out/a/b.csv,",
+    "s3://own/state, true, s3://out/a, ROOT/pool/lake"
+  })
+  void aTrailLiesInAStoreThatItsJobNeeds(
+      String state, boolean catalog, String output, String place) {
+    UnaryOperator<String> real = url -> url == null ? null : url.replace("ROOT", root.toString());
+    var guard = new PathGuard(List.of(root.toString()), List.of());
+    var places =
+        new TrailPlaces(
+            real.apply(state),
+            Catalog.warehouse(store, root + "/pool/lake"),
+            url -> guard.checkWrite(url, null));
+    assertThat(places.of(new Footprint(catalog, List.of(real.apply(output)))).getFirst().folder())
+        .isEqualTo(real.apply(place));
+  }
+
+  @Test
+  void trailsAboveOutputsAreSweptToo() {
+    TrailPlaces places = places("/lake");
+    script(new Trails(store, places), "old", 0, Footprint.of(root + "/out/day"));
+    assertThat(store.list(root + "/" + Trails.FOLDER, 10)).hasSize(1);
+    var sweeper = new TrailSweeper(store, places, 0);
+    for (int n = 0; n < TrailObject.SHARDS; n++) {
+      sweeper.sweep(at(36), _ -> false);
+    }
+    assertThat(store.list(root + "/" + Trails.FOLDER, 10)).isEmpty();
+  }
+
   @Test
   void aKeyIsFoundAfterTheStateHasMoved() {
     var trails = new Trails(store, places("/lake"));
@@ -134,7 +240,8 @@ class TrailsTest {
             store,
             new TrailPlaces(
                 root + "/other/state", Catalog.warehouse(store, root + "/lake"), url -> url));
-    assertThat(moved.underKeyOf(script(moved, "again", 1))).containsExactly(COMMIT);
+    assertThat(moved.underKeyOf(script(moved, "again", 1), Footprint.CATALOG))
+        .containsExactly(COMMIT);
   }
 
   @Test

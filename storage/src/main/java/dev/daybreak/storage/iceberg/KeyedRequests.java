@@ -2,6 +2,7 @@ package dev.daybreak.storage.iceberg;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
@@ -31,15 +32,12 @@ final class KeyedRequests {
     Entry {
       request = request.substring(0, Math.min(request.length(), DIGEST_CHARS));
     }
-
-    boolean isRepeatedBy(Entry later) {
-      return request.equals(later.request) && later.millis - millis < KEPT_FOR.toMillis();
-    }
   }
 
   private KeyedRequests() {}
 
-  static void requireNew(String request, TableMetadata table, String root, long nowMillis) {
+  /** When each request that a table remembers last committed, by the start of its digest. */
+  static Map<String, Long> of(TableMetadata table) {
     Stream<Entry> inSnapshots =
         table.snapshots().stream()
             .filter(snapshot -> NextVersion.jobOf(snapshot) != null)
@@ -48,8 +46,17 @@ final class KeyedRequests {
                     new Entry(
                         snapshot.summary().getOrDefault(SUMMARY_KEY, ""),
                         snapshot.timestampMillis()));
-    var own = new Entry(request, nowMillis);
-    if (Stream.concat(inSnapshots, inProperty(table)).anyMatch(each -> each.isRepeatedBy(own))) {
+    return Stream.concat(inSnapshots, inProperty(table))
+        .collect(toMap(Entry::request, Entry::millis, Math::max));
+  }
+
+  static boolean isAmong(Map<String, Long> committed, String request, long nowMillis) {
+    return committed.get(new Entry(request, nowMillis).request) instanceof Long then
+        && nowMillis - then < KEPT_FOR.toMillis();
+  }
+
+  static void requireNew(String request, TableMetadata table, String root, long nowMillis) {
+    if (isAmong(of(table), request, nowMillis)) {
       throw new JobException(
           ErrorCode.OUTPUT_EXISTS,
           """

@@ -1,7 +1,9 @@
 package dev.daybreak.storage.iceberg;
 
 import dev.daybreak.storage.store.ObjectInfo;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
@@ -15,9 +17,14 @@ import org.jspecify.annotations.Nullable;
  * @param receipts the last jobs that have changed it, the newest first
  * @param snapshotJobs the jobs that made a table's snapshots
  * @param drops how many tables a warehouse has dropped under the name
+ * @param requests a table's, as {@link KeyedRequests#of} gives them
  */
 public record NameHistory(
-    @Nullable String uuid, List<String> receipts, List<String> snapshotJobs, int drops) {
+    @Nullable String uuid,
+    List<String> receipts,
+    List<String> snapshotJobs,
+    int drops,
+    Map<String, Long> requests) {
   /** The part of it that is logged, to be compared with a later look. */
   public record Pin(@Nullable String uuid, @Nullable String receipt, int drops) {}
 
@@ -29,7 +36,8 @@ public record NameHistory(
             .flatMap(found -> found.snapshots().stream())
             .flatMap(snapshot -> Stream.ofNullable(snapshot.summary().get(NextVersion.JOB_KEY)))
             .toList(),
-        drops);
+        drops,
+        table.map(TableInfo::requests).orElse(Map.of()));
   }
 
   /** Each version of an object counts as another thing, with its writer as its one receipt. */
@@ -38,12 +46,18 @@ public record NameHistory(
         object.map(ObjectInfo::etag).orElse(null),
         object.map(ObjectInfo::owner).stream().toList(),
         List.of(),
-        0);
+        0,
+        Map.of());
   }
 
   static <T> NameHistory of(Slot.Content<T> content, Function<T, String> uuid) {
     return new NameHistory(
-        content.value().map(uuid).orElse(null), content.receipts().jobs(), List.of(), 0);
+        content.value().map(uuid).orElse(null), content.receipts().jobs(), List.of(), 0, Map.of());
+  }
+
+  public boolean hasAnyOf(List<String> keyed, Instant now) {
+    return keyed.stream()
+        .anyMatch(each -> KeyedRequests.isAmong(requests, each, now.toEpochMilli()));
   }
 
   public Pin pin() {

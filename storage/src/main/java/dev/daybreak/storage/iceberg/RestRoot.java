@@ -32,12 +32,18 @@ final class RestRoot {
       return Optional.empty();
     }
     schemas.remove(PROBE);
-    List<String> roots =
-        schemas.stream()
-            .sorted()
-            .limit(SCHEMAS_ASKED)
-            .flatMap(schema -> above(schema, client).stream())
-            .toList();
+    List<String> roots = new ArrayList<>();
+    StoreException fault = null;
+    for (String schema : schemas.stream().sorted().limit(SCHEMAS_ASKED).toList()) {
+      try {
+        above(schema, client).ifPresent(roots::add);
+      } catch (StoreException e) {
+        fault = e;
+      }
+    }
+    if (roots.isEmpty() && fault != null) {
+      throw fault;
+    }
     return schemas.isEmpty()
         ? ofEmpty(client)
         : roots.stream().max(Comparator.comparing(root -> Collections.frequency(roots, root)));
@@ -59,8 +65,10 @@ final class RestRoot {
           .map(offer -> OFFER.matcher(StoreIo.plain(offer)))
           .filter(Matcher::matches)
           .map(offer -> offer.group(1));
-    } catch (StoreException _) {
-      // A catalog that stages no tables may say so with any error.
+    } catch (StoreException e) {
+      if (e.kind() == StoreException.Kind.TRY_AGAIN) {
+        throw e;
+      }
       return Optional.empty();
     }
   }

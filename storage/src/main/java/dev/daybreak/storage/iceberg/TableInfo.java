@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param receipts the last jobs that have changed it, the newest first
  * @param properties without Daybreak's own
  * @param snapshots the oldest first
+ * @param requests as {@link KeyedRequests#of} gives them
  */
 public record TableInfo(
     String name,
@@ -38,7 +39,8 @@ public record TableInfo(
     int formatVersion,
     @Nullable Long currentSnapshot,
     List<SnapshotInfo> snapshots,
-    DeclaredFormat declared) {
+    DeclaredFormat declared,
+    Map<String, Long> requests) {
   /**
    * One of its columns.
    *
@@ -114,7 +116,8 @@ public record TableInfo(
                         each.manifestListLocation(),
                         requireNonNullElse(each.summary(), Map.of())))
             .toList(),
-        DeclaredFormat.of(table.properties()));
+        DeclaredFormat.of(table.properties()),
+        KeyedRequests.of(table));
   }
 
   static List<Column> columnsOf(Schema schema) {

@@ -1,0 +1,49 @@
+package dev.daybreak.coordinator.trails;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.storage.store.ObjectStores;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Finds folders that are in an output's store, so that no image takes them back without it, and far
+ * above it, so that whoever takes the output away leaves them.
+ */
+final class OutputRoots {
+  private OutputRoots() {}
+
+  /** The best first. On the state's own disk, that is the first one outside the state's folder. */
+  static Stream<String> of(String output, String state) {
+    if (!ObjectStores.isLocal(output)) {
+      return above(output).limit(1);
+    }
+    return Stream.concat(above(state).toList().reversed().stream().skip(1).limit(1), above(output))
+        .filter(folder -> ObjectStores.isLocal(folder) && isWritableOnDiskOf(output, folder));
+  }
+
+  /** From a bucket, or from a folder in the machine's root, downwards. */
+  private static Stream<String> above(String url) {
+    return IntStream.range(ObjectStores.isLocal(url) ? 1 : url.indexOf("//") + 2, url.length())
+        .filter(at -> url.charAt(at) == '/')
+        .mapToObj(at -> url.substring(0, at));
+  }
+
+  private static boolean isWritableOnDiskOf(String output, String folder) {
+    Path trails = nearestThatExists(Path.of(folder, Trails.FOLDER));
+    try {
+      return Files.isWritable(trails)
+          && Files.getAttribute(trails, "unix:dev")
+              .equals(Files.getAttribute(nearestThatExists(Path.of(output)), "unix:dev"));
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private static Path nearestThatExists(Path path) {
+    return Files.isDirectory(path) ? path : nearestThatExists(requireNonNull(path.getParent()));
+  }
+}
