@@ -8,6 +8,7 @@ import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableFormat;
+import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.storage.source.FileKind;
 import dev.daybreak.storage.source.Pruning;
 import java.util.ArrayList;
@@ -29,6 +30,9 @@ public final class Splits {
   /** Each cut of a text file costs a look at the bytes around it, so pieces are not tiny. */
   private static final long MIN_PIECE_BYTES = 8 << 20;
 
+  /** About what the leader may hold of one scan's {@link dev.daybreak.plan.table.PieceSums}. */
+  private static final long MAX_SUMS_BYTES = 32 << 20;
+
   /** Row groups are joined in one piece only up to this size, as a piece is read ahead whole. */
   private static final long MAX_JOINED_BYTES = 8 << 20;
 
@@ -47,6 +51,7 @@ public final class Splits {
 
   private final long targetRows;
   private final boolean keepCount;
+  private final double leastCsvPieceBytes;
   private final List<Cut> cuts = new ArrayList<>();
   private final List<FilePiece> pieces = new ArrayList<>();
   private long rows;
@@ -55,8 +60,9 @@ public final class Splits {
   /** How far the cuts so far are over their targets, if later ones are to make up for it. */
   private long excess;
 
-  private Splits(long targetRows, boolean keepCount) {
+  private Splits(long targetRows, boolean keepCount, double leastCsvPieceBytes) {
     this.keepCount = keepCount;
+    this.leastCsvPieceBytes = leastCsvPieceBytes;
     this.targetRows = Math.max(1, targetRows);
   }
 
@@ -77,7 +83,8 @@ public final class Splits {
     double rowsPerByte = (double) Math.max(1, table.rows()) / Math.max(1, tableBytes);
     PartitionFilter partitions = new PartitionFilter(table.schema(), scan);
     BucketFilter buckets = new BucketFilter(table.schema(), scan);
-    Splits splits = new Splits(targetRows, keepCount);
+    Splits splits =
+        new Splits(targetRows, keepCount, leastCsvPieceBytes(table, partitions, rowsPerByte));
     for (int i = 0; i < table.files().size(); i++) {
       PinnedFile file = table.files().get(i);
       if (partitions.mayMatch(file.url()) && buckets.mayMatch(file)) {
@@ -93,6 +100,27 @@ public final class Splits {
     }
     splits.finishCut();
     return splits.cuts;
+  }
+
+  /**
+   * Each piece of a CSV file with no declared columns leaves its sums and edge rows with the
+   * leader, so a huge table gets longer pieces, and not more of them.
+   */
+  private static double leastCsvPieceBytes(
+      PinnedTable table, PartitionFilter partitions, double rowsPerByte) {
+    TableSchema schema = table.schema();
+    if (schema.origin() == TableSchema.Origin.DECLARED || schema.fieldIds() != null) {
+      return 0;
+    }
+    long bytes = 0;
+    for (PinnedFile file : table.files()) {
+      if (file.size() > MIN_PIECE_BYTES && partitions.mayMatch(file.url())) {
+        FileKind kind = FileKind.of(file.url(), schema.format());
+        bytes += kind.format() == TableFormat.CSV && !kind.compressed() ? file.size() : 0;
+      }
+    }
+    double sumsBytes = 400 + 48.0 * schema.columns().size() + 4 / rowsPerByte;
+    return bytes * sumsBytes / MAX_SUMS_BYTES;
   }
 
   /** All that pruning leaves for the scan to read, as one split. */
@@ -144,6 +172,9 @@ public final class Splits {
 
   private void addByBytes(PinnedFile file, FileKind kind, double rowsPerByte) {
     double pieceBytes = Math.max(MIN_PIECE_BYTES, targetRows / rowsPerByte);
+    if (kind.format() == TableFormat.CSV) {
+      pieceBytes = Math.max(pieceBytes, leastCsvPieceBytes);
+    }
     long count = kind.compressed() ? 1 : Math.max(1, Math.round(file.size() / pieceBytes));
     long step = Math.ceilDiv(file.size(), count);
     for (long offset = 0; offset < file.size(); offset += step) {
