@@ -10,6 +10,7 @@ import dev.daybreak.reference.ReferenceScript;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -135,6 +136,17 @@ class CachedRowsTest {
     }
     deliver("late.csv", 1);
     assertThat(call("TABLE v12")).containsExactly("3000");
+  }
+
+  @Test
+  void theRowsOutliveTheirFile() throws IOException {
+    deliver("a.csv", 1);
+    call("CACHE TABLE batch AS TABLE incoming");
+    deliver("a.csv", 20);
+    KnownIssue.shows(
+        "cached-rows-need-their-files",
+        "cannot be found",
+        () -> assertThat(call("TABLE batch")).containsExactly("1"));
   }
 
   @Test
