@@ -9,7 +9,6 @@ import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.testkit.DuckDb;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -392,19 +391,70 @@ class FileMeaningsTest {
     assertThat(run(Language.SPARK, "SELECT max(x.a), max(p.x[0]) FROM t")).isEqualTo("1,2");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          [1, "", 3] | v IS NULL
+          [{"k": 1}, ""] | v IS NULL
+          [[1, ""], [2]] | v IS NULL
+          {"b": 1, "v": [true, ""], "y": 5} | v.v IS NULL AND v.b + v.y = 6
+          [{"k": 1, "m": 1}, {"k": "", "m": 2}] | v[1].k IS NULL AND v[1].m = 2
+          [["x", ""], [], null] | v[0][1] = '' AND size(v) = 3
+          """)
+  void toSparkAnEmptyStringMakesItsArrayNull(String value, String fact) throws IOException {
+    write("a.json", "{\"v\": %s}\n".formatted(value));
+    assertThat(run(Language.SPARK, "SELECT %s AS holds FROM t".formatted(fact))).isEqualTo("true");
+  }
+
   @Test
   void aNestedDateWithSlashesAfterItsYearIsText() throws IOException {
     write("a.json", "{\"p\": {\"due\": \"2026/01/14\"}}\n");
     assertThat(run("SELECT p.due FROM t")).isEqualTo("2026/01/14");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 3", "0, 20479", "0, 20480", "1, 20480", "31, 0", "32, 0", "32, 5"})
+  void aStrayValueHidesKeysOnlyWhereDuckDbSamplesIt(int filesBefore, int recordsBefore)
+      throws IOException {
+    String form = "{\"w\": %s, \"p\": {\"w\": %1$s}, \"l\": [%1$s]}\n";
+    for (String usual : List.of("\"{\\\"a\\\": 1}\"", "\"[1.50]\"", "null")) {
+      for (String stray : List.of("0", "true", "{\"a\": 2}", "[3]")) {
+        for (int i = 0; i < filesBefore; i++) {
+          write("%02d.json".formatted(i), form.formatted(usual));
+        }
+        write(
+            "99.json",
+            form.formatted(usual).repeat(recordsBefore)
+                + form.formatted(stray)
+                + form.formatted("\"{\\\"a\\\": 4}\""));
+        if (!usual.equals("null") || recordsBefore != 20479) { // DuckDB fails there.
+          assertAsInDuckDb(
+              table.resolve("*.json"),
+              """
+              SELECT count(w ->> 'a'), count(p.w ->> 'a'), count(l[1] ->> 'a'), count(w ->> 0),
+                count(DISTINCT w ->> '$'), sum(length(p.w ->> '$')) FROM t""");
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.50", "1e2", "null", " 7", "\\\"x\\\"", "{x", " [1.50]", "NaN", "-0"})
+  void theWholeOfAStringAmongNumbersIsThatString(String text) throws IOException {
+    assertAsInDuckDb(
+        write(
+            "a.json",
+            "{\"w\": \"%s\"}\n{\"w\": 2.5}\n{\"w\": [1.50]}\n{\"w\": \"some words\"}\n"
+                .formatted(text)),
+        "SELECT count(*), sum(length(w ->> '$')) FROM t");
+  }
+
   @Test
   void aLateNumberAmongStringsOfJsonHidesNoKeys() throws IOException {
     write("a.json", "{\"body\": \"{\\\"a\\\": 1}\"}\n".repeat(30_000) + "{\"body\": 0}\n");
-    String found = run("SELECT count(body ->> 'a') FROM t");
-    KnownIssue.shows(
-        "stray-number-hides-keys",
-        "keys found",
-        () -> assertThat(found).as("keys found").isEqualTo("30000"));
+    assertThat(run("SELECT count(body ->> 'a') FROM t")).isEqualTo("30000");
   }
 }

@@ -25,7 +25,7 @@ final class JsonText {
     TRINO,
     DUCKDB(JsonReadFeature.ALLOW_TRAILING_COMMA, JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS),
     SPARK(JsonReadFeature.ALLOW_SINGLE_QUOTES, JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS),
-    /** Text that is no JSON is a string that has lost its quotes. */
+    /** Text that is no array or object is a value as it was written, less any quotes. */
     DUCKDB_OR_STRING(
         JsonReadFeature.ALLOW_TRAILING_COMMA, JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
 
@@ -64,6 +64,9 @@ final class JsonText {
     try (JsonParser parser =
         reading.json.createParser(ObjectReadContext.empty(), row.text(0).toString())) {
       boolean empty = parser.nextToken() == null;
+      if (reading == Reading.DUCKDB_OR_STRING && !empty && isBare(parser)) {
+        return ofNoJson(row, path, reading, "");
+      }
       String value = null;
       if (!empty
           && path.stream().allMatch(step -> enter(parser, step, reading))
@@ -88,6 +91,12 @@ final class JsonText {
     } catch (JacksonException _) {
       return ofNoJson(row, path, reading, "the text is not JSON.");
     }
+  }
+
+  /** A string has kept its quotes only if it spells an array or an object. */
+  private static boolean isBare(JsonParser parser) {
+    String text = parser.getString().stripLeading();
+    return !text.startsWith("{") && !text.startsWith("[");
   }
 
   private static @Nullable String ofNoJson(

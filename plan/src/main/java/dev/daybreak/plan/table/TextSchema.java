@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param refusesEmptyEnd whether the answer depends on what the empty rows at a CSV file's end are
  * @param refusesOnlyEmpty whether it does so in a file that has no other rows
  * @param irregular the paths within inferred JSON values that take any value, as its text
+ * @param mixed those of them to which DuckDB gives its type JSON, and not VARCHAR
  * @param files how many of the table's files may be CSV, if there are several
  * @param zone in which an instant with no offset is written, unless that is UTC
  */
@@ -38,6 +39,7 @@ public record TextSchema(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
         boolean refusesOnlyEmpty,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> irregular,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> mixed,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) int files,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zone) {
   public static final TextSchema PLAIN =
@@ -52,6 +54,7 @@ public record TextSchema(
           false,
           false,
           List.of(),
+          List.of(),
           0,
           null);
 
@@ -60,6 +63,7 @@ public record TextSchema(
     versionLike = Objects.requireNonNullElse(versionLike, List.of());
     assumed = Objects.requireNonNullElse(assumed, Assumptions.NONE);
     irregular = Objects.requireNonNullElse(irregular, List.of());
+    mixed = Objects.requireNonNullElse(mixed, List.of());
   }
 
   /** The path of a part of a nested column, as in {@code stops.element.hub}. */
@@ -84,6 +88,7 @@ public record TextSchema(
         refusesEmptyEnd,
         refusesOnlyEmpty,
         irregular,
+        mixed,
         files,
         zone);
   }
@@ -100,6 +105,7 @@ public record TextSchema(
         refusesEmptyEnd,
         refusesOnlyEmpty,
         irregular,
+        mixed,
         files,
         zone);
   }
@@ -116,6 +122,7 @@ public record TextSchema(
         true,
         false,
         irregular,
+        mixed,
         files,
         zone);
   }
@@ -132,6 +139,7 @@ public record TextSchema(
         false,
         true,
         irregular,
+        mixed,
         files,
         zone);
   }
@@ -148,6 +156,7 @@ public record TextSchema(
         refusesEmptyEnd,
         refusesOnlyEmpty,
         irregular,
+        mixed,
         files,
         other);
   }

@@ -43,7 +43,7 @@ public final class IrregularJson {
   }
 
   public static Select admit(Select select, Map<String, TableSchema> tables) {
-    if (tables.values().stream().allMatch(table -> table.text().irregular().isEmpty())) {
+    if (tables.values().stream().allMatch(table -> table.text().mixed().isEmpty())) {
       return select;
     }
     Node root = Nodes.rewrite(select.root(), new IrregularJson(tables)::follow);
@@ -53,7 +53,7 @@ public final class IrregularJson {
   private Node follow(Node node) {
     switch (node) {
       case Node.Scan n -> {
-        List<String> paths = Objects.requireNonNull(tables.get(n.table())).text().irregular();
+        List<String> paths = Objects.requireNonNull(tables.get(n.table())).text().mixed();
         n.columns().forEach(column -> places.putAll(column, below(paths, column.name())));
       }
       case Node.Project n -> flow(n.exprs(), n.outputs());

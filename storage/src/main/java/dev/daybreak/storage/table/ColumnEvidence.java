@@ -107,9 +107,9 @@ final class ColumnEvidence {
     (hasRows ? types : typesOfNulls).putIfAbsent(Type.BIGINT, url);
   }
 
-  void add(TextValues values, String url) {
+  void add(TextValues values, int file, String url) {
     Type before = text.sawValue() ? text.type() : null;
-    text.addAll(values);
+    text.addAll(values, file);
     textFrom = text.type().equals(before) ? textFrom : url;
   }
 

@@ -130,7 +130,7 @@ final class Survey {
         .columns()
         .forEach(
             (name, values) -> {
-              seen(name, file, folders).add(values, files.get(file).url());
+              seen(name, file, folders).add(values, file, files.get(file).url());
               if (folders.contains(ScanRequest.keyOf(name))) {
                 conflicts.add(name, sample, files.get(file).url());
               }

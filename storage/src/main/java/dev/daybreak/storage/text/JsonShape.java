@@ -20,6 +20,9 @@ import tools.jackson.core.JsonToken;
  * value changes the type of its own place alone.
  */
 final class JsonShape {
+  static final int FILES_THAT_DUCKDB_SAMPLES = 32;
+  static final int RECORDS_THAT_DUCKDB_SAMPLES = 20_480;
+
   /** Objects with more keys are likely maps, whose keys are data. */
   private static final int MAX_KEYS = 200;
 
@@ -35,8 +38,10 @@ final class JsonShape {
    *
    * @param values if it holds only scalars, of which some may be strings
    * @param irregular whether it takes any value, as its JSON text
+   * @param beginsWithStrings whether it holds only strings in the records that DuckDB samples
    */
-  record Leaf(Type type, @Nullable TextValues values, boolean irregular) {}
+  record Leaf(
+      Type type, @Nullable TextValues values, boolean irregular, boolean beginsWithStrings) {}
 
   private enum Kind {
     UNSEEN,
@@ -62,6 +67,10 @@ final class JsonShape {
   private static final class Place {
     final Map<String, Place> children = new LinkedHashMap<>();
     Kind kind = Kind.UNSEEN;
+
+    /** In the records that DuckDB samples. */
+    Kind firstKind = Kind.UNSEEN;
+
     TypeGuess guess = TypeGuess.NOTHING;
     @Nullable TextValues values;
 
@@ -81,14 +90,30 @@ final class JsonShape {
   /** To Spark, an empty string says nothing of a type. */
   private boolean emptyIsNull;
 
+  /** Whether the values that now come lie beyond the records that DuckDB samples. */
+  boolean late;
+
   /** Takes in a value of the column that is no JSON array or object. */
-  void addScalar() {
+  void addScalar(boolean string) {
     note(root, Kind.IRREGULAR);
+    noteFirst(root, string);
+  }
+
+  private void noteFirst(Place place, boolean string) {
+    if (!late) {
+      place.firstKind = place.firstKind.with(string ? Kind.STRING : Kind.IRREGULAR);
+    }
+  }
+
+  /** As a {@link Leaf}'s, of the whole column. */
+  boolean beginsWithStrings() {
+    return root.firstKind == Kind.STRING;
   }
 
   /** Takes in an array or an object, which is known to be valid JSON. */
   void add(byte[] bytes, int start, int length, boolean spark, Scalars scalars) {
     emptyIsNull = spark;
+    noteFirst(root, false);
     if (root.kind != Kind.IRREGULAR) {
       try (JsonParser parser = NestedJson.parserOf(bytes, start, length)) {
         add(root, parser.nextToken(), parser, 0, scalars);
@@ -98,6 +123,9 @@ final class JsonShape {
 
   private void add(
       @Nullable Place place, JsonToken token, JsonParser parser, int depth, Scalars scalars) {
+    if (place != null && token != JsonToken.VALUE_NULL) {
+      noteFirst(place, token == JsonToken.VALUE_STRING);
+    }
     if (place != null && token.isStructStart() && depth == Type.MAX_DEPTH - 1) {
       note(place, Kind.IRREGULAR);
     }
@@ -129,13 +157,17 @@ final class JsonShape {
   }
 
   /** Takes in the values of another file, and leaves those as they are. */
-  void addAll(JsonShape other) {
+  void addAll(JsonShape other, boolean ofLateFile) {
+    late = ofLateFile;
     addAll(root, other.root);
   }
 
   private void addAll(@Nullable Place place, Place other) {
     if (place != null && other.kind != Kind.UNSEEN) {
       note(place, other.kind);
+      if (other.firstKind != Kind.UNSEEN) {
+        noteFirst(place, other.firstKind == Kind.STRING);
+      }
       place.guess = place.guess.merge(other.guess);
       if (other.values != null) {
         place.values().addAll(other.values);
@@ -228,7 +260,8 @@ final class JsonShape {
           new Leaf(
               type,
               strings || place.kind == Kind.SCALARS ? values : null,
-              !strings && type.string()));
+              !strings && type.string(),
+              place.firstKind == Kind.STRING));
     }
     for (Field child : type.children()) {
       place.children.forEach(

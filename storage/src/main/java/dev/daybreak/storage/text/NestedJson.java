@@ -60,6 +60,9 @@ final class NestedJson {
   private final int[] starts;
   private final int[] ends;
 
+  /** Whether the value that was last read makes an array around it null. */
+  private boolean givenUp;
+
   NestedJson(String path, Type type, ScanRequest request) {
     this.type = type;
     this.path = path;
@@ -125,6 +128,10 @@ final class NestedJson {
           out);
       return;
     }
+    if (emptyIsNull && type.kind() == Type.Kind.ARRAY) {
+      readAsSparksArray(parser, out);
+      return;
+    }
     out.open();
     switch (type.kind()) {
       case STRUCT -> readFields(parser, out);
@@ -136,6 +143,25 @@ final class NestedJson {
       }
     }
     out.close();
+  }
+
+  /** Spark gives up a field's whole array at an empty string, unless its elements are text. */
+  private void readAsSparksArray(JsonParser parser, NestedWriter out) {
+    NestedJson element = children.getFirst();
+    givenUp = false;
+    fields.buffer().clear();
+    fields.open();
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      element.givenUp = isEmptyString(parser) && !element.type.string();
+      element.read(parser, fields);
+      givenUp |= element.givenUp;
+    }
+    fields.close();
+    if (givenUp) {
+      out.addNull();
+    } else {
+      out.addEncoded(fields.buffer().bytes(), 0, fields.buffer().size());
+    }
   }
 
   /** A declared or irregular VARCHAR takes any value, as its JSON text. */
@@ -152,7 +178,7 @@ final class NestedJson {
   /** Whether DuckDB would give the place its type JSON, which tells strings from other values. */
   static boolean isMixed(String path, ScanRequest request) {
     TextSchema text = request.schema().text();
-    return !text.options().readBySpark() && text.irregular().contains(path);
+    return !text.options().readBySpark() && text.mixed().contains(path);
   }
 
   /** In a mixed place such a string keeps its quotes, or it would pass for an array or object. */

@@ -106,7 +106,7 @@ public record TextSample(
     int count;
     do {
       count = records.read(sampled.cells);
-      sampled.takeIn(count);
+      sampled.takeIn(rows, count);
       rows += count;
     } while (count > 0 && text.offset() < bytes);
     sampled.requireFewEchoes(rows);
@@ -231,13 +231,14 @@ public record TextSample(
       return cells.semicolons || columns.stream().anyMatch(column -> column.commas.areDecimal());
     }
 
-    void takeIn(int rows) {
+    void takeIn(long first, int rows) {
       for (int i = 0; i < columns.size(); i++) {
         SampledColumn column = columns.get(i);
         for (int row = 0; row < rows; row++) {
           int length = cells.lengths.get(i)[row];
           int start = cells.starts.get(i)[row];
           if (length != Cells.NULL) {
+            column.values.nested.late = first + row >= JsonShape.RECORDS_THAT_DUCKDB_SAMPLES;
             takeIn(column, start, length, column.strings.get(row));
           }
         }
@@ -253,7 +254,7 @@ public record TextSample(
       byte[] bytes = cells.bytes;
       if (csv || string || length == 0 || (bytes[start] != '[' && bytes[start] != '{')) {
         if (csv || length > 0 || !options.readBySpark()) {
-          column.values.nested.addScalar();
+          column.values.nested.addScalar(string || length == 0);
         }
       } else {
         column.values.nested.add(bytes, start, length, options.readBySpark(), this::takeInLeaf);

@@ -48,10 +48,14 @@ public final class TextSchemas {
           }
         });
     List<String> irregular = new ArrayList<>();
+    List<String> mixed = new ArrayList<>();
     columns.forEach(
         (column, values) -> {
           if (column.type().string() && spec.columns().isEmpty() && values.sawNonString) {
             irregular.add(column.name());
+            if (!values.nested.beginsWithStrings()) {
+              mixed.add(column.name());
+            }
           }
           if (column.type().nested() && spec.columns().isEmpty()) {
             values.nested.eachLeaf(
@@ -60,6 +64,9 @@ public final class TextSchemas {
                   String name = TextSchema.leafName(path);
                   if (leaf.irregular()) {
                     irregular.add(path);
+                    if (!leaf.beginsWithStrings()) {
+                      mixed.add(path);
+                    }
                   }
                   if (leaf.values() instanceof TextValues own && leaf.type().string()) {
                     // Spark guesses nothing of a nested string, and neither engine of dates among
@@ -94,6 +101,7 @@ public final class TextSchemas {
         false,
         false,
         irregular.stream().sorted().toList(),
+        mixed.stream().sorted().toList(),
         files,
         null);
   }

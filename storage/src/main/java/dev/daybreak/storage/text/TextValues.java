@@ -243,7 +243,13 @@ public final class TextValues {
   }
 
   /** Takes in the values of another file, and leaves those as they are. */
-  public void addAll(TextValues other) {
+  public void addAll(TextValues other, int file) {
+    addAll(other);
+    nested.addAll(other.nested, file >= JsonShape.FILES_THAT_DUCKDB_SAMPLES);
+  }
+
+  /** The same for the values of a place that is not nested. */
+  void addAll(TextValues other) {
     other.examples.forEach(examples::putIfAbsent);
     other.words.stream().limit(words.size() > MAX_REMARKS ? 0 : Long.MAX_VALUE).forEach(words::add);
     other.shapes.stream().limit(shapes.size() > 1 ? 0 : Long.MAX_VALUE).forEach(shapes::add);
@@ -251,7 +257,6 @@ public final class TextValues {
     dateSeparators.addAll(other.dateSeparators);
     guess = guess.merge(other.guess);
     twins.addAll(other.twins);
-    nested.addAll(other.nested);
     sawNonString |= other.sawNonString;
     code = code == null ? other.code : code;
     version = version == null ? other.version : version;
