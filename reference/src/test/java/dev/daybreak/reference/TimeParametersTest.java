@@ -102,6 +102,8 @@ class TimeParametersTest {
     assertThat(lastRow(sql, MOMENT)).isEqualTo("false,true,false,true");
     assertThat(lastRow(sql, "2030-01-02 10:00:00")).isEqualTo("false,true,false,true");
     assertThat(lastRow(sql, "2030-01-02T00:00:00-06:00")).isEqualTo("true,false,true,true");
+    assertThat(lastRow("SELECT $p BETWEEN DATE '2030-01-02' AND TIMESTAMP '2030-01-02'", MOMENT))
+        .isEqualTo("true");
   }
 
   @Test

@@ -199,7 +199,9 @@ public final class Comparisons {
           args.stream()
               .map(
                   arg ->
-                      arg instanceof Literal.Text ? typedAs(others, arg, Function.LESS_EQUAL) : arg)
+                      arg instanceof Literal.Text && !TimeParameters.isOne(arg)
+                          ? typedAs(others, arg, Function.LESS_EQUAL)
+                          : arg)
               .toList();
     }
     if (floating) {
