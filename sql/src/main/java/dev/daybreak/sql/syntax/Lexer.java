@@ -24,6 +24,10 @@ import org.antlr.v4.runtime.Token;
 /** Cuts the text into tokens, and checks its size and nesting. */
 final class Lexer {
   private static final Map<String, Integer> KEYWORDS = keywords();
+
+  /** Directly after a part of a setting's value it is no comment, as in {@code SET a=eu--07}. */
+  private static final Pattern MORE_OF_VALUE = Pattern.compile("--[^;\\r\\n]*+|/\\*(?! )[^;\\s]*+");
+
   private static final Pattern COMMENT_MARK = Pattern.compile("/\\*|\\*/");
 
   /** After anything else, ANY and SOME are names of aggregates. */
@@ -82,6 +86,8 @@ final class Lexer {
     source.spark = language == Language.SPARK;
     List<Token> tokens = new ArrayList<>();
     int previous = Token.INVALID_TYPE;
+    int firstOfStatement = 0;
+    Matcher more = MORE_OF_VALUE.matcher(sql);
     while (previous != Token.EOF) {
       CommonToken token = (CommonToken) source.nextToken();
       switch (token.getType()) {
@@ -113,6 +119,14 @@ final class Lexer {
       }
       tokens.add(token);
       previous = token.getType();
+      if (previous == SqlParser.SEMICOLON) {
+        firstOfStatement = tokens.size();
+      } else if (source.spark
+          && more.region(characters.index(), sql.length()).lookingAt()
+          && Substitution.signOfSetting(tokens.subList(firstOfStatement, tokens.size())) > 0) {
+        characters.seek(more.end());
+        token.setStopIndex(more.end() - 1);
+      }
     }
     return tokens;
   }
