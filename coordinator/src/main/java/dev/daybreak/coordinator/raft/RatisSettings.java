@@ -27,6 +27,8 @@ final class RatisSettings {
   static final SizeInBytes SEGMENT_SIZE = SizeInBytes.valueOf("8MB");
   private static final long ELECTION_MILLIS = 1000;
 
+  private static final SizeInBytes IN_FLIGHT = SizeInBytes.valueOf(FragmentSizes.WHOLE_BYTES);
+
   /** A follower that catches up gets 4 MiB at once, which takes this long at 32 KiB/s. */
   private static final long APPEND_MILLIS = 128_000;
 
@@ -59,6 +61,14 @@ final class RatisSettings {
     // By default a member that was away is tried only every five seconds.
     p.set(RaftServerConfigKeys.Log.Appender.RETRY_POLICY_KEY, "1ms,10, 200ms,2000000000");
     RaftServerConfigKeys.setCloseThreshold(p, TimeDuration.valueOf(3650, TimeUnit.DAYS));
+
+    // Invariant: what is on its way to a follower crosses a slow link within the wait for a
+    // heartbeat, however much that follower lacks. Heartbeats queue behind it on the link.
+    GrpcConfigKeys.setFlowControlWindow(p, IN_FLIGHT);
+    // The thread that sends heartbeats would wait for room in that window for a second append.
+    GrpcConfigKeys.Server.setLeaderOutstandingAppendsMax(p, 1);
+    // It sends none during a snapshot, whose chunks stand in for them. Each has a timeout too.
+    RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(p, IN_FLIGHT);
 
     // Otherwise a follower chains its appends, and after one has failed it refuses all later ones.
     RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(p, false);

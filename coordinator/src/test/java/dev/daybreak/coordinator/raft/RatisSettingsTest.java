@@ -1,15 +1,19 @@
 package dev.daybreak.coordinator.raft;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.coordinator.witness.Member;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.lang.reflect.Method;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -26,6 +30,7 @@ import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.thirdparty.io.netty.handler.codec.http2.Http2CodecUtil;
 import org.apache.ratis.util.TimeDuration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -52,15 +57,7 @@ class RatisSettingsTest {
             return super.startTransaction(entry, role);
           }
         };
-    try (RaftServer server =
-        RaftServer.newBuilder()
-            .setServerId(FOLLOWER.getId())
-            .setGroup(RaftGroup.valueOf(GROUP, FOLLOWER, LEADER))
-            .setStateMachine(machine)
-            .setOption(RaftStorage.StartupOption.RECOVER)
-            .setProperties(
-                RatisSettings.properties(new Member("follower", "127.0.0.1", 0, 0, 0), folder, 1))
-            .build()) {
+    try (RaftServer server = follower(machine, folder, 1)) {
       server.start();
       assertThatThrownBy(() -> server.appendEntries(firstEntry()))
           .hasStackTraceContaining("a passing fault");
@@ -72,15 +69,7 @@ class RatisSettingsTest {
 
   @Test
   void aLongWaitForVotesLastsUntilItIsEnded(@TempDir Path folder) throws Exception {
-    try (RaftServer server =
-        RaftServer.newBuilder()
-            .setServerId(FOLLOWER.getId())
-            .setGroup(RaftGroup.valueOf(GROUP, FOLLOWER, LEADER))
-            .setStateMachine(new BaseStateMachine())
-            .setOption(RaftStorage.StartupOption.RECOVER)
-            .setProperties(
-                RatisSettings.properties(new Member("follower", "127.0.0.1", 0, 0, 0), folder, 16))
-            .build()) {
+    try (RaftServer server = follower(new BaseStateMachine(), folder, 16)) {
       server.start();
       server.appendEntries(firstEntry());
       assertThat(longestElectionMillis(server.getDivision(GROUP))).isBetween(12_000L, 16_000L);
@@ -100,18 +89,48 @@ class RatisSettingsTest {
   }
 
   @Test
-  void anAppendToAFollowerThatCatchesUpCrossesASlowLinkBeforeAnElection() {
-    var settings = RatisSettings.properties(new Member("a", "127.0.0.1", 0, 0, 0), Path.of("a"), 1);
-    long missedBytes = 900_000;
-    long bytesPerMilli = 75;
-    long appendBytes =
-        Math.min(
-            missedBytes, RaftServerConfigKeys.Log.Appender.bufferByteLimit(settings).getSize());
-    long waitMillis = RaftServerConfigKeys.Rpc.timeoutMax(settings).toLong(TimeUnit.MILLISECONDS);
-    KnownIssue.shows(
-        "slow-link-still-deposes-leader",
-        "to be less than",
-        () -> assertThat(appendBytes / bytesPerMilli).isLessThan(waitMillis));
+  void whatTwoFollowersLetALeaderSendCrossesASlowLinkBeforeAnElection(@TempDir Path folder)
+      throws IOException {
+    try (RaftServer server = follower(new BaseStateMachine(), folder, 1)) {
+      server.start();
+      var settings = server.getProperties();
+      long bytesPerMilli = 600 / 8;
+      long each =
+          RaftServerConfigKeys.Rpc.timeoutMin(settings).toLong(TimeUnit.MILLISECONDS)
+              * bytesPerMilli
+              / 2;
+      assertThat(windowOf(server)).isLessThan(each);
+      assertThat(RaftServerConfigKeys.Log.Appender.snapshotChunkSizeMax(settings).getSize())
+          .isLessThan(each);
+      assertThat(GrpcConfigKeys.Server.leaderOutstandingAppendsMax(settings)).isOne();
+    }
+  }
+
+  /** The bytes that a stream may send before the server has read any, as its HTTP/2 announces. */
+  private static long windowOf(RaftServer server) throws IOException {
+    int port = server.getServerRpc().getInetSocketAddress().getPort();
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      socket.getOutputStream().write("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(US_ASCII));
+      int length = ByteBuffer.wrap(socket.getInputStream().readNBytes(9)).getInt() >>> 8;
+      var settings = ByteBuffer.wrap(socket.getInputStream().readNBytes(length));
+      while (settings.getChar() != Http2CodecUtil.SETTINGS_INITIAL_WINDOW_SIZE) {
+        var _ = settings.getInt();
+      }
+      return settings.getInt();
+    }
+  }
+
+  private static RaftServer follower(BaseStateMachine machine, Path folder, int slowness)
+      throws IOException {
+    return RaftServer.newBuilder()
+        .setServerId(FOLLOWER.getId())
+        .setGroup(RaftGroup.valueOf(GROUP, FOLLOWER, LEADER))
+        .setStateMachine(machine)
+        .setOption(RaftStorage.StartupOption.RECOVER)
+        .setProperties(
+            RatisSettings.properties(
+                new Member("follower", "127.0.0.1", 0, 0, 0), folder, slowness))
+        .build();
   }
 
   /** Ratis has no public way to draw the wait, and a test may not time it. */
