@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
  * state store, where each new leader reads them all.
  *
  * <p>A new leader begins all unfinished work again, so the same neighbours would be there at every
- * crash. Work that has been at two therefore takes turns, and is blamed only if it had the turn.
+ * crash. Work that has been at two is therefore run alone, and is blamed only for a crash at which
+ * no other was under way.
  */
 public final class Crashes implements CrashGuard {
   private static final Logger LOG = LoggerFactory.getLogger(Crashes.class);
@@ -34,6 +35,7 @@ public final class Crashes implements CrashGuard {
   private static final Duration REMEMBERED = Duration.ofHours(1);
 
   private static final String ALONE = "-alone";
+  private static final int MAX_DOUBLINGS = 8;
 
   private record Crash(long atMillis, Set<String> marks) {}
 
@@ -41,7 +43,8 @@ public final class Crashes implements CrashGuard {
   private final ObjectStore store;
   private final StateFolder state;
   private final InstantSource clock;
-  private final Semaphore suspectsTurn = new Semaphore(1, true);
+  private final Duration firstPatience;
+  private final Isolation isolation = new Isolation();
   private volatile List<Crash> known = List.of();
 
   /** This node's last crash, while the store lacks it. */
@@ -49,6 +52,18 @@ public final class Crashes implements CrashGuard {
 
   public Crashes(WorkMarks marks, ObjectStore store, StateFolder state, InstantSource clock)
       throws IOException {
+    this(marks, store, state, clock, Duration.ofSeconds(5));
+  }
+
+  /** The patience of {@link Isolation#alone} doubles with each crash that has proved nothing. */
+  Crashes(
+      WorkMarks marks,
+      ObjectStore store,
+      StateFolder state,
+      InstantSource clock,
+      Duration firstPatience)
+      throws IOException {
+    this.firstPatience = firstPatience;
     this.marks = marks;
     this.store = store;
     this.state = state;
@@ -112,29 +127,27 @@ public final class Crashes implements CrashGuard {
   @Override
   public <T> T run(String subject, Supplier<T> work, Supplier<T> ifBlamed) {
     String mark = Stored.digest(subject);
-    if (countOf(mark) < MAX_CRASHES - 1) {
-      return marks.during(mark, work);
+    long asSuspect = countOf(mark) - (MAX_CRASHES - 1);
+    if (asSuspect < 0) {
+      return isolation.amongOthers(() -> marks.during(mark, work));
     }
-    if (isBlamed(mark)) {
+    if (isBlamed(mark, Set.of(mark + ALONE)::equals)) {
       return ifBlamed.get();
     }
-    suspectsTurn.acquireUninterruptibly();
-    try {
-      return marks.during(mark + ALONE, work);
-    } finally {
-      suspectsTurn.release();
-    }
+    Duration patience = firstPatience.multipliedBy(1L << Math.min(asSuspect, MAX_DOUBLINGS));
+    return isolation.alone(patience, () -> marks.during(mark + ALONE, work));
   }
 
   @Override
   public <T> T runAlone(String subject, Supplier<T> work, Supplier<T> ifBlamed) {
     String mark = Stored.digest(subject);
-    return isBlamed(mark) ? ifBlamed.get() : marks.during(mark + ALONE, work);
+    return isBlamed(mark, present -> present.contains(mark + ALONE))
+        ? ifBlamed.get()
+        : marks.during(mark + ALONE, work);
   }
 
-  private boolean isBlamed(String mark) {
-    return countOf(mark) >= MAX_CRASHES
-        && known.stream().anyMatch(crash -> crash.marks().contains(mark + ALONE));
+  private boolean isBlamed(String mark, Predicate<Set<String>> proves) {
+    return countOf(mark) >= MAX_CRASHES && known.stream().map(Crash::marks).anyMatch(proves);
   }
 
   private long countOf(String mark) {

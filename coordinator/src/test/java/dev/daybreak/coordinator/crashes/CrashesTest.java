@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 class CrashesTest {
   private final ObjectStore store = ObjectStores.fromEnvironment();
   @TempDir private Path root;
+  private Duration patience = Duration.ZERO;
   private Instant now = Instant.parse("2030-01-01T00:00:00Z");
 
   @Test
@@ -86,6 +87,52 @@ class CrashesTest {
   }
 
   @Test
+  void workThatWaitsWhileOtherWorkCrashesLeadersIsNotBlamed() {
+    for (int crashes = 0; crashes < 5; crashes++) {
+      Crashes leader = lead("a");
+      String fatal = "fatal " + crashes;
+      assertThat(run(leader, "waiting", () -> run(leader, fatal, () -> crash("a"))))
+          .isEqualTo("crashed");
+    }
+    assertThat(run(lead("a"), "waiting", () -> "ran")).isEqualTo("ran");
+  }
+
+  @Test
+  void norIsItWhilePlanningDoes() {
+    for (int crashes = 0; crashes < 3; crashes++) {
+      Crashes leader = lead("a");
+      run(leader, "waiting", () -> leader.runAlone("plan", () -> crash("a"), () -> "given up"));
+    }
+    assertThat(lead("a").runAlone("plan", () -> "ran", () -> "given up")).isEqualTo("given up");
+    assertThat(run(lead("a"), "waiting", () -> "ran")).isEqualTo("ran");
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void inABusyPoolFatalWorkStillCostsOnlyThreeLeaders() throws InterruptedException {
+    patience = Duration.ofDays(1);
+    for (int crashes = 0; crashes < 3; crashes++) {
+      Crashes leader = lead("a");
+      String subject = "newcomer " + crashes;
+      var crashed = new CompletableFuture<String>();
+      var newcomer = new Thread(() -> run(leader, subject, crashed::join));
+      crashed.complete(
+          run(
+              leader,
+              "fatal",
+              () -> {
+                newcomer.start();
+                while (newcomer.getState() != Thread.State.WAITING) {
+                  Thread.onSpinWait();
+                }
+                return crash("a");
+              }));
+      newcomer.join();
+    }
+    assertThat(run(lead("a"), "fatal", () -> "ran")).isEqualTo("given up");
+  }
+
+  @Test
   void killsCountAgainstNothing() {
     assertThat(killedWhileItRuns(10)).isEqualTo("ran");
   }
@@ -102,7 +149,8 @@ class CrashesTest {
   private Crashes lead(String node) {
     try {
       var state = new StateFolder(root.resolve("state").toString(), () -> {});
-      var crashes = new Crashes(new WorkMarks(root.resolve(node)), store, state, () -> now);
+      var crashes =
+          new Crashes(new WorkMarks(root.resolve(node)), store, state, () -> now, patience);
       crashes.read();
       return crashes;
     } catch (IOException e) {
