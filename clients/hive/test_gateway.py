@@ -299,8 +299,8 @@ def test_a_statement_sent_again_after_its_end_is_never_silently_wrong(
         assert run(connection, "SELECT count(*) FROM hooked") == [(rows,)]
 
 
-@pytest.mark.parametrize("after_error_page", [False, True])
-def test_a_copy_that_arrives_after_dbts_next_statement_is_refused(pool, after_error_page):
+@pytest.mark.parametrize(("after_error_page", "further"), [(False, 0), (True, 0), (True, 101)])
+def test_a_copy_that_arrives_after_dbts_next_statement_is_refused(pool, after_error_page, further):
     with LossyProxy(follower(pool)["http_port"], cookies=True) as proxy:
         connection = over_http(transport := THttpClient(proxy.url), pool.description["token"])
         run(connection, "CREATE OR REPLACE TABLE overtaken (n INT)")
@@ -309,6 +309,8 @@ def test_a_copy_that_arrives_after_dbts_next_statement_is_refused(pool, after_er
         for n in 1, 2, 1, 2:
             inserting = start(connection, f"{FROM_DBT}insert into overtaken select {n}")
             assert end_of(inserting, 0) == TOperationState.FINISHED_STATE
+        for n in range(further):
+            run(connection, f"{FROM_DBT}set n = {n}")
         with urlopen(next(request for request in proxy.requests if b"select 1" in request.data)) as reply:
             assert b"late copy" in reply.read()
         assert run(connection, "FROM overtaken") == [(1,), (1,), (2,), (2,)]

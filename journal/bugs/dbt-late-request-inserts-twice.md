@@ -17,3 +17,6 @@ A statement was compared only with the last one, and Python's calls all have the
 Each reply's cookie has a number. A statement of dbt's is refused if its connection has already seen a later one, since dbt makes one call at a time.
 A request that follows a proxy's error page has no cookie. It is refused if it equals an earlier statement that is open and unfetched, other than the last.
 That can fail a model whose repeated hook is itself answered by an error page. Behind a proxy that drops all cookies, a late copy still runs.
+
+A reviewer (a model) suspected that a copy with no cookie ran again after 101 further statements, and the same test showed it: a connection keeps 100 open.
+It now keeps a digest of each unfetched statement of dbt's that it closes for room, which costs its team 150 bytes.

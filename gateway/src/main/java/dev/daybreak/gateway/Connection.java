@@ -1,14 +1,19 @@
 package dev.daybreak.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.daybreak.api.Rows;
 import dev.daybreak.api.Submission;
+import dev.daybreak.api.TokenSeal;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -23,6 +28,9 @@ final class Connection {
   /** In place of a reply's number, for a request that has no cookie. */
   static final long NO_REPLY = 0;
 
+  /** About what a digest takes in a set. */
+  private static final long DIGEST_BYTES = 150;
+
   final UUID id = UUID.randomUUID();
   final Login login;
   final SharedSession session;
@@ -36,6 +44,10 @@ final class Connection {
   private final Map<UUID, Connection> byOperation;
   private final LongSupplier clockNanos;
   private final Map<UUID, Operation> operations = new LinkedHashMap<>();
+
+  /** The digests of dbt's statements that were closed unfetched, to make room for others. */
+  private final Set<String> displaced = new HashSet<>();
+
   private @Nullable Operation last;
   private @Nullable String lastNode;
   private boolean closed;
@@ -111,9 +123,17 @@ final class Connection {
   private boolean mayBeLateCopy(String sql, long lastReply) {
     return lastReply < newestReply
         && (lastReply != NO_REPLY
-            || ((last == null || !sql.equals(last.sql))
-                && operations.values().stream()
-                    .anyMatch(each -> each.sql.equals(sql) && !each.wasFetched())));
+            || ((last == null || !sql.equals(last.sql)) && wasLeftUnfetched(sql)));
+  }
+
+  private boolean wasLeftUnfetched(String sql) {
+    return displaced.contains(digestOf(sql))
+        || operations.values().stream()
+            .anyMatch(each -> each.sql.equals(sql) && !each.wasFetched());
+  }
+
+  private static String digestOf(String sql) {
+    return TokenSeal.digest(sql.getBytes(UTF_8));
   }
 
   /** Null unless dbt has sent it. */
@@ -176,7 +196,7 @@ final class Connection {
 
   private void makeRoomFor(int more) {
     while (operations.size() + more > MAX_OPERATIONS) {
-      close(
+      displace(
           operations.entrySet().stream()
               .filter(
                   each ->
@@ -189,6 +209,15 @@ final class Connection {
                           ErrorCode.LIMIT_EXCEEDED,
                           "A connection can run %d statements at once.".formatted(MAX_OPERATIONS)))
               .getKey());
+    }
+  }
+
+  private void displace(UUID handle) {
+    Operation oldest = get(handle);
+    close(handle);
+    if (oldest.node != null && !oldest.wasFetched() && !displaced.contains(digestOf(oldest.sql))) {
+      hold(DIGEST_BYTES);
+      displaced.add(digestOf(oldest.sql));
     }
   }
 
@@ -212,6 +241,8 @@ final class Connection {
 
   synchronized void close() {
     List.copyOf(operations.keySet()).forEach(this::close);
+    hold(-DIGEST_BYTES * displaced.size());
+    displaced.clear();
     session.close();
     replies.close();
     closed = true;
