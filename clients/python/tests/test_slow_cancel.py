@@ -4,8 +4,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from threading import Event, Thread, Timer
+from threading import Event, Thread
 from typing import NamedTuple
+from unittest.mock import patch
 from urllib.parse import urlsplit
 
 import pytest
@@ -46,8 +47,16 @@ def cancelled(tmp_path_factory: pytest.TempPathFactory, catalog: str) -> Iterato
         with contextmanager(running)(tmp_path_factory.mktemp("slow"), f"http://127.0.0.1:{proxy.server_port}") as pool:
             job = pool.client.submit("CREATE SCHEMA slow; CREATE SCHEMA never", dialect="spark")
             until(held.is_set)
-            Timer(6, released.set).start()  # The leader's reply waits 3 s.
-            reply = pool.client.cancel(job.id)
+
+            def release_and_wait(job_id: str) -> Job:
+                released.set()
+                return pool.client.wait(job_id)
+
+            client = pool.client
+            # The statement ends only once the leader has answered, and the client has gone on to wait for it.
+            with patch.object(client, "wait", release_and_wait):
+                reply = client.cancel(job.id)
+            released.set()
             yield Cancelled(reply, pool.client.wait(job.id), pool.client.statements(job.id)[1])
         proxy.shutdown()
 

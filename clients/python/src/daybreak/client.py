@@ -188,7 +188,7 @@ class Client:
         return self.wait(job_id) if job.state in (State.WAITING, State.RUNNING) else job
 
     def _send_cancel(self, job_id: str) -> Job:
-        return Job.from_json(self._leader.send("POST", f"{_route(job_id)}/cancel"))
+        return Job.from_json(self._leader.send("POST", f"{_route(job_id)}/cancel?wait_ms=0"))
 
     def jobs(self, *, team: str | None = None, state: State | None = None, key_prefix: str = "") -> Iterator[Job]:
         """Yield the jobs in the cluster's history, newest first. A `key_prefix` keeps to one team, as `find` does."""

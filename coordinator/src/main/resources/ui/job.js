@@ -35,7 +35,7 @@ export function jobPage(main, { argument: id, refresh }) {
   const foreign = main.append("p").attr("class", "note");
   const own = main.append("div").property("hidden", true);
   const cancel = own.append("button").attr("type", "button").text("Cancel this job");
-  cancel.on("click", () => change("Cancel this job?", "POST", `/v1/jobs/${id}/cancel`).then(refresh));
+  cancel.on("click", () => change("Cancel this job?", "POST", `/v1/jobs/${id}/cancel?wait_ms=3000`).then(refresh));
   const showDetail = details(own);
 
   let ended = false;

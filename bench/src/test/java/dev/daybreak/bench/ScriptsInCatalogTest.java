@@ -3,6 +3,7 @@ package dev.daybreak.bench;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.daybreak.api.Api;
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.JobStatus;
 import dev.daybreak.api.Submission;
@@ -10,12 +11,16 @@ import dev.daybreak.bench.cluster.EmbeddedCatalog;
 import dev.daybreak.bench.cluster.RealCluster;
 import dev.daybreak.bench.faults.StoreProxy;
 import dev.daybreak.bench.faults.StoreRequest;
+import dev.daybreak.cli.io.ClusterFile;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.testkit.KnownIssue;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -146,7 +151,7 @@ class ScriptsInCatalogTest {
   }
 
   @Test
-  void theReplyToACancellationSaysHowTheScriptEnds() {
+  void theReplyToACancellationSaysHowTheScriptEnds() throws Exception {
     succeeds(submit("CREATE TABLE lake.held (n INT)"));
     var asked = new AtomicBoolean();
     var go = new AtomicBoolean();
@@ -160,16 +165,32 @@ class ScriptsInCatalogTest {
         });
     JobStatus job = submit("INSERT INTO lake.held VALUES (1); INSERT INTO lake.held VALUES (2)");
     Waiting.until(asked::get);
-    JobState replied = cluster.client().cancel(job.id()).state();
-    // The leader's reply waits 3 s.
-    CompletableFuture.delayedExecutor(6, TimeUnit.SECONDS).execute(() -> go.set(true));
-    JobState said = cluster.client().cancelAndWait(job.id()).state();
+    try {
+      HttpResponse<String> early = cancelOverHttp(job);
+      assertThat(early.statusCode()).as(early.body()).isEqualTo(503);
+      assertThat(cluster.client().cancel(job.id()).state())
+          .as("with wait_ms")
+          .isEqualTo(JobState.RUNNING);
+    } finally {
+      go.set(true);
+    }
+    assertThat(cluster.client().cancelAndWait(job.id()).state()).isEqualTo(JobState.CANCELLED);
     assertThat(Waiting.forEnd(cluster.client(), job).state()).isEqualTo(JobState.CANCELLED);
-    assertThat(said).isEqualTo(JobState.CANCELLED);
-    KnownIssue.shows(
-        "slow-cancel-called-too-late",
-        "(?i)but was: running",
-        () -> assertThat(replied).isEqualTo(JobState.CANCELLED));
+    assertThat(Api.JSON.readValue(cancelOverHttp(job).body(), JobStatus.class).state())
+        .isEqualTo(JobState.CANCELLED);
+  }
+
+  private static HttpResponse<String> cancelOverHttp(JobStatus job) throws Exception {
+    ClusterFile pool = ClusterFile.read(cluster.clusterFile());
+    var request =
+        HttpRequest.newBuilder(
+                URI.create(pool.coordinators().getFirst() + "/v1/jobs/" + job.id() + "/cancel"))
+            .header("Authorization", "Bearer " + pool.token())
+            .header(Api.REQUEST_NAME, "one name for all tries")
+            .POST(HttpRequest.BodyPublishers.noBody());
+    try (var http = HttpClient.newHttpClient()) {
+      return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
   }
 
   @Test

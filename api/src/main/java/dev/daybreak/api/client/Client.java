@@ -166,7 +166,7 @@ public final class Client {
 
   /** A script may still be ending its current statement when this returns. */
   public JobStatus cancel(String id) {
-    return call("POST", route(Api.JOB_CANCEL, id), Map.of(), JobStatus.class);
+    return call("POST", route(Api.JOB_CANCEL, id) + "?wait_ms=3000", Map.of(), JobStatus.class);
   }
 
   /** The key's job. If it has none, it never will. */

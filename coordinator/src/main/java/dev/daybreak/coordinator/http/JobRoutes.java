@@ -44,7 +44,7 @@ final class JobRoutes {
   private static final int MAX_JOBS_AT_ONCE = 10_000;
 
   /** How long a cancellation waits for a script's current statement, which may be committing. */
-  private static final Duration STATEMENT_STOPS = Duration.ofSeconds(3);
+  private static final long STATEMENT_STOPS_MS = 3000;
 
   private final Supervisor supervisor;
   private final Submitter submitter;
@@ -82,8 +82,9 @@ final class JobRoutes {
             .gives(JobDetail.class)
             .by(this::detail),
         Route.of("POST", Api.JOB_CANCEL, TOKEN, "Cancels a job, unless it is already committing")
+            .query("wait_ms")
             .gives(JobStatus.class)
-            .by(request -> cancel(request, request.variable("id"))),
+            .by(this::cancel),
         Route.of("POST", Api.CANCEL, TOKEN, "Cancels a key's job, even one that has yet to arrive")
             .takes(Cancellation.class)
             .gives(JobList.class)
@@ -150,8 +151,15 @@ final class JobRoutes {
   }
 
   JobStatus statusAfterWait(Request request, String id) {
-    long waitMs = request.query("wait_ms", Long::valueOf, "a whole number").orElse(0L);
-    return watch(request, new Watch(List.of(id), waitMs)).getFirst();
+    return watch(request, new Watch(List.of(id), waitMs(request).orElse(0L))).getFirst();
+  }
+
+  private static Optional<Long> waitMs(Request request) {
+    return request.query("wait_ms", Long::valueOf, "a whole number");
+  }
+
+  private static Duration limitOf(long waitMs) {
+    return Duration.ofMillis(Math.clamp(waitMs, 0, Api.MAX_WAIT_MS));
   }
 
   private List<JobStatus> watch(Request request, Watch watch) {
@@ -160,8 +168,7 @@ final class JobRoutes {
           ErrorCode.LIMIT_EXCEEDED, "Watch at most " + MAX_JOBS_AT_ONCE + " jobs at once.");
     }
     if (watch.waitMs() > 0) {
-      Duration limit = Duration.ofMillis(Math.min(watch.waitMs(), Api.MAX_WAIT_MS));
-      supervisor.leadership().awaitEnd(Set.copyOf(watch.ids()), limit);
+      supervisor.leadership().awaitEnd(Set.copyOf(watch.ids()), limitOf(watch.waitMs()));
       request.recheck();
     }
     return read(
@@ -203,10 +210,23 @@ final class JobRoutes {
     String team = request.team(asked.team());
     CancelledKeys.add(supervisor.leadership(), request.sender(), team, asked.key());
     Optional<String> job = read(reports -> reports.log().withKey(team, asked.key()));
-    return new JobList(job.map(id -> cancel(request, id)).stream().toList(), null);
+    return new JobList(
+        job.map(id -> cancel(request, id, STATEMENT_STOPS_MS)).stream().toList(), null);
   }
 
-  private JobStatus cancel(Request request, String id) {
+  /** Unless the caller limits the wait, it takes any state but cancelled for too late. */
+  private JobStatus cancel(Request request) {
+    Optional<Long> waitMs = waitMs(request);
+    JobStatus job = cancel(request, request.variable("id"), waitMs.orElse(STATEMENT_STOPS_MS));
+    if (waitMs.isEmpty() && (job.state() == JobState.WAITING || job.state() == JobState.RUNNING)) {
+      throw new JobException(
+          ErrorCode.STORE_UNAVAILABLE,
+          "The cancellation is recorded, but the script's current statement has yet to end. Ask again whether it came in time.");
+    }
+    return job;
+  }
+
+  private JobStatus cancel(Request request, String id, long waitMs) {
     String team = request.team(read(reports -> job(reports, id).team()));
     String by = request.caller().team() == null ? "an operator" : "team " + team;
     if (supervisor.leadership().cancel(id, "Cancelled by " + by + ".", request.sender().token())
@@ -214,7 +234,7 @@ final class JobRoutes {
       throw new JobException(code, message);
     }
     if (read(reports -> job(reports, id).action()) instanceof Action.RunScript) {
-      supervisor.leadership().awaitEnd(Set.of(id), STATEMENT_STOPS);
+      supervisor.leadership().awaitEnd(Set.of(id), limitOf(waitMs));
     }
     return read(reports -> reports.status(job(reports, id)));
   }
