@@ -14,10 +14,11 @@ Parameters travel as text, and [text now becomes a time as in DuckDB](text-as-ti
 
 ## Fix
 
-The client names a datetime's type in a further parameter, and `$name` is then a literal of that type, as with DuckDB's own client. A key does not depend on that parameter, so a retry across an upgrade finds its job.
+The first fix (5365edc2) had the client name a datetime's type in a further parameter, which made `$name` a literal of that type, as with DuckDB's own client.
 Moving the value to UTC in the client would not have mended a `DATE` beside it. Typing every parameter that looks like a time would have broken comparisons with text.
-The cost is that a datetime beside a text column needs a cast, and that the client must be upgraded with the pool.
 
-The next tester (a model) found that `TIMESTAMP $name` still read the text, which `TimeParametersTest` now covers.
+Testers (models) then found five faults in it. `TIMESTAMP $name` and `DATE $name` still read the text. Mending the first made time travel refuse it.
+`$name::DATE` was the day in UTC, and not 0.4.0's. And since a key had to find its job across a client's upgrade, a datetime's key and `compare` answered for its text, whose day differed.
 
-A value with no type was [mended later](old-clients-datetime-loses-offset.md).
+So the types were removed, once [every parameter kept its offset](old-clients-datetime-loses-offset.md). A datetime is text again, and its day and hour are those of its own zone, as in 0.4.0 and in Python.
+The test had asserted the hour in UTC, and now asserts that one. `test_a_datetime_has_its_own_day_as_its_text_does` has the rest.

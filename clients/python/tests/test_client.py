@@ -14,9 +14,16 @@ def test_a_datetime_keeps_its_zone_and_its_time_of_day(cluster: Cluster) -> None
         FROM (SELECT TIMESTAMP '2026-01-01 23:00:00' AS ts, DATE '2026-01-01' AS day)"""
     utc = datetime(2026, 1, 1, 22, tzinfo=UTC)
     for at in utc, utc.astimezone(timezone(timedelta(hours=2))), utc.replace(tzinfo=None):
-        assert list(cluster.client.query(sql, parameters={"at": at})) == [(False, True, True, True, 22)]
+        assert list(cluster.client.query(sql, parameters={"at": at})) == [(False, True, True, True, at.hour)]
     as_text = cluster.client.submit(sql, parameters={"at": str(utc)}, output="rows:", key="k")
     assert cluster.client.submit(sql, parameters={"at": utc}, output="rows:", key="k").id == as_text.id
+
+
+def test_a_datetime_has_its_own_day_as_its_text_does(cluster: Cluster) -> None:
+    at = datetime(2026, 1, 1, 23, tzinfo=timezone(timedelta(hours=-5)))
+    for value in at, str(at):
+        rows = cluster.client.query("SELECT $at::DATE, DATE $at, TIMESTAMP $at", parameters={"at": value})
+        assert list(rows) == [(at.date(), at.date(), at.astimezone(UTC).replace(tzinfo=None))]
 
 
 def test_jobs_succeed_fail_and_are_refused_truthfully(cluster: Cluster) -> None:

@@ -58,9 +58,7 @@ def test_a_parameter_is_sent_as_its_value(sent: dict[str, Any], value: object, t
 )
 def test_a_plain_parameter_keeps_the_text_that_its_key_was_first_used_with(sent: dict[str, Any], value: object) -> None:
     submit(parameters={"p": value})
-    assert sent["parameters"] == {"p": str(value)} | (
-        {"daybreak.type.p": "TIMESTAMPTZ"} if isinstance(value, datetime) else {}
-    )
+    assert sent["parameters"] == {"p": str(value)}
 
 
 @pytest.mark.parametrize("location", [Path("s3://lake/x.csv"), "iceberg:file:/tables/x", "s3a:/lake/x"])

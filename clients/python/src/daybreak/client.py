@@ -226,10 +226,6 @@ def _request(
         "parameters": {parameter: _text(parameter, value) for parameter, value in (parameters or {}).items()},
         "after": [after] if isinstance(after, str) else list(after),
     }
-    for parameter, value in (parameters or {}).items():
-        if isinstance(moment := _plain(value), datetime):
-            kind = "TIMESTAMP" if moment.utcoffset() is None else "TIMESTAMPTZ"
-            request["parameters"][f"daybreak.type.{parameter}"] = kind
     if dialect:
         request["dialect"] = dialect
     if mode or partition_by:
@@ -246,13 +242,9 @@ def _route(job_id: str) -> str:
     return f"/v1/jobs/{quote(job_id, safe='')}"
 
 
-def _plain(value: Parameter) -> object:
-    return value.value if isinstance(value, Enum) else value
-
-
 def _text(name: str, value: Parameter) -> str:
     """Anything has a `str`: a query would take None for 'None', and a member of an enum for its name."""
-    plain = _plain(value)
+    plain = value.value if isinstance(value, Enum) else value
     for kind, text in TEXT_BY_TYPE.items():
         if isinstance(plain, kind):
             return text(plain)

@@ -25,10 +25,6 @@ class TimeParametersTest {
   @TempDir Path folder;
 
   private String lastRow(String script, String parameter) throws IOException {
-    return lastRow(script, Map.of("p", parameter));
-  }
-
-  private String lastRow(String script, Map<String, String> parameters) throws IOException {
     Path output = Files.createTempDirectory(folder, "run").resolve("out.csv");
     try (ObjectStores store = ObjectStores.fromEnvironment()) {
       var warehouse = new CatalogPlace.Folder(output.resolveSibling("warehouse").toString());
@@ -38,18 +34,11 @@ class TimeParametersTest {
           output.toString(),
           store,
           TestTable.options()
-              .withEnvironment(new Environment(Instant.EPOCH, ZoneOffset.UTC, parameters))
+              .withEnvironment(
+                  new Environment(Instant.EPOCH, ZoneOffset.UTC, Map.of("p", parameter)))
               .withCatalog(Catalog.at(warehouse, store)));
     }
     return Files.readAllLines(output).getLast();
-  }
-
-  @Test
-  void aTypedLiteralKeepsTheInstantOfItsParameter() throws IOException {
-    assertThat(
-            lastRow(
-                "SELECT hour(TIMESTAMP $p)", Map.of("p", MOMENT, "daybreak.type.p", "TIMESTAMPTZ")))
-        .isEqualTo("23");
   }
 
   @ParameterizedTest

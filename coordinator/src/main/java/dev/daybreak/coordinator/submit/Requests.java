@@ -1,6 +1,5 @@
 package dev.daybreak.coordinator.submit;
 
-import com.google.common.collect.Maps;
 import dev.daybreak.api.Api;
 import dev.daybreak.api.Grants;
 import dev.daybreak.api.Rows;
@@ -11,7 +10,6 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.sql.syntax.Language;
-import dev.daybreak.sql.syntax.ParameterTypes;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -90,18 +88,14 @@ final class Requests {
     }
   }
 
-  /**
-   * Leaves out the name and the deadline, which a retry may work out afresh, and the parameters'
-   * types, which an older client did not send.
-   */
+  /** Leaves out the name and the deadline, which a retry may work out afresh. */
   static String fingerprint(Submission request) {
     List<Object> parts =
         new ArrayList<>(
             List.of(
                 request.sql(),
                 new TreeMap<>(request.tables()),
-                new TreeMap<>(
-                    Maps.filterKeys(request.parameters(), name -> !ParameterTypes.isKey(name))),
+                new TreeMap<>(request.parameters()),
                 request.output()));
     if (request.write() != null) {
       parts.add(request.write());

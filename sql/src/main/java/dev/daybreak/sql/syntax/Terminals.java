@@ -86,17 +86,8 @@ record Terminals(SqlText text, Language language, Map<String, String> parameters
       case SqlParser.NULL -> new Null(at);
       case SqlParser.TRUE, SqlParser.FALSE -> new Truth(at, rule.TRUE() != null);
       case SqlParser.NUMBER, SqlParser.TYPED_NUMBER -> number(rule.getStart());
-      default -> typed(rule.string());
+      default -> string(rule.string());
     };
-  }
-
-  private Expression typed(StringContext rule) {
-    Text value = string(rule);
-    return value.parameter()
-            && parameters.get(ParameterTypes.keyOf(rule.getText().substring(1)))
-                instanceof String type
-        ? new Expression.Cast(value.at(), value, ParameterTypes.named(type), false, true)
-        : value;
   }
 
   Expression number(Token token) {
