@@ -27,4 +27,6 @@ a filter goes down, and two select lists merge unless a value would be computed 
 
 Wrong guesses: that Spark moves a `NOT` into the branches of an `if`; that no aggregate's argument is merged (that of `count_if` is); that this one always is.
 
+Its first form never finished over 25 select lists that each used a neighbouring column three times. It now gives up at an expression of 5,000 parts.
+
 **Costs.** The pass is longer than what it replaced. Rows that a subquery copies are stored if the copy depends on a flag, or the two could differ.

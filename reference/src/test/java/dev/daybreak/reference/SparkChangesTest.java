@@ -64,6 +64,16 @@ class SparkChangesTest {
   }
 
   @Test
+  void aValueBesideAFlagDoesNotMultiplyWithEachSelectList() throws IOException {
+    String rows = "SELECT double(id) AS x, id IN (SELECT 1L) AS f FROM range(2)";
+    for (int i = 0; i < 25; i++) {
+      rows = "SELECT if(x > 0, x, -x) AS x, f FROM (%s)".formatted(rows);
+    }
+    assertThat(answer("SELECT int(x) AS x, NOT f AS u FROM (%s)".formatted(rows)))
+        .isEqualTo("x,u | [0,true;1,false]");
+  }
+
+  @Test
   void aNotReachesAnInThroughAStruct() throws IOException {
     String rows =
         answer(

@@ -15,6 +15,7 @@ import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Build;
+import dev.daybreak.sql.syntax.Limits;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -216,7 +217,7 @@ final class FlagInlining {
    * @param list the select list that the value is part of, or null if it is a filter's condition
    */
   private @Nullable Inlined inline(Node node, Expr value, @Nullable List<Expr> list) {
-    if (!context.flags.hasFlags(node) || parts(value).skip(LARGEST).findAny().isPresent()) {
+    if (!context.flags.hasFlags(node)) {
       return null;
     }
     List<Expr> conjuncts = new ArrayList<>(Exprs.operands(Function.AND, Flags.inwards(value)));
@@ -263,7 +264,12 @@ final class FlagInlining {
     }
     Expr written = Exprs.substitute(value, node.outputs(), node.exprs());
     written = list == null ? Flags.withoutAliases(written) : written;
-    if (inline(node.input(), written, merged(list, node, node.exprs())) instanceof Inlined found) {
+    List<Expr> merged = merged(list, node, node.exprs());
+    if (isTooLarge(written)
+        || (merged != null && merged.stream().anyMatch(FlagInlining::isTooLarge))) {
+      return null;
+    }
+    if (inline(node.input(), written, merged) instanceof Inlined found) {
       return carried(node, List.of(found.rows), found);
     }
     List<Expr> planned = node.exprs().stream().map(Flags::planned).toList();
@@ -276,6 +282,17 @@ final class FlagInlining {
   private static @Nullable List<Expr> merged(
       @Nullable List<Expr> list, Node lower, List<? extends Expr> values) {
     return list == null ? null : Exprs.substitute(list, lower.outputs(), values);
+  }
+
+  private static boolean isTooLarge(Expr value) {
+    return parts(value).skip(LARGEST).findAny().isPresent()
+        || depthOf(value) > Limits.EXPRESSION_DEPTH;
+  }
+
+  private static int depthOf(Expr value) {
+    return value instanceof Call call
+        ? 1 + call.args().stream().mapToInt(FlagInlining::depthOf).max().orElse(0)
+        : 0;
   }
 
   /** Spark merges no two lists if any value of the lower would then be computed twice. */
