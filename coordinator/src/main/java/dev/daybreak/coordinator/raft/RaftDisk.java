@@ -12,6 +12,8 @@ import dev.daybreak.coordinator.witness.Testimony;
 import dev.daybreak.storage.store.FolderLock;
 import dev.daybreak.wire.NodeCredentials;
 import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
@@ -176,8 +178,10 @@ public final class RaftDisk implements AutoCloseable {
   /** Fails unless there is room for a segment of the log, and the disk takes it. */
   public void requireWritable() throws IOException {
     Path probe = Files.createDirectories(noteFolder).resolve("probe");
-    try {
-      Files.write(probe, new byte[RatisSettings.SEGMENT_SIZE.getSizeInt()], CREATE, WRITE, SYNC);
+    // With the option SYNC, each few KiB would be synced by themselves.
+    try (var file = FileChannel.open(probe, CREATE, WRITE)) {
+      Channels.newOutputStream(file).write(new byte[RatisSettings.SEGMENT_SIZE.getSizeInt()]);
+      file.force(true);
     } finally {
       Files.deleteIfExists(probe);
     }
