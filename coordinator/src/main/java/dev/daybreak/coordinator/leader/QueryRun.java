@@ -38,6 +38,9 @@ final class QueryRun extends JobRun implements Commit.Context {
   private final long restoredUpTo;
   private Phase phase;
 
+  /** Why its plan could not be loaded, until that has been made again. */
+  private @Nullable String planLoss;
+
   /** The end that the job has come to by itself, unless the log has refused it. */
   private @Nullable Change proposedEnd;
 
@@ -93,7 +96,7 @@ final class QueryRun extends JobRun implements Commit.Context {
     Blob query = job.query();
     // Invariant: no worker runs a query that another version made. Its constants, casts and types
     // have that version's meanings, and the kernels this one's.
-    if (query == null || (query.outdated() && !job.upload().publishable())) {
+    if (query == null || ((query.outdated() || planLoss != null) && !job.upload().publishable())) {
       pin(job);
       return;
     }
@@ -106,7 +109,7 @@ final class QueryRun extends JobRun implements Commit.Context {
     }
     boolean witnessed = commit.uploadStands(leader.witnessed());
     switch (phase) {
-      case Phase.Waiting _ when query.outdated() -> {}
+      case Phase.Waiting _ when query.outdated() || planLoss != null -> {}
       case Phase.Waiting _, Phase.Pinning _ -> {
         phase = new Phase.Loading();
         calls.run(new BlockingCall.Load(id, query, job.steps()));
@@ -131,7 +134,7 @@ final class QueryRun extends JobRun implements Commit.Context {
     if (!(phase instanceof Phase.Waiting) || awaitsLook()) {
       return;
     }
-    if (job.query() != null && (job.parent() != null || job.submitted().result() != null)) {
+    if (job.query() != null && needsSession(job)) {
       // Its SQL means nothing without its session. A script has that, and binds it again.
       end(
           JobState.FAILED,
@@ -142,7 +145,25 @@ final class QueryRun extends JobRun implements Commit.Context {
     phase = new Phase.Pinning();
     calls.run(
         new BlockingCall.Pin(
-            id, job.submission(), job.submitted().at(), grantsOf(job), job.query()));
+            id,
+            job.submission(),
+            job.submitted().at(),
+            grantsOf(job),
+            planLoss == null ? job.query() : null));
+  }
+
+  private static boolean needsSession(LoggedJob job) {
+    return job.parent() != null || job.submitted().result() != null;
+  }
+
+  private void planLost(LoggedJob job, String why) {
+    if (needsSession(job)) {
+      // A script then binds its statement again.
+      fail(ErrorCode.NODE_FAILED, why);
+    } else {
+      planLoss = why;
+      phase = new Phase.Waiting();
+    }
   }
 
   /** Only a running job has steps and stages to hear of. */
@@ -235,6 +256,10 @@ final class QueryRun extends JobRun implements Commit.Context {
         cleanup.openLogged();
       }
       case Change.CommitDecided _, Change.UploadDropped _ -> commit.uploadChanged(logged());
+      case Change.Pinned _ when planLoss != null -> {
+        planLoss = null;
+        commit.uploadChanged(logged());
+      }
       case Change.Pinned _,
           Change.Exposed _,
           Change.Turned _,
@@ -281,6 +306,11 @@ final class QueryRun extends JobRun implements Commit.Context {
     switch (result) {
       case BlockingCall.Sized _ -> throw new IllegalArgumentException("Sizes go to the forecast");
       case BlockingCall.OfScript _ -> throw new IllegalArgumentException("This job is no script");
+      case BlockingCall.Pinned(Blob query, _) when planLoss != null && !query.equals(job.query()) ->
+          // Only the same bytes show that it reads, and replaces, what it was accepted with.
+          fail(
+              ErrorCode.INPUT_CHANGED,
+              "Its tables have changed, so it cannot be planned again. " + planLoss);
       case BlockingCall.Pinned(Blob query, InputDigest input) ->
           leader.propose(new Change.Pinned(id, query, input), granted);
       case BlockingCall.Loaded loaded -> start(job, loaded);
@@ -294,10 +324,7 @@ final class QueryRun extends JobRun implements Commit.Context {
       case BlockingCall.FilesListed list -> commit.listed(list);
       case BlockingCall.Published() -> end(JobState.SUCCEEDED, null, null);
       case BlockingCall.Lost lost when call instanceof BlockingCall.Load ->
-          // A script then binds its statement again.
-          fail(
-              job.parent() == null ? ErrorCode.INTERNAL_ERROR : ErrorCode.NODE_FAILED,
-              lost.message());
+          planLost(job, lost.message());
       case BlockingCall.Lost _ -> commit.listLost(job);
       case BlockingCall.NoneRecalled _ when commit.hasLostList() ->
           unpublished(

@@ -178,7 +178,8 @@ public sealed interface Change {
   }
 
   /**
-   * The job's {@link dev.daybreak.plan.Query}, and so its input.
+   * The job's {@link dev.daybreak.plan.Query}, and so its input. If it is the one that the state
+   * store had lost, the job starts over.
    *
    * @param input null if a release before 0.4.0 pinned it
    */

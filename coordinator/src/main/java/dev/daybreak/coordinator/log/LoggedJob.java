@@ -243,6 +243,8 @@ public record LoggedJob(
           : null;
     }
     return switch (change) {
+      case Change.Pinned pinned when isStoredAgain(pinned.query()) ->
+          upload.publishable() ? null : startedOver(now);
       case Change.Pinned pinned ->
           mayTake(pinned.query())
               ? new LoggedJob(
@@ -285,6 +287,13 @@ public record LoggedJob(
     };
   }
 
+  private boolean isStoredAgain(Blob other) {
+    return query != null
+        && other.equals(query)
+        && other.bytes() == null
+        && Objects.equals(query.engine(), other.engine());
+  }
+
   /** A query is replaced only by another version's, and not while its answer is being published. */
   private boolean mayTake(Blob other) {
     return query == null
@@ -303,6 +312,14 @@ public record LoggedJob(
       case CANCELLED -> !upload.committing();
       case WAITING, RUNNING, COMMITTING -> false;
     };
+  }
+
+  /** Its steps went with its query. A paused worker could yet put their parts in its upload. */
+  private LoggedJob startedOver(long now) {
+    Upload fresh = upload.id() == null ? upload : upload.next(false, true);
+    return new LoggedJob(
+        number, now, submitted, query, input, List.of(), startedAt, fresh, null, false, pinnedAt,
+        exposedAt, cursor);
   }
 
   private LoggedJob withStep(Change.Stepped stepped, long now) {

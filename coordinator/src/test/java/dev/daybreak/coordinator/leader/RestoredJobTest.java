@@ -163,31 +163,79 @@ class RestoredJobTest {
     assertThat(world.logged(JOB).upload().attempt()).isZero();
   }
 
-  @Test
-  void aJobWhosePlanWasLostWithTheStateIsPlannedAgain() throws IOException {
-    var large =
-        new Submission(
-            "SELECT 1",
-            Map.of(),
-            Map.of("files", "20000"),
-            root + "/out.csv",
-            false,
-            "a",
-            null,
-            null,
-            null,
-            List.of());
-    var world = new World(store, store, root.resolve("state"));
-    world.workerIsUp(false);
-    world.submit(JOB, large, null);
-    world.runUntil(() -> world.logged(JOB).query() != null);
+  private Submission withLargePlan(boolean table) {
+    Submission small = job(JOB, table);
+    return new Submission(
+        "SELECT 1",
+        Map.of(),
+        Map.of("files", "20000"),
+        small.output(),
+        false,
+        "a",
+        null,
+        null,
+        null,
+        List.of(),
+        small.write(),
+        null);
+  }
+
+  private void losePlans(World world) throws IOException {
     FileUtils.deleteFully(root.resolve("state/plans"));
     world.crash(false);
     world.workerIsUp(true);
-    world.runUntil(() -> world.status(JOB).state().ended());
+    world.settle();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,0", "false,1", "false,2", "false,3", "true,0", "true,1", "true,2"})
+  void aJobWhosePlanWasLostWithTheStateIsPlannedAgain(boolean table, int steps) throws IOException {
+    var world = new World(store, store, root.resolve("state"));
+    Submission large = withLargePlan(table);
+    world.submit(JOB, large, null);
+    // It has two steps, and then commits.
+    world.runUntil(
+        () ->
+            (world.logged(JOB).query() != null && world.logged(JOB).steps().size() == steps)
+                || world.next() instanceof Effect.Run(BlockingCall.Publish _));
+    losePlans(world);
+    assertThat(world.status(JOB).state())
+        .as(world.status(JOB).reason())
+        .isEqualTo(JobState.SUCCEEDED);
+    if (table) {
+      assertThat(FakeTable.jobsIn(store, large.output())).containsExactly(JOB);
+    } else {
+      assertThat(Path.of(large.output())).isNotEmptyFile();
+    }
+  }
+
+  @Test
+  void soIsOneThatWasCommittingToATable() throws IOException {
+    var world = new World(store, store, root.resolve("state"));
+    world.submit(JOB, withLargePlan(true), null);
+    world.runUntil(() -> world.next() instanceof Effect.Run(BlockingCall.Publish _));
+    losePlans(world);
     KnownIssue.shows(
         "lost-state-loses-plans",
-        "INTERNAL_ERROR",
+        "OUTCOME_UNKNOWN",
+        () -> assertThat(world.status(JOB).errorCode()).isNull());
+  }
+
+  @Test
+  void soIsOneThatAppendsToATableThatHasChanged() throws IOException {
+    var world = new World(store, store, root.resolve("state"));
+    world.submit("first", job(JOB, true), null);
+    world.settle();
+    world.workerIsUp(false);
+    world.submit("other", job(JOB, true), null);
+    world.submit(JOB, withLargePlan(true), null);
+    world.runUntil(() -> world.logged(JOB).query() != null);
+    world.workerIsUp(true);
+    world.runUntil(() -> FakeTable.jobsIn(store, job(JOB, true).output()).contains("other"));
+    losePlans(world);
+    KnownIssue.shows(
+        "lost-state-loses-plans",
+        "INPUT_CHANGED",
         () -> assertThat(world.status(JOB).errorCode()).isNull());
   }
 
