@@ -12,7 +12,7 @@ was larger than its neighbours. That guess missed a ledger's small balance, with
 
 A task judges a file that it read whole. Otherwise the sums and the edge rows travel in its run's summary, and the stager joins them once the stage is complete, before anything
 reads it. That message names a byte and no line, since the stager does no I/O. The leader holds one record for each task and file that was cut, so this part of a summary grows with the stage.
-A record of four columns takes about 150 bytes and its URL. Bounding them is not simple: only neighbours can be joined, a worker seldom has those, and the leader merges summaries in a module that cannot read them.
+A record of four columns takes about 150 bytes and its URL. They are [bounded by longer pieces](bugs/csv-sums-grow-with-tasks.md).
 
 ## Clean files with signed columns
 

@@ -18,3 +18,5 @@ The first job should succeed, and the second must fail or keep its old answer. E
 | Pin again and start over | The second job answers from bytes that it did not pin |
 | Pin a digest of the bytes | The leader would read all of every input before its job starts |
 | Pin by a link or a clone | A link sees the new bytes too. A clone needs a right to write there, and ext4 has none |
+
+A link has such a pair too: `ln a.csv backup`, and `cp -p b.csv a.csv` followed by that `ln`. Both were run. Each kept the inode, its generation, the size, blocks, mode, and the times of birth and modification, and added one link.

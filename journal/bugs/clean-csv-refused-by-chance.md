@@ -33,3 +33,5 @@ The others have the very form of a file that would be misread, so narrowing them
 Since margins are known, so is a tiny file such as `EU,2026` above `All,2026`: 4 of a tester's 396 random ones that end in `All`.
 
 In the second row of that table the bytes are the same, so no reader can be right for both. The first differs only in its words, and telling those apart would be one more guess.
+
+Ignoring the blank line was tried. The clean file was still refused, since `name,demo` stands above numbers as a header does. Its bytes are also those of a report with the title `Setting,Wert` and the columns `name` and `demo`, which has two records and not three.

@@ -17,4 +17,4 @@ Carrying the text further would still stop at aggregates and lambdas, so that fi
 Now the value itself tells: in a mixed place, a string that spells an array or an object keeps its quotes, as in DuckDB. No other string changes, nor any in Spark's dialect.
 `IrregularJson` lets `->>` take other text from such a place as a string. It errs towards that, so after a grouping a bad text in a neighbouring field can give null where DuckDB fails.
 
-**Open** as `stray-number-hides-keys`, which this fix caused and the next tester (a model) found: the sample is longer than DuckDB's, so a late number makes a column mixed that DuckDB reads as text. No fix has been tried.
+That fix caused [another bug](stray-number-hides-keys.md).

@@ -43,6 +43,7 @@ class SparkFileTimesTest {
           t.csv | v~2026/01/13 |  | concat_ws(' ', typeof(v), v) | string 2026/01/13
           t.csv | v~1/13/2026 08:00:00 |  | concat_ws(' ', v, to_timestamp(v, 'M/d/yyyy HH:mm:ss')) | 1/13/2026 08:00:00 2026-01-13 08:00:00
           t.csv | v~2026-01-13 |  | typeof(v) | date
+          t.csv | v~19:30:05 |  | concat_ws(' ', hour(v), minute(v), second(v), extract(HOUR FROM v)) | 19 30 5 19
           """)
   void areReadAsSparkReadsThem(
       String name, String lines, String declared, String value, String expected)

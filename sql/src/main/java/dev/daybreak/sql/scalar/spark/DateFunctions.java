@@ -54,8 +54,11 @@ final class DateFunctions {
     functions.define("weekday", "date", c -> c.call("-", part(DatePart.ISODOW, c.get(0)), ONE));
     functions.define(
         "hour,minute,second",
-        "timestamp",
-        c -> part(DatePart.named(c.name()), c.session().local(c.get(0))));
+        "clock",
+        c ->
+            part(
+                DatePart.named(c.name()),
+                c.type(0).equals(Type.TIME) ? c.get(0) : c.session().local(c.get(0))));
     functions.define("dayname", "date", c -> c.call("date_format", c.get(0), Literal.of("EEE")));
     functions.define("monthname", "date", c -> c.call("date_format", c.get(0), Literal.of("MMM")));
     functions.define("date_part,datepart,extract", "string any", DateFunctions::extract);

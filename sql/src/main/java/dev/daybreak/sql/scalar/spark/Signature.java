@@ -67,6 +67,7 @@ record Signature(List<String> parameters) {
       case "number" -> open ? Type.DOUBLE : number ? given : null;
       case "integer" -> open ? Type.INTEGER : given.integral() ? given : null;
       case "date" -> time ? Type.DATE : null;
+      case "clock" -> given.equals(Type.TIME) ? given : target("timestamp", given);
       case "instant" -> time ? Type.TIMESTAMPTZ : null;
       case "timestamp" ->
           given.kind() == Type.Kind.TIMESTAMP ? given.inMicros() : time ? Type.TIMESTAMPTZ : null;
