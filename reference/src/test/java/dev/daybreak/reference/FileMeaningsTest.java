@@ -9,6 +9,7 @@ import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.testkit.DuckDb;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -407,6 +408,24 @@ class FileMeaningsTest {
   void toSparkAnEmptyStringMakesItsArrayNull(String value, String fact) throws IOException {
     write("a.json", "{\"v\": %s}\n".formatted(value));
     assertThat(run(Language.SPARK, "SELECT %s AS holds FROM t".formatted(fact))).isEqualTo("true");
+  }
+
+  @Test
+  void aColumnsTimeWithAnOffsetHasItsOwnDayAsInDuckDb() throws IOException {
+    Path file = write("a.json", "{\"v\": \"2026-01-14T23:00:00-05:00\"}\n");
+    KnownIssue.shows(
+        "json-offset-moves-day",
+        "2026-01-15",
+        () -> assertAsInDuckDb(file, "SELECT v::DATE FROM t"));
+  }
+
+  @Test
+  void sparkHashesASmallNumberOfCsvAsAnInt() throws IOException {
+    write("a.csv", "id,v\n1,x\n");
+    String hash = run(Language.SPARK, "SELECT hash(id) FROM t");
+    assertThat(run(Language.SPARK, "SELECT hash(int(id)) FROM t")).isEqualTo("-559580957");
+    KnownIssue.shows(
+        "csv-int-hashes-as-bigint", "-559580957", () -> assertThat(hash).isEqualTo("-559580957"));
   }
 
   @Test
