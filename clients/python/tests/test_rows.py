@@ -57,6 +57,13 @@ def test_arrow_gets_intervals_as_durations(cluster: Cluster) -> None:
     assert cluster.client.query_arrow(sql).to_pylist() == [row]
 
 
+@pytest.mark.xfail(strict=True, raises=JobFailed, reason="Known issue: arrow-refuses-interval")
+@pytest.mark.parametrize("microseconds", [-300_000_000, 1])
+def test_arrow_gets_any_duration(cluster: Cluster, microseconds: int) -> None:
+    table = cluster.client.query_arrow(f"SELECT to_microseconds({microseconds}) AS d")
+    assert table.to_pylist() == [{"d": timedelta(microseconds=microseconds)}]
+
+
 def test_pages_go_on_under_the_next_leader(cluster: Cluster) -> None:
     count = 60_000
     sql = "SELECT n, CASE WHEN n = 30000 THEN repeat($text, 100000) ELSE $text END FROM numbers ORDER BY n DESC"
