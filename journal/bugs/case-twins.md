@@ -3,6 +3,7 @@
 - **Harm:** a wrong answer
 - **Found by:** independent testers (models), of the parts "tables" and "clients"
 - **Test:** `CreationsTest.aNameIsFoundInAnyCase`, `CreationsTest.ofTwoCreationsThatDifferInCaseOneFails`
+- **Open:** as `append-loses-to-other-case`, at the end
 
 ## How it showed
 `CREATE TABLE IF NOT EXISTS orders` beside `Orders` made a second table, and the rows were split. So did schemas.
@@ -27,3 +28,5 @@ A first, empty `_schema.json` in place of the claim was not chosen: a local fold
 
 It costs one more listing for a catalog's new table, and a few requests for a new schema. A submission that was refused can decide the spelling for a minute.
 An append still fails if another pool, or a statement, creates the table in another case while it runs: its files are in the wrong folder (`append-loses-to-other-case`).
+Three ways were worked through, and not built. Running the job again needs a change of its logged output, by which its trail, its grants and its sweeps go. Committing its files where they lie
+puts them outside the table's grants, expiries and drop. And a statement that took the job's spelling would make a table of another name than it says.

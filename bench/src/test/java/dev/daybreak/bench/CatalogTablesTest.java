@@ -29,6 +29,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -311,6 +312,24 @@ class CatalogTablesTest {
                 .reason())
         .contains("how it is partitioned");
     assertThat(rows("FROM lake.evolved")).containsExactly("1", "2");
+  }
+
+  @Test
+  void soItDoesAFieldThatComesAndGoesInFormatOne() throws Exception {
+    var schema = new Schema(Types.NestedField.optional(1, "n", Types.IntegerType.get()));
+    catalog
+        .tables()
+        .buildTable(TableIdentifier.parse("lake.voided"), schema)
+        .withProperty("format-version", "1")
+        .create();
+    NEXT_COMMIT.set(
+        request -> {
+          table("lake.voided").updateSpec().addField("n").commit();
+          table("lake.voided").updateSpec().removeField("n").commit();
+          return request.pass();
+        });
+    append(1, "lake.voided");
+    assertThat(rows("FROM lake.voided WHERE n = 1")).containsExactly("1");
   }
 
   @Test

@@ -328,8 +328,8 @@ final class NextVersion {
                 IcebergTypes.icebergType(column).asPrimitiveType()));
   }
 
-  /** The earlier partitioning that the job's files have, if it is no longer the table's. */
-  private Optional<PartitionSpec> earlierSpec(TableMetadata table) {
+  /** The partitioning that an append's files have: the table's, or else an earlier one. */
+  private Optional<PartitionSpec> specOfAppend(TableMetadata table) {
     List<String> own =
         output.partitionFields().stream()
             .filter(field -> field.transform().kind() != Transform.Kind.VOID)
@@ -344,8 +344,8 @@ final class NextVersion {
                         field ->
                             field.sourceId() + " " + Transform.parse(field.transform().toString()))
                     .toList());
-    return onlyAppends() && !same.test(table.spec())
-        ? table.specs().stream().filter(same).findFirst()
+    return onlyAppends()
+        ? Stream.concat(Stream.of(table.spec()), table.specs().stream()).filter(same).findFirst()
         : Optional.empty();
   }
 
@@ -376,7 +376,7 @@ final class NextVersion {
         || output.reads().stream().anyMatch(read -> read.otherColumns() && isOfTarget(read))) {
       throw changed("its columns");
     }
-    if (!output.partitionFields().equals(table.partition()) && earlierSpec(metadata).isEmpty()) {
+    if (!output.partitionFields().equals(table.partition()) && specOfAppend(metadata).isEmpty()) {
       throw changed("how it is partitioned");
     }
   }
@@ -486,7 +486,7 @@ final class NextVersion {
       String location,
       Map<String, DataFile> removed) {
     var metrics = new FileMetrics(table, output);
-    PartitionSpec spec = earlierSpec(table).orElse(table.spec());
+    PartitionSpec spec = specOfAppend(table).orElse(table.spec());
     return splits
         .flatMap(
             split ->
