@@ -19,6 +19,7 @@ Iceberg's own server does, and a gateway may strip the header, so what a catalog
 Take two histories. In one the request is lost. In the other it is held, and lands after later statements. Until then every reply is the same.
 So the statement waits until the request shows, or for the 15 minutes after which none is assumed to land, and then sends it again. Each new leader begins that wait anew.
 That costs availability: one lost request holds its script up for that long, where `DROP` and `ALTER` failed at once, and `CREATE` succeeded at once.
+A tester (a model) found that a throttled request cost that wait too. Now status 429, like a refused connection, counts as the end of a request.
 
 A creation has no schema to note its request in, so it uses a hidden namespace of its own, for about nine more requests. Waiting after every failed call was not chosen, since any outage would then cost 15 minutes.
 It also settles that request before it gives way to another's schema, which it did not even where keys are heeded. A pool that may keep no such note repeats the request at once (`late-request-revives-schema`).

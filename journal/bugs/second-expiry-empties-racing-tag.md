@@ -12,7 +12,7 @@ In a REST catalog, a tag that another engine makes just as `expire_snapshots` re
 The tag is [put back by a second commit](expiry-takes-racing-tag.md). Until then no version of the table names it, so another expiry did not spare its files.
 
 ## Fix
-Before its commit, an expiry notes its snapshots in `metadata/expiring-DIGITS`. Every expiry searches the earlier versions for those too, and puts their tags back. If one is out of reach, its files count as live.
+Before its commit, an expiry notes its snapshots in `metadata/expiring-DIGITS-DIGITS`. Every expiry searches the earlier versions for those too, and puts their tags back. If one is out of reach, its files count as live.
 A note goes only with the last of its snapshots' files. It costs a write, a read, a listing and a delete. The files of a snapshot that no search could reach stay for good, also those that it shares with later ones.
 
 | Option | Why not |
@@ -23,3 +23,5 @@ A note goes only with the last of its snapshots' files. It costs a write, a read
 | Keep all manifests under a tag of the expiry's own until a second commit | Each expiry would take a sequence number, and make other writers commit again. One that was cut short would keep the files for good |
 
 The test also showed a false doubt. The reply to the second commit had to have the snapshot that was current at its look, which the other expiry had removed. Now it must have those that the commit adds.
+
+A tester (a model) found that a dropped table's note failed every expiry of the next table in that folder. Notes are now named by the table's UUID (`anEarlierTablesNoteMeansNothingToTheNext`).

@@ -3,6 +3,7 @@
 - **Harm:** wrong answer
 - **Found by:** the author of an earlier fix, by reading
 - **Test:** `IcebergFolderTest.aVersionThatLandsAfterADropIsNotLeftForOtherEngines`, `aLateDeleteOfSuchAVersionSparesTheOneThatHasReplacedIt`, `TableCommitTest.aVersionThatLandsAfterADropAndTheJobsEndIsSwept`
+- **Open:** in a store that ignores `If-Match`, and for a proxy's copy, as `failed-jobs-version-stays`
 
 ## How it showed
 A table at a path was dropped just as a job committed. The job failed, but other engines could take its `vN.metadata.json` for a version of a new table there.
@@ -26,8 +27,10 @@ is among the [assumptions of the store](../../docs/promises.md#what-they-assume-
 
 ## A late copy of a commit that succeeded
 Its version stayed too, since only failed jobs looked for strays. Now a job or a statement whose commit once got no reply sweeps for 15 minutes, and deletes a version whose number a drop has used up
-(`DroppedTablesTest.aLateCopyOfAJobsCommitIsSwept`). No job knows of a proxy's own copy of an answered commit. So every drop in a warehouse now sweeps for that long too (`theDropSweepsACopyThatNoJobKnowsOf`).
-That costs about a dozen looks at the folder, after the script's end.
+(`DroppedTablesTest.aLateCopyOfAJobsCommitIsSwept`). No job knows of a proxy's own copy of an answered commit, so that one stays.
+A sweep after every drop was built (6b1d0edc) and undone. An independent tester (a model), of the part "catalogs", copied a dropped table back from a backup, and the sweep deleted its versions.
+Sparing a version whose manifests are there would not do: a copy that begins with a version puts the same bytes at the same key as the proxy does (`aSweepLeavesATableThatIsCopiedBack`).
+Each waiting sweep also held a list of recent jobs, so 1,024 drops took the leader's heap to 104 MiB.
 
 ## A statement that was overtaken
 An independent tester (a model), of the part "core", found that a `CREATE TABLE`, an `ALTER TABLE` or an expiry left its version if that landed, with a reply, after a drop or a `CREATE VIEW` had used its number up.

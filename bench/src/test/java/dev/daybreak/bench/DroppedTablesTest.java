@@ -198,17 +198,16 @@ class DroppedTablesTest {
   }
 
   @Test
-  void theDropSweepsACopyThatNoJobKnowsOf() throws IOException {
-    rig.run("INSERT INTO lake.t VALUES (2)");
-    Path version = metadata.resolve("v2.metadata.json");
-    byte[] late = Files.readAllBytes(version);
+  void aSweepLeavesATableThatIsCopiedBack() throws IOException {
+    Path version = metadata.resolve("v1.metadata.json");
+    byte[] backup = Files.readAllBytes(version);
     CatalogIntent drop = rig.intent("DROP TABLE lake.t");
     var attempt = new Attempt("job", false);
     CatalogChanges.apply(drop, attempt, rig.resourcesOver(rig.stores), _ -> TableNeeds.NONE);
-    assertThat(attempt.needsSweep()).isTrue();
-    Files.write(version, late);
+    assertThat(attempt.needsSweep()).isFalse();
+    Files.write(version, backup);
     assertThat(sweep(drop)).isFalse();
-    requireOnlyTheMark();
+    assertThat(version).exists();
   }
 
   @ParameterizedTest

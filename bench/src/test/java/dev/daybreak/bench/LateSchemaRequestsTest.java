@@ -137,4 +137,33 @@ class LateSchemaRequestsTest {
         "lake, s",
         () -> assertThat(namespaces()).isEqualTo("[lake]"));
   }
+
+  @Test
+  void oneThatIsThrottledIsSentAgainAtOnce() {
+    change = rig.intent("DROP SCHEMA lake");
+    rig.proxy.follow(
+        request ->
+            request.method().equals("DELETE") ? request.reply(429, "Slow down") : request.pass());
+    assertThatThrownBy(this::tryAgain).hasMessageContaining("429");
+    rig.proxy.follow(ScriptRig::passWithoutKey);
+    tryAgain();
+    assertThat(namespaces()).isEqualTo("[]");
+  }
+
+  @Test
+  void aDropThatAnotherOvertakesIsNoSuccess() {
+    hold("DROP SCHEMA lake", "DELETE");
+    CatalogChanges.apply(change, "other", false, leader);
+    assertThatThrownBy(this::tryAgain).hasMessageContaining("may still act");
+  }
+
+  @Test
+  void norIfThatIsAnotherPools() {
+    hold("DROP SCHEMA lake", "DELETE");
+    rig.run("DROP SCHEMA lake");
+    KnownIssue.shows(
+        "overtaken-schema-drop-lands-late",
+        "to raise a throwable",
+        () -> assertThatThrownBy(this::tryAgain).hasMessageContaining("got no reply"));
+  }
 }

@@ -11,6 +11,7 @@ import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.storage.iceberg.Attempt;
 import dev.daybreak.storage.iceberg.TableNeeds;
 import dev.daybreak.testkit.KnownIssue;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -60,13 +61,17 @@ class RacingTagsTest {
     rig.proxy.follow(
         request -> {
           byte[] reply = rule.answer(request);
-          for (var earlier : table.operations().refresh().previousFiles()) {
-            try (var in = table.io().newInputFile(earlier.file()).newStream()) {
-              Files.write(Path.of(earlier.file()), in.readAllBytes());
-            }
-          }
+          copyMetadataFiles();
           return reply;
         });
+  }
+
+  private void copyMetadataFiles() throws IOException {
+    for (var earlier : table.operations().refresh().previousFiles()) {
+      try (var in = table.io().newInputFile(earlier.file()).newStream()) {
+        Files.write(Path.of(earlier.file()), in.readAllBytes());
+      }
+    }
   }
 
   private void tag() {
@@ -185,6 +190,50 @@ class RacingTagsTest {
         });
     rig.apply(expiry, "job", false);
     assertThat(dataFiles()).isEqualTo(1);
+  }
+
+  @Test
+  void aTagIsPutBackThoughItsTableHasJustBeenRenamed() throws Exception {
+    start(2);
+    var posts = new AtomicInteger();
+    rig.proxy.follow(
+        request -> {
+          if (!request.method().equals("POST") || posts.incrementAndGet() > 1) {
+            return request.pass();
+          }
+          tag();
+          byte[] reply = request.pass();
+          copyMetadataFiles();
+          rig.server
+              .tables()
+              .renameTable(TableIdentifier.of("lake", "t"), TableIdentifier.of("lake", "u"));
+          return reply;
+        });
+    rig.apply(expiry, "job", false);
+    assertThat(rig.run("SELECT * FROM lake.u VERSION AS OF 'first'")).containsExactly("1");
+  }
+
+  @Test
+  void anEarlierTablesNoteMeansNothingToTheNext() throws Exception {
+    start(2);
+    rig.run("ALTER TABLE lake.t ADD PARTITION FIELD n; INSERT INTO lake.t VALUES (5)");
+    table.refresh();
+    long partitioned = table.currentSnapshot().snapshotId();
+    rig.run("INSERT INTO lake.t VALUES (6)");
+    var posts = new AtomicInteger();
+    follow(
+        request -> {
+          if (request.method().equals("POST") && posts.incrementAndGet() == 1) {
+            table.manageSnapshots().createTag("first", partitioned).commit();
+          }
+          return request.pass();
+        });
+    rig.run(EXPIRE);
+    rig.proxy.heal();
+    rig.run(
+        "DROP TABLE lake.t; CREATE TABLE lake.t AS SELECT 7 AS n; INSERT INTO lake.t VALUES (8);"
+            + EXPIRE);
+    assertThat(rig.run("SELECT count(*) FROM lake.t.snapshots")).containsExactly("1");
   }
 
   @Test

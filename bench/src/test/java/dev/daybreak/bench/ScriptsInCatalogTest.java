@@ -2,6 +2,7 @@ package dev.daybreak.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.api.Api;
 import dev.daybreak.api.JobState;
@@ -19,11 +20,13 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
@@ -210,30 +213,87 @@ class ScriptsInCatalogTest {
         .hasSize(3);
   }
 
+  @Test
+  void anExpiryKeepsAllForAJobThatIsOlderThanItsTable() {
+    var go = new AtomicBoolean();
+    JobStatus job = appendHeldUntil(go, "lake.months");
+    succeeds(
+        submit(
+            """
+        CREATE TABLE lake.months AS SELECT 2 AS n; INSERT INTO lake.months VALUES (3);
+        CALL system.expire_snapshots('lake.months', TIMESTAMP '2100-01-01 00:00:00')"""));
+    go.set(true);
+    succeeds(job);
+    assertThat(catalog.tables().loadTable(TableIdentifier.of("lake", "months")).snapshots())
+        .hasSize(3);
+  }
+
+  @Test
+  void aChangeThatLosesOverAHundredRacesIsInNoDoubt() {
+    succeeds(submit("CREATE TABLE lake.busy (n INT)"));
+    String rivals = String.join(",", Collections.nCopies(100, "rival"));
+    var races = new AtomicInteger();
+    proxy.follow(
+        request -> {
+          if (!request.method().equals("POST")
+              || !request.target().endsWith("/busy")
+              || races.incrementAndGet() > 15) {
+            return request.pass();
+          }
+          catalog
+              .tables()
+              .loadTable(TableIdentifier.of("lake", "busy"))
+              .updateProperties()
+              .set("daybreak.receipts", rivals)
+              .commit();
+          return request.reply(
+              409,
+              "{\"error\":{\"message\":\"Changed\",\"type\":\"CommitFailedException\",\"code\":409}}");
+        });
+    succeeds(submit("ALTER TABLE lake.busy ADD COLUMN m INT"));
+  }
+
+  @Test
+  void aCreationThatIsStillUnpublishedAsksForNoOtherTable() {
+    succeeds(submit("CREATE TABLE lake.unrelated (n INT)"));
+    var lost = new AtomicBoolean();
+    List<String> targets = new CopyOnWriteArrayList<>();
+    proxy.follow(
+        request -> {
+          targets.add(request.target());
+          return request.target().endsWith("/rename") && !lost.getAndSet(true)
+              ? request.reply(504, "Lost")
+              : request.pass();
+        });
+    succeeds(submit("CREATE TABLE lake.delayed AS SELECT 2 AS n"));
+    assertThat(lost).isTrue();
+    assertThat(targets).noneMatch(target -> target.contains("unrelated"));
+  }
+
+  @Test
+  void aRefusedJobGivesNoTableItsLetterCase() {
+    assertThatThrownBy(() -> append("SELECT missing", "lake.YEARS"))
+        .hasMessageContaining("missing");
+    succeeds(append("lake.Years"));
+    assertThat(tables()).filteredOn("years"::equalsIgnoreCase).containsExactly("Years");
+  }
+
   private static JobStatus append(String table) {
+    return append("SELECT 1 AS n", table);
+  }
+
+  private static JobStatus append(String sql, String table) {
     var write = new TableWrite(TableWrite.Mode.APPEND, List.of());
     return cluster
         .client()
         .submit(
             new Submission(
-                "SELECT 1 AS n",
-                Map.of(),
-                Map.of(),
-                table,
-                false,
-                null,
-                null,
-                null,
-                null,
-                List.of(),
-                write,
+                sql, Map.of(), Map.of(), table, false, null, null, null, null, List.of(), write,
                 null));
   }
 
-  @Test
-  void soDoesOneThatLosesToAStatement() {
+  private static JobStatus appendHeldUntil(AtomicBoolean go, String newTable) {
     var asked = new AtomicBoolean();
-    var go = new AtomicBoolean();
     proxy.follow(
         request -> {
           if (new String(request.body(), UTF_8).contains("assert-create")
@@ -242,8 +302,15 @@ class ScriptsInCatalogTest {
           }
           return request.pass();
         });
-    JobStatus job = append("lake.Weeks");
+    JobStatus job = append(newTable);
     Waiting.until(asked::get);
+    return job;
+  }
+
+  @Test
+  void soDoesOneThatLosesToAStatement() {
+    var go = new AtomicBoolean();
+    JobStatus job = appendHeldUntil(go, "lake.Weeks");
     succeeds(submit("CREATE TABLE lake.weeks (n INT)"));
     go.set(true);
     var _ = Waiting.forEnd(cluster.client(), job);

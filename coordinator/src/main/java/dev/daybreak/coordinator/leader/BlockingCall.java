@@ -120,6 +120,8 @@ public sealed interface BlockingCall {
     NONE,
     /** A table has declined one, but has yet to show that no other copy of it landed. */
     DECLINED,
+    /** A table's folder has taken one, but has yet to show that it became current. */
+    ANSWERED,
     /** One may have published it, but none is under way. */
     PAST,
     /** One may have published it, or may yet. */
@@ -293,6 +295,9 @@ public sealed interface BlockingCall {
 
   /** Of a change or a sweep, which may have left work for a later sweep. */
   record CatalogChanged(boolean needsSweep) implements OfScript {}
+
+  /** Other writers kept coming first, and the change has surely not been made. */
+  record Outraced(Failed cause) implements OfScript {}
 
   record Announced() implements Result {}
 

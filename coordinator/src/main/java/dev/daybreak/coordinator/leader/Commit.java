@@ -15,6 +15,7 @@ import dev.daybreak.plan.Query;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.protocol.ToWorker;
+import dev.daybreak.storage.iceberg.LateRequests;
 import dev.daybreak.storage.iceberg.WrittenFiles;
 import java.util.List;
 import java.util.UUID;
@@ -59,8 +60,7 @@ final class Commit {
   /** A store may end an upload a little before it shows the object. These take about 6 s. */
   private static final int LOOKS_FOR_A_VANISHED_UPLOAD = 8;
 
-  /** How long after a call was given up, or its leader fell, it is taken to have had its effect. */
-  static final long LATE_CALL_MICROS = 15 * 60_000_000L;
+  static final long LATE_CALL_MICROS = LateRequests.LONGEST.toNanos() / 1_000;
 
   private static final BlockingCall.Failed TAKES_NO_PARTS =
       new BlockingCall.Failed(ErrorCode.UPLOAD_GONE, "The upload takes no more parts.");
@@ -109,6 +109,8 @@ final class Commit {
 
   /** Whether a table has declined a commit, and could not be read after that. */
   private boolean declined;
+
+  private boolean replyLost;
 
   /** Until then such a call may be under way. */
   private long quietFromMicros;
@@ -336,6 +338,7 @@ final class Commit {
       doubtFromMicros = now;
       quietFromMicros = now;
     }
+    replyLost |= call.compareTo(BlockingCall.Doubt.PAST) >= 0;
     if (call == BlockingCall.Doubt.LIVE) {
       quietFromMicros = now + LATE_CALL_MICROS;
     }
@@ -344,6 +347,10 @@ final class Commit {
   private BlockingCall.Doubt doubt() {
     if (doubtFromMicros == null) {
       return declined ? BlockingCall.Doubt.DECLINED : BlockingCall.Doubt.NONE;
+    }
+    // A job must end even if its table stays unreadable.
+    if (!replyLost && context.now().micros() < doubtFromMicros + LATE_CALL_MICROS) {
+      return BlockingCall.Doubt.ANSWERED;
     }
     return context.now().micros() < quietFromMicros
         ? BlockingCall.Doubt.LIVE
@@ -355,6 +362,7 @@ final class Commit {
     String etagAtKey = result.etag();
     doubtFromMicros = null;
     declined = false;
+    replyLost = false;
     vanishings = 0;
     listLost = false;
     ErrorCode code = result.cause().code();

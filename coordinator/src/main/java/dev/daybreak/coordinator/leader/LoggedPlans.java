@@ -13,8 +13,8 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the log said of jobs' plans when a call was made.
@@ -47,22 +47,21 @@ public record LoggedPlans(
     Map<String, Blob> blobs = new HashMap<>(later.kept());
     blobs.keySet().removeAll(ended);
     blobs.putAll(pinned);
-    var foundNoTable = new AtomicBoolean();
+    Set<@Nullable String> foundEmpty = new HashSet<>();
     Stream<Query> kept =
         blobs.entrySet().stream()
             .flatMap(
                 job -> {
                   Optional<Query> query = plans.find(job.getKey(), job.getValue(), Query.class);
-                  if (folder.equals(targets.get(job.getKey()))
-                      && query
-                          .map(Query::output)
-                          .filter(output -> output.base() == null)
-                          .isPresent()) {
-                    foundNoTable.set(true);
+                  if (query
+                      .map(Query::output)
+                      .filter(output -> output.base() == null)
+                      .isPresent()) {
+                    foundEmpty.add(targets.get(job.getKey()));
                   }
                   return query.stream();
                 });
     TableNeeds needs = TableNeeds.of(Stream.concat(later.made().stream(), kept), folder);
-    return foundNoTable.get() ? needs.withAllSnapshots() : needs;
+    return foundEmpty.contains(folder) ? needs.withAllSnapshots() : needs;
   }
 }

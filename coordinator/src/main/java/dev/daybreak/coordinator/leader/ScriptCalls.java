@@ -398,22 +398,29 @@ public final class ScriptCalls {
     return job.output().equals(Rows.PARQUET_OUTPUT) ? OutputFormat.PARQUET : OutputFormat.CSV;
   }
 
-  BlockingCall.CatalogChanged change(BlockingCall.ChangeCatalog call, BooleanSupplier stillLeads) {
+  BlockingCall.OfScript change(BlockingCall.ChangeCatalog call, BooleanSupplier stillLeads) {
     Intent intent = call.intent().decode(Intent.class);
     var attempt = new Attempt(intent.id(), call.again(), stillLeads);
-    planning.change(
-        call.team(),
-        intent.change(),
-        attempt,
-        intent.grants(),
-        folder ->
-            call.others()
-                .needsOf(
-                    folder,
-                    plans,
-                    intent.change() instanceof CatalogIntent.ExpireSnapshots
-                        ? UnloggedPlans.LONGEST_WAIT
-                        : UnloggedPlans.BRIEF_WAIT));
+    try {
+      planning.change(
+          call.team(),
+          intent.change(),
+          attempt,
+          intent.grants(),
+          folder ->
+              call.others()
+                  .needsOf(
+                      folder,
+                      plans,
+                      intent.change() instanceof CatalogIntent.ExpireSnapshots
+                          ? UnloggedPlans.LONGEST_WAIT
+                          : UnloggedPlans.BRIEF_WAIT));
+    } catch (JobException e) {
+      if (!attempt.wasOnlyOutraced()) {
+        throw e;
+      }
+      return new BlockingCall.Outraced(BlockingCall.Failed.of(e));
+    }
     return new BlockingCall.CatalogChanged(attempt.needsSweep());
   }
 

@@ -1,7 +1,5 @@
 package dev.daybreak.coordinator.leader;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Cursor;
 import dev.daybreak.coordinator.log.LoggedJob;
@@ -14,8 +12,8 @@ import java.util.stream.Stream;
 
 /**
  * Sweeps the catalog after a script, for each change that had a call with no reply, until no such
- * call can still land. So it does after a warehouse's drop, and until no job needs the files that
- * were spared. The log keeps those changes, so every leader does this.
+ * call can still land. And for each that spared files, until no job needs them. The log keeps those
+ * changes, so every leader does this.
  */
 final class ScriptCleanup {
   private static final long SECOND_SWEEP_MICROS = 5_000_000;
@@ -23,7 +21,7 @@ final class ScriptCleanup {
 
   /** A sweep knows the jobs that were planned during its pause only while they are remembered. */
   private static final long LONGEST_PAUSE_MICROS =
-      MICROSECONDS.convert(UnloggedPlans.REMEMBERED) / 2;
+      UnloggedPlans.REMEMBERED.dividedBy(2).toNanos() / 1_000;
 
   /** A catalog may refuse the last of several requests. */
   private static final Set<ErrorCode> MAY_LEAVE_TRACES =

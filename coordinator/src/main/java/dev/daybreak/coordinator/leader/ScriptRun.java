@@ -138,7 +138,7 @@ final class ScriptRun extends JobRun {
     boolean needless =
         logged().ending() != null
             || (cancelled() && requireNonNull(logged().cursor()).done() < statements);
-    if (result instanceof BlockingCall.Failed cause && !needless && !givesUpTrail(cause)) {
+    if (result instanceof BlockingCall.Failed cause && !needless && !givesUp(cause)) {
       calls.retry(call, cause);
     } else if (progress == Progress.UNDER_WAY) {
       progress = Progress.OVER;
@@ -362,7 +362,9 @@ final class ScriptRun extends JobRun {
       announced = true;
       failedChanges = 0;
     } else if (call instanceof BlockingCall.Announce) {
-      notAnnounced((BlockingCall.Failed) result);
+      failedWithNoEffect((BlockingCall.Failed) result);
+    } else if (result instanceof BlockingCall.Outraced(var cause)) {
+      failedWithNoEffect(cause);
     } else if (result instanceof BlockingCall.Failed failed
         && failed.code().fault() != ErrorCode.Fault.USER) {
       changeFailed(failed);
@@ -383,7 +385,7 @@ final class ScriptRun extends JobRun {
       forgotten = others.isEmpty() ? null : ScriptCalls.goneOnTo(others);
       cleared = unknown.isEmpty() && reading.whole();
       failedChanges = 0;
-    } else if (result instanceof BlockingCall.Failed cause && givesUpTrail(cause)) {
+    } else if (result instanceof BlockingCall.Failed cause && givesUp(cause)) {
       forgotten =
           new BlockingCall.Failed(
               ErrorCode.OUTCOME_UNKNOWN,
@@ -396,9 +398,9 @@ final class ScriptRun extends JobRun {
     trailDue = false;
   }
 
-  private void notAnnounced(BlockingCall.Failed cause) {
+  private void failedWithNoEffect(BlockingCall.Failed cause) {
     calls.heldUpBy(cause.message());
-    if (!givesUpTrail(cause)) {
+    if (!givesUp(cause)) {
       return;
     }
     if (inDoubt) {
@@ -412,7 +414,7 @@ final class ScriptRun extends JobRun {
   }
 
   /** Counts a failure. One that may pass is waited for, unless the script is cancelled. */
-  private boolean givesUpTrail(BlockingCall.Failed cause) {
+  private boolean givesUp(BlockingCall.Failed cause) {
     return ++failedChanges >= TRIES_AFTER_CANCEL
         && (cancelled() || cause.code().fault() != ErrorCode.Fault.ENVIRONMENT);
   }

@@ -1,15 +1,13 @@
 package dev.daybreak.coordinator.submit;
 
-import com.google.common.cache.CacheBuilder;
 import dev.daybreak.coordinator.host.Leadership;
 import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.table.IcebergUrl;
-import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /**
@@ -18,17 +16,18 @@ import java.util.stream.Stream;
  */
 final class NewTables {
   /** The outputs of jobs that may be on their way to the log, by job. */
-  private final ConcurrentMap<String, String> lately =
-      CacheBuilder.newBuilder()
-          .expireAfterWrite(Duration.ofMinutes(1))
-          .<String, String>build()
-          .asMap();
+  private final Map<String, String> lately = new ConcurrentHashMap<>();
 
   /** The URL that an unfinished job has for this table, or else the given one. */
   synchronized String agreeOn(String url, String job, Leadership leader) {
     String agreed = leader.ask(reports -> rivalOf(url, reports.log())).orElse(url);
     lately.put(job, agreed);
     return agreed;
+  }
+
+  /** For a job that has been logged or refused. */
+  void forget(String job) {
+    lately.remove(job);
   }
 
   private Optional<String> rivalOf(String url, JobLog log) {

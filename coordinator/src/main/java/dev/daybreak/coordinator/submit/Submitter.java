@@ -215,6 +215,8 @@ public final class Submitter {
       verdict = Caller.refusalOf(forRequest(e));
     } catch (StoreException e) {
       verdict = Caller.refusalOf(forRequest(e.asJobException()));
+    } finally {
+      queries.newTables().forget(job);
     }
     return takenBy(
         switch (verdict) {

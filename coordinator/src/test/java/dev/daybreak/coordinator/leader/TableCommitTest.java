@@ -25,8 +25,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -812,5 +814,30 @@ class TableCommitTest {
         "drop-before-look-is-unknown",
         "OUTCOME_UNKNOWN",
         () -> assertThat(world.status(JOB).errorCode()).isNotEqualTo("OUTCOME_UNKNOWN"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5,", "60,OUTCOME_UNKNOWN"})
+  void soDoesOneThatIsUnreadableForAWhile(int minutes, String code) {
+    Map<String, byte[]> damaged = new HashMap<>();
+    World world =
+        start(
+            FaultyStore.of(
+                store,
+                (method, url, real) -> {
+                  Object result = real.get();
+                  if (method.equals("put") && url.endsWith(".json")) {
+                    damaged.put(url, store.get(url).orElseThrow().bytes());
+                    store.put(url, new byte[] {'{'}, Condition.ALWAYS);
+                  }
+                  return result;
+                }),
+            Mode.APPEND);
+    world.runUntil(
+        () -> world.logged(JOB).ending() != null || world.micros() > minutes * 60_000_000L);
+    damaged.forEach((url, bytes) -> store.put(url, bytes, Condition.ALWAYS));
+    world.settle();
+    assertThat(world.status(JOB).errorCode()).isEqualTo(code);
+    assertThat(seen()).containsExactly(JOB, "old");
   }
 }

@@ -16,6 +16,7 @@ public final class Attempt {
   private final boolean again;
   private boolean mayHaveActed;
   private boolean hasParts;
+  private boolean outraced;
   private boolean needsSweep;
 
   /** For a caller that has no successor. Takes whether an earlier try may have had an effect. */
@@ -66,6 +67,17 @@ public final class Attempt {
 
   public boolean mayHaveActed() {
     return mayHaveActed;
+  }
+
+  /**
+   * Whether it has given up after lost races alone, and a look has shown that none had an effect.
+   */
+  public boolean wasOnlyOutraced() {
+    return outraced && !mayHaveActed;
+  }
+
+  void outraced() {
+    outraced = true;
   }
 
   /** Whether it has left work for a {@link CatalogSweep}, though every request was answered. */

@@ -65,6 +65,7 @@ import org.jspecify.annotations.Nullable;
 final class CatalogClient {
   private static final int NOT_FOUND = 404;
   private static final int CONFLICT = 409;
+  private static final int THROTTLED = 429;
   private static final Set<Integer> TOKEN_REFUSED = Set.of(401, 419);
   private static final Set<Integer> REFUSED = Set.of(400, 403, 405, 406, 413, 422, 501);
 
@@ -115,6 +116,9 @@ final class CatalogClient {
     Kind kind(Kind unanswered) {
       if (status == CONFLICT && type != null) {
         return Kind.CONDITION_FAILED;
+      }
+      if (status == THROTTLED && unanswered == Kind.DOUBTFUL) {
+        return Kind.GIVEN_UP;
       }
       // The pool's own secret is no job's fault, and may be about to be replaced.
       if (TOKEN_REFUSED.contains(status)) {

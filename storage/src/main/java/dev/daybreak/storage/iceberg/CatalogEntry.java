@@ -43,8 +43,12 @@ final class CatalogEntry implements TableHome {
   private Optional<LoadedTable> seen = Optional.empty();
 
   CatalogEntry(Supplier<CatalogClient> client, String name) {
+    this(client, TableIdentifier.parse(name));
+  }
+
+  private CatalogEntry(Supplier<CatalogClient> client, TableIdentifier name) {
     this.client = client;
-    this.name = TableIdentifier.parse(name);
+    this.name = name;
   }
 
   @Override
@@ -288,8 +292,20 @@ final class CatalogEntry implements TableHome {
 
   @Override
   public Optional<TableMetadata> findRenamed(Predicate<TableMetadata> test) {
-    return new Search().find(test);
+    return new Search().find(test).map(Found::table);
   }
+
+  /** The name that this table has now. It searches as {@link #findRenamed} does. */
+  Optional<CatalogEntry> movedTo(String uuid) {
+    Optional<CatalogEntry> moved =
+        new Search()
+            .find(table -> uuid.equals(table.uuid()))
+            .map(found -> new CatalogEntry(client, found.name));
+    moved.ifPresent(entry -> entry.aroundExpiries.addAll(aroundExpiries));
+    return moved;
+  }
+
+  private record Found(TableIdentifier name, TableMetadata table) {}
 
   /** Reads every table that the pool may see, those of the same namespace first. */
   private final class Search {
@@ -298,7 +314,7 @@ final class CatalogEntry implements TableHome {
     /** What the catalog failed to answer for, which may be what is sought. */
     private @Nullable String unknown;
 
-    Optional<TableMetadata> find(Predicate<TableMetadata> test) {
+    Optional<Found> find(Predicate<TableMetadata> test) {
       Deque<Namespace> unread = new ArrayDeque<>(List.of(name.namespace(), Namespace.empty()));
       Set<Namespace> known = new HashSet<>(unread);
       while (unread.poll() instanceof Namespace namespace) {
@@ -307,7 +323,7 @@ final class CatalogEntry implements TableHome {
           Optional<TableMetadata> found =
               ifReadable("the table " + table, () -> load(table).filter(test));
           if (found.isPresent()) {
-            return found;
+            return Optional.of(new Found(table, found.get()));
           }
         }
         ifReadable("a list of its namespaces", () -> client.get().namespaces(namespace))

@@ -3,6 +3,7 @@ package dev.daybreak.storage.iceberg;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.TargetTable;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
@@ -48,8 +49,9 @@ record CommitEvidence(
    *
    * @param inDoubt whether a try may have committed
    * @param sent whether one was sent, even if it was declined
+   * @param sentElsewhere whether a job that found no table may have reached another than this one
    */
-  Finding weigh(boolean inDoubt, boolean sent) {
+  Finding weigh(boolean inDoubt, boolean sent, BooleanSupplier sentElsewhere) {
     if (base != null && isReplaced()) {
       return sent || inDoubt ? follow(base, inDoubt) : Finding.GONE;
     }
@@ -59,7 +61,9 @@ record CommitEvidence(
                 && home.dropped().stream()
                     .flatMap(uuid -> lastReceipts(uuid).stream())
                     .anyMatch(last -> last.has(trace.job())))
-            || (inDoubt && findRenamed(this::hasTakenFiles).isPresent()))) {
+            || (inDoubt
+                && sentElsewhere.getAsBoolean()
+                && findRenamed(this::hasTakenFiles).isPresent()))) {
       return Finding.COMMITTED;
     }
     if (table == null) {

@@ -8,6 +8,7 @@ import dev.daybreak.plan.table.TableEdit;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.apache.iceberg.TableMetadata;
@@ -47,7 +48,7 @@ final class DefinitionCommit {
   /** Edits the table of this UUID. */
   void change(String uuid, @Nullable String receipt, UnaryOperator<TableMetadata> edit) {
     until(
-        current -> {
+        (current, beforeWrite) -> {
           if (current == null || !uuid.equals(String.valueOf(current.metadata().uuid()))) {
             if ((sent || attempt.mayHaveActed()) && hadChanged(uuid, receipt)) {
               return true;
@@ -58,6 +59,7 @@ final class DefinitionCommit {
             throw obstacle;
           }
           attempt.requireTraceable(Receipts.of(current.metadata()), receipt, name);
+          beforeWrite.run();
           return send(current, next(current.metadata(), edit));
         });
   }
@@ -85,7 +87,7 @@ final class DefinitionCommit {
     var taken = new AtomicBoolean();
     String uuid = NextVersion.uuidOf(job).toString();
     until(
-        current -> {
+        (current, beforeWrite) -> {
           if (home.dropped().contains(uuid)) {
             return true;
           }
@@ -110,14 +112,18 @@ final class DefinitionCommit {
                   .setProperties(Map.of(NextVersion.CREATOR_KEY, job, Receipts.KEY, job));
           TableMetadata made =
               (IcebergUrl.isInCatalog(url) ? first : first.assignUUID(uuid)).build();
+          beforeWrite.run();
           return send(null, new TableHome.Next(made, made.changes()));
         });
     return !taken.get();
   }
 
   /** Looks and takes a step, until the table shows the job or the step says that it is done. */
-  private void until(Predicate<TableHome.@Nullable Version> step) {
-    Races.until(name, () -> io.briefly(root, () -> isDone(step)));
+  private void until(BiPredicate<TableHome.@Nullable Version, Runnable> step) {
+    Races.until(
+        name,
+        attempt,
+        beforeWrite -> io.briefly(root, () -> isDone(current -> step.test(current, beforeWrite))));
   }
 
   private boolean isDone(Predicate<TableHome.@Nullable Version> step) {

@@ -50,7 +50,7 @@ public final class Expiry {
   private final StoreIo io;
   private final String root;
   private final String uuid;
-  private final TableHome home;
+  private TableHome home;
 
   /** The version from which this call has removed snapshots. */
   private @Nullable DeadFiles before;
@@ -106,6 +106,9 @@ public final class Expiry {
       List<Expired> chosen, Supplier<TableNeeds> use, Attempt attempt, boolean again) {
     TableHome.Version current = own(home.settled()).orElse(null);
     if (current == null) {
+      if (attempt.mayHaveActed() && followRename(attempt)) {
+        return false;
+      }
       var _ = Races.refusalOf(() -> home.deleteSeenStraysOf(new JobTrace(io, root, attempt.job())));
       // Its snapshots have gone with it.
       return true;
@@ -131,7 +134,7 @@ public final class Expiry {
               .build();
       var change = new TableHome.Next(next, next.changes());
       if (home instanceof CatalogEntry && files.mayDelete()) {
-        RacingTags.noteRemoval(io, root, removable);
+        RacingTags.noteRemoval(io, root, table, removable);
       }
       home.prepare(
           current,
@@ -146,6 +149,23 @@ public final class Expiry {
       return false;
     }
     return isCleared(chosen, current, needed, attempt);
+  }
+
+  /** Its racing tags must be put back, whatever its name is by now. False if it is not found. */
+  private boolean followRename(Attempt attempt) {
+    if (!(home instanceof CatalogEntry entry)
+        || entry.dropNote(new JobTrace(io, root, attempt.job()), uuid).isPresent()) {
+      return false;
+    }
+    try {
+      // A rename may carry it past one search.
+      Optional<CatalogEntry> moved = entry.movedTo(uuid).or(() -> entry.movedTo(uuid));
+      home = moved.orElse(entry);
+      return moved.isPresent();
+    } catch (JobException _) {
+      // Another table's trouble must not hold the statement up.
+      return false;
+    }
   }
 
   /**

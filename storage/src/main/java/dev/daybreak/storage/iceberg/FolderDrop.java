@@ -33,8 +33,9 @@ record FolderDrop(StoreIo io, String root, String uuid, @Nullable Supplier<Table
 
   void run(Attempt attempt) {
     Races.until(root, () -> io.briefly(root, () -> isGone(attempt)));
-    // For spared files, and for any commit that is still on its way, even as a proxy's copy.
-    attempt.askForSweep();
+    if (spared().exist()) {
+      attempt.askForSweep();
+    }
     // The mark decides, since a refusal may have answered a second copy of the tombstone.
     DropMarks marks = DropMarks.among(io.metadataFiles(root));
     if (marks.numbers().get(uuid) instanceof Integer number
@@ -114,7 +115,6 @@ record FolderDrop(StoreIo io, String root, String uuid, @Nullable Supplier<Table
               var home = new TableFolder(io, root);
               var _ = home.settled();
               finish(home);
-              home.deleteLateCommitsTo(uuid);
               return true;
             });
     return spared().sweep(new TableFolder(io, root), requireNonNull(use));

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
+import java.util.Map;
 import java.util.function.LongSupplier;
 
 /** Tells when a request that got no reply can no longer arrive. Thread-safe. */
@@ -14,6 +15,9 @@ public final class LateRequests {
 
   private final LongSupplier nanoTime;
   private final Cache<String, Long> quietFromNanos =
+      Caffeine.newBuilder().maximumSize(10_000).build();
+
+  private final Cache<String, String> erasedNotes =
       Caffeine.newBuilder().maximumSize(10_000).build();
 
   LateRequests(LongSupplier nanoTime) {
@@ -28,5 +32,14 @@ public final class LateRequests {
 
   void answered(String key) {
     quietFromNanos.put(key, nanoTime.getAsLong());
+  }
+
+  /** Takes the keys of requests, by job, whose notes are about to go with their schema. */
+  void remember(Map<String, String> keys) {
+    erasedNotes.putAll(keys);
+  }
+
+  boolean mayArriveFrom(String job) {
+    return erasedNotes.getIfPresent(job) instanceof String key && mayArrive(key);
   }
 }

@@ -6,6 +6,8 @@ import dev.daybreak.storage.store.StoreException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +20,30 @@ final class Races {
 
   /** Takes a step that says whether its look has found the work done. */
   static void until(String name, BooleanSupplier isDone) {
+    repeat(name, _ -> isDone.getAsBoolean());
+  }
+
+  /**
+   * The same for a step that runs a check between its look and its write. The last round ends
+   * there, so that no write of the attempt is left unseen.
+   */
+  static void until(String name, Attempt attempt, Predicate<Runnable> isDone) {
+    repeat(
+        name,
+        races ->
+            isDone.test(
+                () -> {
+                  if (races == MAX) {
+                    attempt.outraced();
+                    throw lost(name);
+                  }
+                }));
+  }
+
+  private static void repeat(String name, IntPredicate isDone) {
     for (int races = 0; races <= MAX; races++) {
       try {
-        if (isDone.getAsBoolean()) {
+        if (isDone.test(races)) {
           return;
         }
       } catch (StoreException e) {
@@ -35,7 +58,11 @@ final class Races {
         }
       }
     }
-    throw new StoreException(
+    throw lost(name);
+  }
+
+  private static StoreException lost(String name) {
+    return new StoreException(
         StoreException.Kind.TRY_AGAIN, "Other writers keep changing %s first.".formatted(name));
   }
 

@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  * that to any that is made after the expiry's look, and takes no condition against it. Only the
  * table's earlier metadata files show them.
  *
- * <p>Invariant: a snapshot's list of manifests is noted in {@code metadata/expiring-DIGITS} before
- * the commit that removes the snapshot, and for as long as that list exists. So every expiry knows
- * what the others have removed, and deletes no file of a tag that has yet to be put back.
+ * <p>Invariant: a snapshot's list of manifests is noted in {@code metadata/expiring-DIGITS-DIGITS}
+ * before the commit that removes the snapshot, and for as long as that list exists. So every expiry
+ * knows what the others have removed, and deletes no file of a tag that has yet to be put back.
  */
 final class RacingTags {
   private record Lost(SnapshotRef ref, Snapshot snapshot) {}
@@ -54,16 +54,20 @@ final class RacingTags {
     files = io.metadataUrls(root);
   }
 
-  private static UrlLists notes(StoreIo io, String root) {
-    return new UrlLists(io, root + "/metadata/expiring-");
+  /** A table that was dropped or renamed may have had the same folder. */
+  private static UrlLists notes(StoreIo io, String root, TableMetadata table) {
+    return new UrlLists(
+        io,
+        "%s/metadata/expiring-%s-"
+            .formatted(root, RestNames.digitsOf(String.valueOf(table.uuid()))));
   }
 
-  static void noteRemoval(StoreIo io, String root, List<Snapshot> snapshots) {
-    notes(io, root).add(DeadFiles.listsOf(snapshots));
+  static void noteRemoval(StoreIo io, String root, TableMetadata table, List<Snapshot> snapshots) {
+    notes(io, root, table).add(DeadFiles.listsOf(snapshots));
   }
 
   void deleteSpentNotes() {
-    UrlLists notes = notes(io, root);
+    UrlLists notes = notes(io, root, table);
     Set<String> left = io.metadataUrls(root);
     notes.among(files).stream()
         .filter(note -> Collections.disjoint(left, notes.read(note)))
@@ -90,7 +94,7 @@ final class RacingTags {
    * @return the lists of manifests of those that are out of reach, and so may have had a tag
    */
   Set<String> search(Collection<Snapshot> gone, List<TableMetadata> known) {
-    UrlLists notes = notes(io, root);
+    UrlLists notes = notes(io, root, table);
     Set<String> sought = DeadFiles.listsOf(gone);
     notes.among(files).stream()
         .flatMap(note -> notes.read(note).stream())

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.rest.ResourcePaths;
@@ -19,6 +20,7 @@ import org.apache.iceberg.rest.requests.UpdateNamespacePropertiesRequest;
 import org.apache.iceberg.rest.responses.CreateNamespaceResponse;
 import org.apache.iceberg.rest.responses.GetNamespaceResponse;
 import org.apache.iceberg.rest.responses.UpdateNamespacePropertiesResponse;
+import org.apache.iceberg.util.PropertyUtil;
 import org.apache.iceberg.util.UUIDUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -65,10 +67,36 @@ final class RestSchema implements Slot<Map<String, String>> {
     return Races.refusalOf(this::look) == null ? seen : Optional.empty();
   }
 
+  /** That the schema is gone is no sign of the statement's request if another has dropped it. */
+  @Override
+  public void change(
+      String schema,
+      Attempt attempt,
+      @Nullable String base,
+      UnaryOperator<Optional<Map<String, String>>> edit) {
+    Slot.super.change(
+        schema,
+        attempt,
+        base,
+        found -> {
+          if (valueOf(SENT + attempt.job()) == null
+              && client.lateRequests.mayArriveFrom(attempt.job())) {
+            throw new JobException(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "A request to change the schema %s got no reply, and another statement has dropped that. It may still act on a new one."
+                    .formatted(name));
+          }
+          return edit.apply(found);
+        });
+  }
+
   @Override
   public void send(Content<Map<String, String>> next, Attempt attempt) {
     if (next.value().isEmpty()) {
       List<Runnable> strays = dropsOfUnpublished();
+      var others = new HashMap<>(PropertyUtil.propertiesWithPrefix(seen.orElseThrow(), SENT));
+      others.remove(attempt.job());
+      client.lateRequests.remember(others);
       sendNoted(
           attempt,
           key -> {
@@ -234,11 +262,15 @@ final class RestSchema implements Slot<Map<String, String>> {
       }
     }
     attempt.confirm();
-    StoreException refusal = Races.refusalOf(() -> request.accept(UUID.fromString(thisTry)));
-    client.lateRequests.answered(thisTry);
-    if (refusal != null) {
-      throw refusal;
+    try {
+      request.accept(UUID.fromString(thisTry));
+    } catch (StoreException e) {
+      if (e.kind() != StoreException.Kind.DOUBTFUL) {
+        client.lateRequests.answered(thisTry);
+      }
+      throw e;
     }
+    client.lateRequests.answered(thisTry);
   }
 
   /** Tries it, since a catalog may heed them without saying so, and a gateway may strip them. */

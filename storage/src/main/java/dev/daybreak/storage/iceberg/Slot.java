@@ -36,7 +36,8 @@ interface Slot<T> {
       String name, Attempt attempt, @Nullable String base, UnaryOperator<Optional<T>> edit) {
     Races.until(
         name,
-        () -> {
+        attempt,
+        beforeWrite -> {
           Content<T> found = look();
           Optional<T> next =
               found.receipts().has(attempt.job()) ? found.value() : edit.apply(found.value());
@@ -46,6 +47,7 @@ interface Slot<T> {
           if (found.value().isPresent()) {
             attempt.requireTraceable(found.receipts(), base, name);
           }
+          beforeWrite.run();
           send(new Content<>(next, found.receipts().and(attempt.job())), attempt);
           attempt.accepted();
           return false;

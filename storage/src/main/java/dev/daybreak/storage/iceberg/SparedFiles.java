@@ -21,6 +21,10 @@ record SparedFiles(StoreIo io, String root, String owner) {
     notes().add(urls);
   }
 
+  boolean exist() {
+    return !notes().among(io.metadataUrls(root)).isEmpty();
+  }
+
   /** Deletes those that neither a job nor a table has. Returns whether a job keeps any. */
   boolean sweep(TableHome home, Supplier<TableNeeds> use) {
     return Races.steady(root, () -> io.briefly(root, () -> sweepOnce(home, use)));

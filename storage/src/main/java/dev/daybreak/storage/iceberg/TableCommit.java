@@ -12,7 +12,9 @@ import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -47,6 +49,8 @@ public final class TableCommit {
     NONE,
     /** One was declined, but that may have answered a proxy's second copy. A look will tell. */
     DECLINED,
+    /** One was taken, which does not prove that it became current. No reply was lost. */
+    ANSWERED,
     /** One may have committed, but none is under way. */
     PAST,
     /** One may have committed, or may yet. */
@@ -218,7 +222,7 @@ public final class TableCommit {
             }
             TableMetadata table = current == null ? null : current.metadata();
             var evidence = new CommitEvidence(home, trace, base.get(), table);
-            CommitEvidence.Finding finding = evidence.weigh(true, false);
+            CommitEvidence.Finding finding = evidence.weigh(true, false, () -> true);
             if (announced
                 && evidence.base() == null
                 && finding != CommitEvidence.Finding.COMMITTED
@@ -248,13 +252,14 @@ public final class TableCommit {
     if (uncommitted) {
       return rejectedOnceQuiet(cause);
     }
-    if (isInDoubt()) {
-      return new Untraceable(null);
+    boolean replyLost = earlier.compareTo(Doubt.PAST) >= 0 || own.compareTo(Doubt.PAST) >= 0;
+    if (!replyLost
+        && (isInDoubt() || sent == Sent.UNSEEN)
+        && cause.code() != ErrorCode.OUTPUT_EXISTS) {
+      // It waits for a table that can be read.
+      return unsettled(cause);
     }
-    // No reply was lost that the leader knows of, so it waits for a table that can be read.
-    return sent == Sent.UNSEEN && cause.code() != ErrorCode.OUTPUT_EXISTS
-        ? unsettled(cause)
-        : new Rejected(cause);
+    return isInDoubt() ? new Untraceable(null) : new Rejected(cause);
   }
 
   private Outcome unsettled(JobException cause) {
@@ -284,7 +289,8 @@ public final class TableCommit {
     var evidence = new CommitEvidence(home, trace, written.table().base(), table);
     uncommitted = evidence.rulesOutCommit();
     Outcome known =
-        switch (evidence.weigh(isInDoubt(), sent != Sent.NOTHING)) {
+        switch (evidence.weigh(
+            isInDoubt(), sent != Sent.NOTHING, () -> !reachedNoOther(table, written))) {
           case COMMITTED -> new Committed();
           case GONE -> gone(written);
           case LOST -> lost();
@@ -368,8 +374,7 @@ public final class TableCommit {
 
   /** Whether no other table has had the job's rows, so that this one cannot be a copy of them. */
   private boolean reachedNoOther(@Nullable TableMetadata table, WrittenFiles written) {
-    return table != null
-        && written.sentKey() instanceof String key
+    return written.sentKey() instanceof String key
         && sentCommits.hasOnly(key::equals, target -> isHarmless(target, table));
   }
 
@@ -481,7 +486,7 @@ public final class TableCommit {
     own = Doubt.LIVE;
     try {
       boolean proven = home.commit(current, next);
-      own = Doubt.PAST;
+      own = Collections.max(List.of(before, Doubt.ANSWERED));
       return proven ? new Committed() : null;
     } catch (StoreException e) {
       own =
@@ -506,7 +511,7 @@ public final class TableCommit {
   }
 
   private boolean isInDoubt() {
-    return earlier.compareTo(Doubt.PAST) >= 0 || own != Doubt.NONE;
+    return earlier.compareTo(Doubt.ANSWERED) >= 0 || own != Doubt.NONE;
   }
 
   private JobException deleted() {

@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -562,23 +561,13 @@ final class TableFolder implements TableHome {
   @Override
   public void deleteSeenStraysOf(JobTrace trace) {
     String job = trace.job();
-    deleteStrays(
-        stray ->
-            (job.equals(stray.job) || job.equals(stray.receipt))
-                && (isUsedUp(stray)
-                    || io.files()
-                        .deletesOnCondition(NextVersion.manifestPrefix(root, job) + "trial")));
-  }
-
-  /** Deletes the commits that the last look has found to have landed after this table's drop. */
-  void deleteLateCommitsTo(String uuid) {
-    deleteStrays(stray -> stray.uuid.equals(uuid) && stray.receipt != null && isUsedUp(stray));
-  }
-
-  private void deleteStrays(Predicate<Stray> test) {
-    strays.stream()
-        .filter(test)
-        .forEach(stray -> io.deleteIfStill(stray.name.file.url(), stray.name.file.etag()));
+    for (Stray stray : strays) {
+      if ((job.equals(stray.job) || job.equals(stray.receipt))
+          && (isUsedUp(stray)
+              || io.files().deletesOnCondition(NextVersion.manifestPrefix(root, job) + "trial"))) {
+        io.deleteIfStill(stray.name.file.url(), stray.name.file.etag());
+      }
+    }
   }
 
   private boolean isUsedUp(Stray stray) {
