@@ -15,4 +15,6 @@ Such a column is bound as the keyword `NULL`, and got another type only if the q
 ## Fix
 
 A column that nothing else has typed is text, as in Spark and DuckDB, wherever the query binds so and an output's type depends on it.
-In DuckDB's dialect `x + 1` of it is still an integer. DuckDB refuses that query.
+It has a cost, which a tester (a model) pointed out: a job that appends integers to a table that an empty night made is now refused, as one that appended text was.
+
+[What is left](empty-number-becomes-integer.md) is a column that the query uses as a number.

@@ -14,4 +14,6 @@ The column was inferred as a date, and printed as `2026-01-14` for the function.
 
 ## Fix
 
-A date or a timestamp that does not print in the format is taken as it is, as `date_parse` and `to_date` already did.
+A date or a timestamp is taken as it is, if the format is a spelling that inference reads alike. With any other format it is refused, as DuckDB refuses it with all.
+
+The first fix took it whatever the format. A tester (a model) showed that `2026/03/04` by `%Y/%d/%m` then gave the 4th of March.

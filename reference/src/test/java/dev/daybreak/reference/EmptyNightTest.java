@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TableWrite;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,6 +100,13 @@ class EmptyNightTest {
     night("1,,,,\n", sql);
     night("2,007,,,1\n", sql);
     assertThat(table.query("FROM t WHERE k = 2")).containsExactly(row);
+  }
+
+  @Test
+  void anEmptyColumnThatIsUsedAsANumberTakesFractionsLater() throws IOException {
+    String sql = "SELECT id k, amount a FROM n WHERE amount IS NULL OR amount > 0";
+    night("1,,,,\n", sql);
+    KnownIssue.shows("empty-number-becomes-integer", "INTEGER", () -> night("2,,,,0.75\n", sql));
   }
 
   @Test

@@ -131,6 +131,18 @@ class TimesTest {
         .isEqualTo(day + "," + day);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "2026/03/04,%Y/%d/%m,2026-04-03 00:00:00",
+    "2026-03-04T10:00:00+02:00,%Y-%m-%dT%H:%M:%S+02:00,2026-03-04 10:00:00"
+  })
+  void strptimeNeverIgnoresItsFormat(String text, String format, String time) throws IOException {
+    Files.writeString(file("a.json"), "{\"v\":\"%s\"}".formatted(text));
+    String sql = "SELECT try_strptime(v, '%s') FROM t".formatted(format);
+    assertThatThrownBy(() -> run(sql)).hasMessageContaining("declare it as VARCHAR");
+    assertThat(run(sql, new Field("v", Type.VARCHAR))).isEqualTo(time);
+  }
+
   @Test
   void anOffsetInAFolderCounts() throws IOException {
     Files.writeString(file("at=2026-01-01 23%3A30%3A00-06%3A00/a.csv"), "id\n1\n");

@@ -20,6 +20,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** The functions of dates, times and intervals. */
 public final class TimeFunctions {
@@ -29,6 +30,11 @@ public final class TimeFunctions {
       Sets.union(
           EnumSet.of(DatePart.MONTH, DatePart.DAY),
           EnumSet.range(DatePart.MILLENNIUM, DatePart.YEAR));
+
+  /** The spellings from which a file's column gets the value that strptime would give it. */
+  private static final Pattern INFERRED_FORMAT =
+      Pattern.compile(
+          "(%Y[-/]%m[-/]%d|%[md][-/.]%[md][-/.]%Y|%x)([ T](%H:%M(:%S)?|%[TX])(\\.%[fgn])?(Z| ?%z)?)?|%c");
 
   private TimeFunctions() {}
 
@@ -266,11 +272,13 @@ public final class TimeFunctions {
     String fields = format.replace("%%", "").replace("%-", "%");
     Type type = Type.timestamp(fields.contains("%z"), fields.contains("%n"));
     if (args.get(0).type().moment()) {
-      // A file's 01/14/2026 may have been inferred as a date, which no longer prints in its format.
-      return Functions.call(
-          "coalesce",
-          Call.of(Function.TRY_STRPTIME, type, args.text(0), Literal.of(format)),
-          Coercion.to(type, args.get(0)));
+      if (!INFERRED_FORMAT.matcher(fields).matches()) {
+        throw new JobException(
+            ErrorCode.TYPE_MISMATCH,
+            "strptime takes text, and this is a %s. If it is a file's column, declare it as VARCHAR."
+                .formatted(args.get(0).type()));
+      }
+      return Coercion.to(type, args.get(0));
     }
     return Call.of(function, type, args.text(0), Literal.of(format));
   }
