@@ -25,6 +25,7 @@ import dev.daybreak.sql.scalar.Functions;
 import dev.daybreak.sql.scalar.Intervals;
 import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Ordering;
+import dev.daybreak.sql.scalar.TimeParameters;
 import dev.daybreak.sql.scalar.Timestamps;
 import dev.daybreak.sql.scalar.Unrounded;
 import dev.daybreak.sql.scalar.spark.FrameAggregates;
@@ -230,7 +231,7 @@ final class WindowBinder {
                         || wouldChange(args.get(0).type(), given))
                 ? Coercion.unify(List.of(args.get(0), given)).getFirst()
                 : args.get(0);
-        Type type = value.type();
+        Type type = TimeParameters.passedOn(value.type(), List.of(given));
         long offset = args.size() > 1 ? args.constantWhole(1) : 1;
         Expr otherwise = Constants.fold(Unrounded.to(type, given));
         WindowFunction direction =

@@ -10,9 +10,9 @@ import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.regex.MatchResult;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * A parameter can carry a moment only as text, so that text counts in full: its offset moves it to
@@ -27,18 +27,13 @@ public final class TimeParameters {
   private static final Type MARKED =
       new Type(Type.Kind.VARCHAR, 0, 0, Type.Variant.PLAIN, List.of());
 
-  /** A time of day, with any offset. */
-  private static final Pattern CLOCK = Pattern.compile("\\d:\\d[\\d:.]*+( ?\\w{0,3}[-+][\\d:]++)?");
+  private static final Predicate<String> HAS_CLOCK = Pattern.compile("\\d:\\d").asPredicate();
 
   private TimeParameters() {}
 
   /** A parameter's value. */
   public static Literal of(String text) {
-    return new Literal.Text(clockOf(text).isPresent() ? MARKED : Type.VARCHAR, text);
-  }
-
-  private static Optional<String> clockOf(String text) {
-    return CLOCK.matcher(text).results().map(MatchResult::group).findFirst();
+    return new Literal.Text(HAS_CLOCK.test(text) ? MARKED : Type.VARCHAR, text);
   }
 
   /** Text that is computed from such a parameter, as by {@code nullif($at, '')}, counts as one. */
@@ -48,43 +43,59 @@ public final class TimeParameters {
         : value;
   }
 
-  /** So does a column or a list that has one among its values. */
-  static Type passedOn(Type common, List<Expr> values) {
-    return values.stream().anyMatch(TimeParameters::isOne) ? withText(common, MARKED) : common;
+  /** So does a column, a list or a field that has one among its values. */
+  public static Type passedOn(Type common, List<Expr> values) {
+    if (values.stream().anyMatch(TimeParameters::isOne)) {
+      return withText(common, MARKED);
+    }
+    return values.stream().map(Expr::type).reduce(common, TimeParameters::withMarksOf);
+  }
+
+  private static Type withMarksOf(Type type, Type other) {
+    if (!hasMark(other)) {
+      return type;
+    }
+    return type.nested() && type.equals(other)
+        ? type.holding(
+            IntStream.range(0, type.children().size())
+                .mapToObj(i -> withMarksOf(type.child(i), other.child(i)))
+                .toList())
+        : withText(type, MARKED);
   }
 
   /** An equal value, from which the column or list that has this type can take it. */
   static Expr among(Type common, Expr value) {
-    return !isMarked(common)
-        ? value
-        : switch (value) {
-          case Symbol column -> new Symbol(column.id(), column.name(), common);
-          case Call call -> new Call(call.function(), call.args(), common);
-          case Literal.Text text -> new Literal.Text(common, text.value());
-          case Literal.Null _ -> new Literal.Null(common);
-          case Literal _ -> value;
-        };
+    if (!hasMark(common) || !common.equals(value.type())) {
+      return value;
+    }
+    return switch (value) {
+      case Symbol column -> new Symbol(column.id(), column.name(), common);
+      case Call call -> new Call(call.function(), call.args(), common);
+      case Literal.Text text -> new Literal.Text(common, text.value());
+      case Literal.Nested nested -> new Literal.Nested(common, nested.bytes());
+      case Literal.Null _ -> new Literal.Null(common);
+      case Literal _ -> value;
+    };
   }
 
-  /** The log keeps no identities, so a variable counts as one if it holds a parameter's clock. */
+  /** The log does not say what a variable came of, so in a job with such a parameter all count. */
   public static Map<String, Literal> passedOn(
       Map<String, Literal> variables, Map<String, String> parameters) {
-    List<String> clocks =
-        parameters.values().stream().flatMap(text -> clockOf(text).stream()).toList();
+    Type ofText = parameters.values().stream().anyMatch(HAS_CLOCK) ? MARKED : Type.VARCHAR;
     return Maps.transformValues(
         variables,
         value ->
             switch (value) {
               case Literal.Text(var type, var text) ->
-                  new Literal.Text(withText(type, typeOf(text, clocks)), text);
+                  new Literal.Text(withText(type, ofText), text);
               case Literal.Nested(var type, var bytes) ->
-                  new Literal.Nested(withText(type, typeOf(bytes, clocks)), bytes);
+                  new Literal.Nested(withText(type, ofText), bytes);
               default -> value;
             });
   }
 
-  private static Type typeOf(String text, List<String> clocks) {
-    return clocks.stream().anyMatch(text::contains) ? MARKED : Type.VARCHAR;
+  private static boolean hasMark(Type type) {
+    return isMarked(type) || type.children().stream().anyMatch(child -> hasMark(child.type()));
   }
 
   private static Type withText(Type type, Type text) {

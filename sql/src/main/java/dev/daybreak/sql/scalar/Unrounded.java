@@ -28,7 +28,8 @@ public final class Unrounded {
   /** The implicit cast of a value that is passed on, as by CASE or UNION. */
   public static Expr to(Type type, Expr value) {
     if (type.nested() && value.type().nested()) {
-      return NestedCoercion.convert(value, type, (child, to) -> to(to, child));
+      return TimeParameters.among(
+          type, NestedCoercion.convert(value, type, (child, to) -> to(to, child)));
     }
     Expr cast = TimeParameters.among(type, Coercion.to(type, value));
     return guard(cast, value, Exprs.TRUE, cast);
