@@ -2,11 +2,12 @@
 
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), of SQL, and `RandomSubqueriesTest` with more seeds
-- **Test:** `GuardsTest.aRangeGuardsAJoinThatALateralItemCopies`
+- **Test:** `GuardsTest.aRangeGuardsAJoinThatALateralItemCopies` and `aCorrelationGuardsLimitsThatALaterItemCopies`, and `aCorrelationGuardsALongChainOfLimits`, expected to fail
+- **Open:** for long chains of items that break ties
 
 ## How it showed
 
-`(SELECT count(*) FROM e JOIN t ON CAST(body AS INT) = a, unnest([a, b]) WHERE e.k <= d.k)` fails on a row that no `d` asks for. Seed 4368 of the random queries, which has a lateral item and an `IN`, is probably the same.
+`(SELECT count(*) FROM e JOIN t ON CAST(body AS INT) = a, unnest([a, b]) WHERE e.k <= d.k)` fails on a row that no `d` asks for. Seed 4368 of the random queries, which has a lateral item and an `IN`, had another cause: rows that break ties were stored, and stored rows fail by themselves.
 
 ## Cause
 
@@ -18,3 +19,6 @@ The item needs a `Domain`, which copies the join. That copy lies below the corre
 
 For other conditions the copy now drops its bad rows, and seeks no fault. It still counts as having lost rows, so the original's search is not joined to the item, where it would find no partner and turn an error into an answer.
 The first try changed nothing: the copy's filters were made lenient, and its mark of a correlated subquery with them.
+
+Rows that break ties, and that a correlation guards, are now copied instead of stored, up to 500 operators. A chain of five items with a `LIMIT` then answers, and one of six still fails.
+Beyond that size copies multiply. Stored rows would have to give their faults as data, which was not built.

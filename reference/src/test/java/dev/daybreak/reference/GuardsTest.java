@@ -117,6 +117,34 @@ class GuardsTest extends StagedQueries {
   }
 
   @Test
+  void aCorrelationGuardsLimitsThatALaterItemCopies() {
+    check(chainOfLimits(2), SMALL);
+    String asked = chainOfLimits(2).replace("device < 2", "device < 3");
+    assertThatThrownBy(() -> write(asked, "csv", Sizing.DEFAULT, new ArrayList<>()))
+        .hasMessageContaining("'n/a'");
+  }
+
+  @Test
+  void aCorrelationGuardsALongChainOfLimits() {
+    KnownIssue.shows(
+        "copied-join-unguarded",
+        "n/a",
+        () -> write(chainOfLimits(8), "csv", Sizing.DEFAULT, new ArrayList<>()));
+  }
+
+  private static String chainOfLimits(int items) {
+    String item =
+        ", LATERAL (SELECT device, CAST(body AS INT) AS v FROM events WHERE device = b%d.device ORDER BY v LIMIT 1) b%d";
+    return IntStream.range(0, items)
+        .mapToObj(i -> item.formatted(i, i + 1))
+        .collect(
+            Collectors.joining(
+                "",
+                "SELECT device FROM devices d WHERE device < 2 AND EXISTS (FROM devices b0",
+                " WHERE b0.device = d.device)"));
+  }
+
+  @Test
   void aRangeGuardsAJoinThatALateralItemCopies() {
     String sql =
         """

@@ -20,7 +20,7 @@ final class LeanCopies {
   /** In operators, as are the next two. */
   static final int SMALL = 64;
 
-  private static final int LARGE = 500;
+  static final int LARGE = 500;
   private static final int HUGE = 2000;
 
   private LeanCopies() {}

@@ -240,8 +240,10 @@ final class OuterRows {
         : Nodes.mapInputs(tree, this::withFlagsShared);
   }
 
+  /** Stored rows raise their faults where no correlation guards them, but copied rows multiply. */
   private boolean mayShare(Node tree) {
     return Trees.freeSymbols(tree).isEmpty()
+        && (!QuietRows.failsWithin(tree) || LeanCopies.size(tree, context) > LeanCopies.LARGE)
         && awaited.stream().noneMatch(key -> Links.isKey(key, tree));
   }
 }
