@@ -7,7 +7,7 @@ from test_gateway import connect, pool, run  # noqa: F401
 
 def test_a_cached_view_keeps_its_rows_under_a_new_leader(pool):  # noqa: F811
     connection = connect(pool)
-    run(connection, "CREATE TABLE live AS FROM range(1, 6); CREATE TABLE archive AS SELECT 0L AS id")
+    run(connection, "CREATE TABLE live AS FROM range(1, 6); CREATE TABLE archive USING parquet AS SELECT 0L AS id")
     run(connection, "CACHE LAZY TABLE batch AS SELECT id FROM live WHERE id <= (SELECT max(id) + 2 FROM archive)")
     assert run(connection, "TABLE batch") == [(1,), (2,)]
     run(connect(pool), "INSERT INTO live VALUES (-1)")

@@ -24,6 +24,11 @@ While no table has changed, a plan reads what it did before.
 
 Storing the rows was weighed, and not built. A statement that fills a lazy cache would need two jobs, results expire, and not every type survives Parquet.
 
+## What the first version broke
+An independent tester (a model), of caches, found two faults. The rows outlived a write to a subquery's Iceberg table too, so a copy in two steps doubled rows that Spark and 0.4.0 copy once.
+The table's declared format now decides, and a table with none is Iceberg. With such an archive the first script takes the next rows, as it does in Spark with Iceberg.
+And a new CSV file could change the type of cached values, so the inferred schema is now recorded too.
+
 ## What still differs from Spark
 - A session is like one Spark application: another's writes do not show until a `REFRESH`.
 - `CACHE TABLE` of a table keeps nothing, and only the view's name finds its cache. Spark also knows an equal query.

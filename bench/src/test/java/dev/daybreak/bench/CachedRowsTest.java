@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A session with cached views, while others change their tables. It is stored after each call. */
@@ -123,6 +124,44 @@ class CachedRowsTest {
     deliver("day=2/a.csv", 40);
     assertThatThrownBy(() -> call("TABLE batch")).hasMessageContaining("REFRESH TABLE batch");
     assertThat(call("REFRESH TABLE incoming; TABLE batch")).containsExactly("3", "40");
+  }
+
+  @Test
+  void aNewFileChangesNoCachedType() throws IOException {
+    deliver("a.csv", 9);
+    call("CACHE TABLE c AS SELECT concat('k', id) k FROM incoming");
+    Files.writeString(scratch.resolve("in/b.csv"), "id\n5.5\n");
+    assertThat(call("TABLE c")).containsExactly("k9");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "USING iceberg, a, '', 1 2 3 4",
+    "'', A, '', 1 2 3 4",
+    "'', alias, '', 1 2 3 4",
+    "USING parquet, a, '', 1 2 2 3 4",
+    "USING parquet, a, REFRESH TABLE a;, 1 2 2 3 4"
+  })
+  void aWriteToASubquerysTableShowsAsInSparksTableOfThatFormat(
+      String using, String read, String between, String expected) throws IOException {
+    others.tables.put("alias", TableSpec.of("catalog:lake.a"));
+    var rows =
+        call(
+            """
+            CREATE TABLE A %s AS SELECT 1L id;
+            CACHE TABLE c AS SELECT id FROM range(1, 5) WHERE id NOT IN (SELECT id FROM %s);
+            INSERT INTO a SELECT id FROM c WHERE id < 3; %s INSERT INTO a TABLE c; TABLE a
+            """
+                .formatted(using, read, between));
+    assertThat(String.join(" ", rows)).isEqualTo(expected);
+  }
+
+  @Test
+  void aRefreshOfASubquerysIcebergTableShowsAnothersWrite() throws IOException {
+    call("CACHE TABLE c AS SELECT (SELECT max(id) FROM live) m");
+    others.run("INSERT INTO lake.live VALUES (2)");
+    assertThat(call("TABLE c")).containsExactly("1");
+    assertThat(call("REFRESH TABLE live; TABLE c")).containsExactly("2");
   }
 
   @Test

@@ -51,7 +51,7 @@ class SessionAnswersTest {
     var uncopied =
         rig.run(
             """
-            USE lake; CREATE TABLE arch AS SELECT 0L id;
+            USE lake; CREATE TABLE arch USING parquet AS SELECT 0L id;
             CACHE TABLE batch AS SELECT id FROM range(1, 6) WHERE id <= (SELECT max(id) + 2 FROM arch);
             INSERT INTO arch SELECT id FROM batch; SELECT id FROM batch EXCEPT SELECT id FROM arch
             """);

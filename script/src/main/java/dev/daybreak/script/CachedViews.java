@@ -153,7 +153,31 @@ public final class CachedViews {
   }
 
   static SessionState refreshed(Name table, Binding binding) {
-    return refreshed(view -> watches(view, meaningOf(table, binding)), binding);
+    return changed(
+        refreshed(view -> watches(view, meaningOf(table, binding)), binding),
+        subqueryReaders(table, binding),
+        view -> view.with(List.of()));
+  }
+
+  /**
+   * With Iceberg's catalog Spark does look into subqueries. The clock stays all the same, or a
+   * DELETE up to the cached time would take rows that were not copied.
+   */
+  private static Predicate<Definition> subqueryReaders(Name table, Binding binding) {
+    return view ->
+        view.unwatched().contains(meaningOf(table, binding)) && isIceberg(table, binding);
+  }
+
+  /** Whether it is an Iceberg table with no other declared format. */
+  private static boolean isIceberg(Name table, Binding binding) {
+    String name = meaningOf(table, binding);
+    return IcebergUrl.isInCatalog(IcebergUrl.ofOutput(name))
+        ? binding.session().find(Kind.VIEW, name).isEmpty()
+            && CatalogNames.forReading(binding.resources())
+                .table(name)
+                .filter(found -> found.declared().isIceberg())
+                .isPresent()
+        : IcebergUrl.is(name);
   }
 
   private static SessionState refreshed(Predicate<Definition> which, Binding binding) {
@@ -180,6 +204,12 @@ public final class CachedViews {
     }
     for (Foresight.Target target : Foresight.targetsOf(statement, session)) {
       if (fateAfter(statement, target) instanceof Fate fate) {
+        if (fate == Fate.IS_REFRESHED) {
+          var again = new ViewCache.Due(number, Fate.READS_TABLES_AGAIN);
+          Predicate<Definition> readers = subqueryReaders(target.name(), binding);
+          session =
+              changed(session, readers, view -> view.due() == null ? view.awaiting(again) : view);
+        }
         var due = new ViewCache.Due(number, fate);
         session = changed(session, concerned(target, fate, binding), view -> view.awaiting(due));
       }
@@ -217,7 +247,8 @@ public final class CachedViews {
       case TABLE, VIEW ->
           switch (fate) {
             case IS_REFRESHED -> view -> watches(view, meaningOf(name, binding));
-            case KEEPS_ONLY_CLOCK -> view -> reads(view, meaningOf(name, binding));
+            case READS_TABLES_AGAIN, KEEPS_ONLY_CLOCK ->
+                view -> reads(view, meaningOf(name, binding));
             case ENDS -> view -> reads(view, binding.tableName(name));
           };
     };
@@ -233,6 +264,7 @@ public final class CachedViews {
                 ? switch (due.fate()) {
                   case ENDS -> view.uncached();
                   case IS_REFRESHED -> emptied(view, now);
+                  case READS_TABLES_AGAIN -> view.with(List.of());
                   case KEEPS_ONLY_CLOCK ->
                       view.with(List.of(ViewCache.Reading.ofClock(requireNonNull(view.clock()))));
                 }

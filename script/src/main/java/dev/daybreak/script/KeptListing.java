@@ -4,7 +4,9 @@ import com.google.common.hash.Hashing;
 import dev.daybreak.plan.table.AsOf;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.TableSchema;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -15,13 +17,17 @@ import org.jspecify.annotations.Nullable;
  * @param all a digest of its files
  * @param read a digest of those that the view reads
  * @param files a digest of each of the latter; null if the session had no room for them
+ * @param schema as it was inferred then; null likewise
  */
-public record KeptListing(long all, long read, @Nullable List<Long> files) implements KeptTable {
+public record KeptListing(
+    long all, long read, @Nullable List<Long> files, @Nullable TableSchema schema)
+    implements KeptTable {
   static KeptListing of(PinnedTable table, List<PinnedFile> read) {
     return new KeptListing(
         digest(table.files()),
         digest(read),
-        read.stream().map(file -> digest(List.of(file))).toList());
+        read.stream().map(file -> digest(List.of(file))).toList(),
+        table.schema());
   }
 
   private static long digest(List<PinnedFile> files) {
@@ -32,7 +38,7 @@ public record KeptListing(long all, long read, @Nullable List<Long> files) imple
   }
 
   KeptListing withoutFiles() {
-    return new KeptListing(all, read, null);
+    return new KeptListing(all, read, null, null);
   }
 
   @Override
@@ -47,7 +53,10 @@ public record KeptListing(long all, long read, @Nullable List<Long> files) imple
 
   @Override
   public Optional<PinnedTable> find(String name, PinnedTable now, Binding binding) {
-    Set<Long> wanted = files == null ? Set.of() : Set.copyOf(files);
+    if (files == null || schema == null) {
+      return Optional.empty();
+    }
+    Set<Long> wanted = Set.copyOf(files);
     List<PinnedFile> found =
         now.files().stream().filter(file -> wanted.contains(digest(List.of(file)))).toList();
     if (digest(found) != read) {
@@ -56,11 +65,16 @@ public record KeptListing(long all, long read, @Nullable List<Long> files) imple
     double share =
         (double) found.stream().mapToLong(PinnedFile::size).sum() / Math.max(1, now.sumOfSizes());
     return Optional.of(
-        new PinnedTable(now.schema(), found, Math.round(now.rows() * share), now.stats(), ""));
+        new PinnedTable(
+            schema,
+            found,
+            Math.round(now.rows() * share),
+            schema.columns().equals(now.schema().columns()) ? now.stats() : Map.of(),
+            ""));
   }
 
   @Override
   public int fileCount() {
-    return files == null ? 0 : files.size();
+    return files == null || schema == null ? 0 : files.size() + schema.columns().size();
   }
 }

@@ -15,6 +15,6 @@ public sealed interface KeptTable permits KeptSnapshot, KeptListing {
   /** This version, given the current one. Empty if it is gone. */
   Optional<PinnedTable> find(String name, PinnedTable now, Binding binding);
 
-  /** How many files it names. */
+  /** How many files it names. A column takes about the room of one. */
   int fileCount();
 }

@@ -58,6 +58,7 @@ public record ViewCache(
   public enum Fate {
     ENDS,
     IS_REFRESHED,
+    READS_TABLES_AGAIN,
     KEEPS_ONLY_CLOCK
   }
 
