@@ -15,5 +15,5 @@ A table's digest covers its columns, and only jobs were known as the script's ow
 ## Fix
 
 A statement's record now has the snapshot that it read. A table whose digest differs is unchanged if its newest receipt is the script's, and that snapshot is still the last of any other writer.
-As for a table that the script writes, a change of columns alone is then missed if it made no snapshot and came before the script's, or was another engine's.
+That alone [missed others' changes of columns](own-alter-hides-others-alter.md).
 A record that lacks the snapshot counts as changed. It costs a URL, a UUID and a number in the log for each table that a statement reads.

@@ -160,7 +160,6 @@ def test_a_script_that_alters_a_table_it_has_read_is_unchanged(cluster: Cluster)
     assert changes_after(cluster, "CREATE TABLE lake.narrow AS SELECT 1 AS n", script, "SELECT 1") == []
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Known issue: own-alter-hides-others-alter")
 def test_a_scripts_own_alteration_hides_no_earlier_one_of_others(warehouse: Cluster) -> None:
     client = warehouse.client
     run(warehouse, "CREATE SCHEMA lake; CREATE TABLE lake.swapped AS SELECT 1 AS net, 2 AS gross", dialect="spark")
@@ -176,7 +175,4 @@ def test_a_scripts_own_alteration_hides_no_earlier_one_of_others(warehouse: Clus
     for worker in workers:
         warehouse.command("drain", worker, "--undo")
     client.wait(job).check()
-    changes = client.compare(job, script, dialect="spark")
-    if not changes:
-        pytest.fail("the swap of two columns was missed")
-    assert changes == ["input"]
+    assert client.compare(job, script, dialect="spark") == ["input"]

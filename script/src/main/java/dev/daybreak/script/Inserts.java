@@ -43,7 +43,9 @@ public record Inserts(
                 file ->
                     digest.putUnencodedChars(file.url() + " " + file.etag()).putLong(file.size()));
       }
-      return new Source(table.read(), digest.hash().toString());
+      return new Source(
+          table.read() instanceof TableRead read ? read.withoutRevision() : null,
+          digest.hash().toString());
     }
   }
 
@@ -107,7 +109,7 @@ public record Inserts(
         && then.read instanceof TableRead read
         && now.read() instanceof TableRead current
         && current.uuid().equals(read.uuid())
-        && !current.equals(read)) {
+        && !current.withoutRevision().equals(read)) {
       var spec = TableSpec.of(read.url() + new AsOf.Rows(read.snapshot()).suffix());
       PinnedTable old = requireNonNull(resources.pin(Map.of(name, spec)).get(name));
       table =

@@ -17,8 +17,19 @@ public record TableRead(
     String uuid,
     @Nullable Long snapshot,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        boolean otherColumns) {
-  public TableRead(String url, String uuid, @Nullable Long snapshot) {
-    this(url, uuid, snapshot, false);
+        boolean otherColumns,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Revision revision) {
+  /**
+   * The version of the table's metadata, which an ALTER changes too: its newest receipt and its
+   * time.
+   */
+  public record Revision(@Nullable String receipt, long millis) {}
+
+  public TableRead(String url, String uuid, @Nullable Long snapshot, boolean otherColumns) {
+    this(url, uuid, snapshot, otherColumns, null);
+  }
+
+  public TableRead withoutRevision() {
+    return new TableRead(url, uuid, snapshot, otherColumns);
   }
 }

@@ -52,10 +52,7 @@ public enum CommittedRows {
         .orElse(CHANGED);
   }
 
-  /**
-   * Whether one of these jobs was the last to change a table, and no other has changed its rows
-   * since it was read.
-   */
+  /** Whether these jobs, and no others, have changed a table since it was read. */
   public static boolean isOnlyChangedBy(
       Predicate<String> isOwn,
       TableRead read,
@@ -90,9 +87,23 @@ public enum CommittedRows {
                             comparingLong(Snapshot::sequenceNumber)
                                 .thenComparingLong(Snapshot::timestampMillis)));
     return read.uuid().equals(String.valueOf(table.uuid()))
-        && Receipts.of(table).newest() instanceof String last
-        && isOwn.test(last)
+        && read.revision() instanceof TableRead.Revision then
+        && hasOnlyOwnVersions(isOwn, then, table)
         && Objects.equals(read.snapshot(), lastOfOthers.map(Snapshot::snapshotId).orElse(null));
+  }
+
+  /** Another engine's change leaves a version, but no receipt. */
+  private static boolean hasOnlyOwnVersions(
+      Predicate<String> isOwn, TableRead.Revision since, TableMetadata table) {
+    List<String> jobs =
+        Receipts.of(table).jobs().stream().takeWhile(job -> !job.equals(since.receipt())).toList();
+    long between =
+        table.previousFiles().reversed().stream()
+            .takeWhile(version -> version.timestampMillis() != since.millis())
+            .count();
+    return between < jobs.size()
+        && jobs.stream().allMatch(isOwn)
+        && Receipts.of(table).goBackTo(since.receipt());
   }
 
   private static <T> Optional<T> look(

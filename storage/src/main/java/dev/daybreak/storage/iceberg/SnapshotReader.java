@@ -219,7 +219,12 @@ public final class SnapshotReader {
         measured,
         entriesOf(files, measured, pinned),
         AsOf.in(schema.url()) == null
-            ? new TableRead(schema.url(), version.uuid(), version.snapshot())
+            ? new TableRead(
+                schema.url(),
+                version.uuid(),
+                version.snapshot(),
+                false,
+                new TableRead.Revision(version.receipt(), table.lastUpdatedMillis()))
             : null);
   }
 
