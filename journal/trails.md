@@ -11,7 +11,7 @@ The pool's own bytes are the same in both cases. So some record must lie where a
 ## The rule
 
 A job has a *trail* of empty objects outside `state`. The first is written before the job is logged. Each commit, and each change of the catalog, adds one after the witness holds its decision and before its first request.
-So does each other turn of a script, and its end, with one try that only a success waits for.
+So does each other turn of a script, and its end, before the script moves on.
 A job that is older than the last cold start reads its trail before it commits or ends.
 
 | The trail | Means | The job |
@@ -27,13 +27,16 @@ Objects are only added, so a backup that is copied over the folder hides none. A
 
 ## Where it lies
 
-With the catalog's tables, if possible: whoever takes those back in time has undone the effects too. A job still looks at an output elsewhere, and believes what it finds there, but needs no proof from it.
+In a store that the job needs anyway, so that it waits for nothing else. Of those, first where no copy of a local state's folder includes it.
+
+A job that changes the catalog keeps it with the catalog's tables: whoever takes those back in time has undone the effects too. A job still looks at an output elsewhere, and believes what it finds there, but needs no proof from it.
 
 A REST catalog has no request for its folder. A staged table is offered `ROOT/SCHEMA/TABLE`, so a leader stages one in up to seven schemas and takes the commonest root. In a catalog with no schema it makes one for a moment.
-The job logs its place, so only the check of keys depends on the same answer next time. This was tried only against Iceberg's own server.
+The job logs its place, and [a note](bugs/resent-script-misses-its-trail.md) keeps each answer for the check of keys. This was tried only against Iceberg's own server.
 
-The other place is beside `state`. A copy of the whole folder of `up` includes that, and this is how people back such a pool up. So there a trail's objects count, and their absence does not.
-Two histories stay alike in such a pool: the folder is stopped and started; or it is copied, the job publishes, the output is removed, and the copy is put back. Both are known issues. A tester (a model) disagrees that they have no fix: a setting, the output's bucket or a marked disk could give a place outside the folder.
+Any other job keeps it beside `state`, if that is in a bucket. A local state's folder is what people copy, so there the trail lies above the output: at the top of its bucket, or on its disk,
+just outside the state's folder or else in the highest folder that the pool may write. Many pools may share such a place, and `up` is often deleted and made again, so each has its own folder there, named after its credentials.
+A coordinator sweeps only those that it has used since it started, so a deleted pool's stay.
 
 ## Options that lost
 
@@ -41,6 +44,7 @@ Two histories stay alike in such a pool: the folder is stopped and started; or i
 |---|---|
 | A step that marks a restore | Images are put back without it, so an unmarked start would still need the outputs' proof, and restarts would fail as before |
 | A seal at a clean stop; intact Raft folders; workers as witnesses | A backup holds the seal, an image the folders, and a worker that was cut off vouches falsely |
+| A folder in the user's home, for all outputs | A machine's image takes it back and leaves the bucket, so it would vouch falsely where 0.4.0 asked for proof |
 | One counter for the pool | A copy over the warehouse takes it back. It would also doubt every job for the act of one |
 | A note beside each output | It goes with the folder that a loader takes, and litters teams' folders for 35 days |
 | Properties of a namespace in a REST catalog | They are optional, bounded, and seen by every user |
@@ -53,7 +57,7 @@ With a trail it no longer looks at any name in the catalog.
 
 ## What it costs
 
-One small write at each submission that may change something, one before each commit, and one for each of a script's turns and its end. A keyed script lists two folders. None of this was timed.
+One small write at each submission that may change something, one before each commit, and one for each of a script's turns and its end. A keyed script lists each place that its trail may have. None of this was timed.
 A commit now waits while its trail's store is down, and fails unsent if that store keeps refusing it.
 After a true restore, a script that had announced a later statement stops even if that statement had no effect.
 
@@ -62,9 +66,9 @@ After a true restore, a script that had announced a later statement stops even i
 The first version announced only a script's first change under each leader, since a flag outlived its turn. The test that restores at every step showed it: a restored script dropped a newer table.
 
 The next announced only effects. But a `DROP TABLE IF EXISTS` that finds no table has none, and after a restore it dropped a newer one. The Python client's test of restores gave the lead.
-Hence turns are announced too. If that one write is lost, and no later one is made, such a statement still runs again.
+Hence turns are announced too. At first they had [one try](bugs/no-trail-repeats-script.md).
 
-The first object had one try in each place. Under the check of scripts, with spoilt writes, both failed, and a restart then failed that script. It now has five.
+The first object had one try in each place. Under the check of scripts, with spoilt writes, both failed, and a restart then failed that script. Five were [not enough either](bugs/blip-leaves-job-without-trail.md).
 
 An independent tester (a model) erased rows by restoring `state` under another path, which was part of a key's folder. It no longer is, so pools that share a place also share their scripts' keys.
 The same tester failed jobs with a store that took trails but refused their listing. A leader now lists a place once before it uses it.

@@ -11,4 +11,4 @@ A script ended as `OUTCOME_UNKNOWN` if it had yet to `CASCADE`, or if the script
 The pool could not tell the restart from a restore, and such a name cannot prove that the script has not acted on it.
 
 ## Fix
-[A trail](../trails.md) outside `state` proves that. A trail beside a local `state` cannot, which is `local-restart-doubts-job`.
+[A trail](../trails.md) outside `state` proves that. [One beside a local `state`](local-restart-doubts-job.md) cannot.

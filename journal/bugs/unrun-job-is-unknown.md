@@ -15,6 +15,6 @@ Any job that is older than such a generation may have published since a backup, 
 
 ## Fix
 
-A job whose [trail](../trails.md) has no forgotten commit needs no look. It is still unknown if the trail is out of reach too, or lies beside a local `state` (`local-restart-doubts-job`).
+A job whose [trail](../trails.md) has no forgotten commit needs no look. It is still unknown if the trail is out of reach too (`local-restart-doubts-job`).
 
 The rule of 0.3.0 reported jobs that had published as cancelled or failed, which is worse. To wait for the look without limit would leave a job whose output is closed for good with no way to end.

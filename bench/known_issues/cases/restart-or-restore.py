@@ -19,6 +19,7 @@ SCRIPTS = [
     "INSERT INTO s.t VALUES (1)",
 ]
 FORGOTTEN = {"sql": "CREATE OR REPLACE TABLE s.u (n INT); INSERT INTO s.u VALUES (3)", "key": "monday"}
+TOTAL = {"sql": "SELECT s.so_far() + 10 AS n", "output": "catalog:s.total", "overwrite": True, "key": "night"}
 
 
 def empty_catalog(pool: Trial, stack: ExitStack) -> str:
@@ -50,14 +51,18 @@ def check(pool: Trial, *names: str) -> None:
     pool.must(*up)
     need((seen := ends(jobs) | ends([post(FORGOTTEN)])) == {"succeeded"}, f"after the restart: {seen}")
     pool.must("sql", "DROP TABLE s.t; CREATE TABLE s.t AS SELECT 2 AS n")
+    function = "CREATE FUNCTION s.so_far() RETURNS INT RETURN (SELECT max(n) FROM s.total)"
+    seen = ends([post({"sql": f"CREATE TABLE s.total AS SELECT 1 AS n; {function}"})]) | ends([post(TOTAL)])
+    need(seen == {"succeeded"}, f"the running total: {seen}")
 
     pool.down()
     shutil.rmtree(pool.dir)
     shutil.copytree(backup, pool.dir)
     pool.must(*up)
     need((seen := ends([*jobs, post(FORGOTTEN)])) == {"OUTCOME_UNKNOWN"}, f"after the restore: {seen}")
-    rows = pool.must("sql", "FROM s.t UNION ALL FROM s.u").split()[1:]
-    need(rows == ["2", "3"], f"the tables have {rows}")
+    need((seen := ends([post(TOTAL)])) == {"OUTPUT_EXISTS"}, f"the repeated total: {seen}")
+    rows = pool.must("sql", "FROM s.t UNION ALL FROM s.u UNION ALL FROM s.total").split()[1:]
+    need(rows == ["2", "3", "11"], f"the tables have {rows}")
 
 
 with trial(300) as pool:

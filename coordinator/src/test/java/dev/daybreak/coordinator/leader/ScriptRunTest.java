@@ -9,6 +9,8 @@ import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Snapshot;
 import dev.daybreak.coordinator.submit.RealScripts;
 import dev.daybreak.coordinator.trails.Trails;
+import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.iceberg.TableCommit;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.testkit.KnownIssue;
@@ -84,6 +86,24 @@ class ScriptRunTest {
     world.settle();
 
     assertThat(world.status("s").state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void aCreationThatHadOnlyBegunItsListIsNotTakenForAForgottenOne() {
+    assertThat(run("schema", "CREATE SCHEMA a", null)).isNull();
+    world.hangs = _ -> true;
+    world.propose(real.withoutTrail("s", "CREATE TABLE a.t (n INT)", null));
+    new TableCommit(
+            ObjectStores.fromEnvironment(),
+            Catalog.NONE,
+            "iceberg:" + root + "/tables/a/t",
+            "s-1",
+            _ -> {})
+        .beginList();
+    world.hangs = _ -> false;
+    world.crash(true);
+    world.runUntil(() -> world.status("s").state().ended());
+    assertThat(world.status("s").reason()).isNull();
   }
 
   @Test

@@ -224,6 +224,8 @@ public final class CatalogLookup {
     return new StoreIo(store, _ -> {})
         .metadataFiles(StoreIo.plain(catalog.folderFor(spelt))).stream()
             .map(file -> file.url().substring(file.url().lastIndexOf('/') + 1))
+            // That list is begun before any commit, and so is no sign of one.
+            .filter(file -> !file.endsWith(SentCommits.NAME))
             .toList();
   }
 

@@ -20,6 +20,9 @@ import java.util.function.Predicate;
  * key lists every commit that may have landed, and deleting files can only take a proof away.
  */
 record SentCommits(JobTrace job) {
+  /** Follows the job's id. */
+  static final String NAME = "commits.sent";
+
   /** Gives the key of a new, empty list. */
   String begin() {
     String key = UUID.randomUUID().toString();
@@ -59,7 +62,7 @@ record SentCommits(JobTrace job) {
   }
 
   String url() {
-    return job.io().urlOf(NextVersion.manifestPrefix(job.root(), job.job()) + "commits.sent");
+    return job.io().urlOf(NextVersion.manifestPrefix(job.root(), job.job()) + NAME);
   }
 
   /** Takes an edit that says whether it has changed the lines. */

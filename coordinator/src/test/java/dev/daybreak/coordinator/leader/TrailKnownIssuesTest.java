@@ -1,0 +1,71 @@
+package dev.daybreak.coordinator.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.coordinator.FaultyStore;
+import dev.daybreak.coordinator.log.Snapshot;
+import dev.daybreak.coordinator.trails.Trails;
+import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.testkit.KnownIssue;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A pool with a local state cannot use the place for trails in its output's store. */
+class TrailKnownIssuesTest {
+  private final ObjectStore store = ObjectStores.fromEnvironment();
+  @TempDir private Path root;
+  private boolean down;
+
+  @Test
+  void anOutputIsNotPublishedAgainThoughItsTrailWasPutBack() throws IOException {
+    Path output = root.resolve("taken.csv");
+    var world =
+        failing(StoreException.Kind.REFUSED, url -> url.startsWith(root + "/" + Trails.FOLDER));
+    world.submit("job", World.job(output), null);
+    Snapshot backup = world.backUp();
+    world.settle();
+    Files.delete(output);
+    store.delete(store.list(root + "/pool/" + Trails.FOLDER, 2).getLast().url());
+    world.restore(backup);
+    world.settle();
+    KnownIssue.shows(
+        "restored-trail-publishes-twice", "not to exist", () -> assertThat(output).doesNotExist());
+  }
+
+  @Test
+  void aJobThatNeverRanHasAKnownOutcomeThoughItsTrailIsOutOfReach() {
+    var world =
+        failing(StoreException.Kind.TRY_AGAIN, url -> down && !url.startsWith(root + "/pool/"));
+    world.workerIsUp(false);
+    world.submit("job", World.job(root.resolve("out.csv")), null);
+    down = true;
+    world.crash(true);
+    world.askToCancel("job");
+    world.runUntil(() -> world.status("job").state().ended());
+    KnownIssue.shows(
+        "local-restart-doubts-job",
+        "OUTCOME_UNKNOWN",
+        () -> assertThat(world.status("job").errorCode()).isEqualTo("CANCELLED"));
+  }
+
+  private World failing(StoreException.Kind fault, Predicate<String> where) {
+    ObjectStore faulty =
+        FaultyStore.of(
+            store,
+            (_, url, real) -> {
+              if (where.test(url)) {
+                throw new StoreException(fault, "Not here.");
+              }
+              return real.get();
+            });
+    var world = new World(faulty, store, root.resolve("pool/state"));
+    world.keepsTrails = true;
+    return world;
+  }
+}

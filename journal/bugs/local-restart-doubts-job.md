@@ -1,0 +1,21 @@
+# With a local state, a restart puts a job in doubt
+
+- **Harm:** an unjust failure
+- **Found by:** the author of the fix
+- **Test:** `RestoredJobTest.alsoWithALocalStateAndNoWarehouse`. `TrailKnownIssuesTest.aJobThatNeverRanHasAKnownOutcomeThoughItsTrailIsOutOfReach` is expected to fail
+- **Open**
+
+## How it showed
+
+After a plain restart a job ended as `OUTCOME_UNKNOWN` if its table at a path had been made or dropped meanwhile, or if it was cancelled while its output was out of reach.
+
+## Cause
+
+Its [trail](../trails.md) lay beside `state`, and so could have been put back with that.
+
+## Fix
+
+The trail lies above the output, and vouches for it.
+
+**What is left** is a cancellation while that whole store is out of reach. A machine that was restarted, and one whose image was put back after the job had published, hold the same bytes.
+Only a third store could tell them apart, and every commit would then [wait for that](trail-holds-up-job.md).
