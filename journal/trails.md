@@ -27,7 +27,7 @@ Objects are only added, so a backup that is copied over the folder hides none. A
 
 ## Where it lies
 
-In a store that the job needs anyway, so that it waits for nothing else. Of those, first where no copy of a local state's folder includes it.
+In a store that the job needs anyway, so that it waits for nothing else.
 
 A job that changes the catalog keeps it with the catalog's tables: whoever takes those back in time has undone the effects too. A job still looks at an output elsewhere, and believes what it finds there, but needs no proof from it.
 
@@ -36,7 +36,7 @@ The job logs its place, and [a note](bugs/resent-script-misses-its-trail.md) kee
 
 Any other job keeps it beside `state`, if that is in a bucket. A local state's folder is what people copy, so there the trail lies above the output: at the top of its bucket, or on its disk,
 just outside the state's folder or else in the highest folder that the pool may write. Many pools may share such a place, and `up` is often deleted and made again, so each has its own folder there, named after its credentials.
-A coordinator sweeps only those that it has used since it started, so a deleted pool's stay.
+A local one [vouches only for what its folder holds](bugs/local-restart-doubts-job.md). A coordinator sweeps only those that it has used since it started, so a deleted pool's stay.
 
 ## Options that lost
 

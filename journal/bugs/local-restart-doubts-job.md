@@ -15,7 +15,8 @@ Its [trail](../trails.md) lay beside `state`, and so could have been put back wi
 
 ## Fix
 
-The trail lies above the output, and vouches for it.
+The trail lies above the output, and vouches for it. At first a local one vouched for any output. A tester put the folder above the pool's back, and a script overwrote a newer table elsewhere.
+So it vouches only for what its folder holds.
 
-**What is left** is a cancellation while that whole store is out of reach. A machine that was restarted, and one whose image was put back after the job had published, hold the same bytes.
+**What is left** is a local output outside that folder, a bucket that refuses the trail, and a reader that deletes it. So is a cancellation while that whole store is out of reach. A machine that was restarted, and one whose image was put back after the job had published, hold the same bytes.
 Only a third store could tell them apart, and every commit would then [wait for that](trail-holds-up-job.md).

@@ -14,5 +14,5 @@ Each leader infers the catalog's folder. It took a 503 for a catalog that has no
 
 ## Fix
 
-A fault that may pass is thrown, unless another schema has answered. Each folder that has got a trail is noted beside `state`, and keys are looked for in all of those. That costs a keyed script a listing and a read.
+A fault that may pass is thrown, unless another schema has answered. A 500 is not, since that held up keyed scripts for good in a catalog that stages nothing. Each folder that has got a trail is noted beside `state`, and keys are looked for in all of those. That costs a keyed script a listing and a read.
 A copy of a local state's folder from before the first note lacks it, and the vote then decides as before.

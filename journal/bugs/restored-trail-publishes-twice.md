@@ -17,5 +17,8 @@ With no warehouse outside that folder, the [trails](../trails.md) lay in it.
 
 They lie above the output: in its bucket, or on its disk outside that folder.
 
-**What is left** is a pool that may write to no such place, as with credentials for one prefix. It is stopped and started in one history. In the other it is copied, publishes, loses its output to a loader, and is put back. All that it may read is the same.
-A setting could name a further place. It was not built, since whoever can grant that one can grant `.daybreak-trails`.
+**What is left:**
+
+- A pool whose write there is refused, as with credentials for one prefix, or by a 403 that passes. A tester suggests folders further down the bucket, which was not tried.
+- A script that also changes a warehouse within the folder. With its trail outside, it reported a `CREATE TABLE` as done that the restore had undone, so its trail stays with the warehouse.
+- A copy of the folder above, which takes a local output's trail back too. A restart, and a restore after the output was published and taken, then leave the same bytes.

@@ -24,11 +24,9 @@ class CatalogTrailsTest {
   @Test
   void aCatalogThatIsBusyIsNotTakenForOneWithNoFolder() throws Exception {
     try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
-      rig.proxy.follow(
-          request ->
-              new String(request.body(), UTF_8).contains("stage-create")
-                  ? request.reply(503, "Busy")
-                  : request.pass());
+      failStaging(rig, 500);
+      assertThat(rig.catalog.rootFolder()).isEmpty();
+      failStaging(rig, 503);
       assertThatThrownBy(rig.catalog::rootFolder).hasMessageContaining("503");
       rig.proxy.heal();
       assertThat(rig.catalog.rootFolder()).contains(rig.folder);
@@ -48,6 +46,14 @@ class CatalogTrailsTest {
       assertThat(later.underKeyOf(script("again", later), Footprint.CATALOG))
           .containsExactly(commit);
     }
+  }
+
+  private static void failStaging(ScriptRig rig, int status) {
+    rig.proxy.follow(
+        request ->
+            new String(request.body(), UTF_8).contains("stage-create")
+                ? request.reply(status, "No")
+                : request.pass());
   }
 
   private Trails trailsOf(ScriptRig rig) {

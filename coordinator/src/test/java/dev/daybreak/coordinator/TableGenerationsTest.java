@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.Submission;
+import dev.daybreak.coordinator.trails.Trails;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.storage.store.ObjectStores;
@@ -43,6 +44,8 @@ class TableGenerationsTest {
     // Until then the leader is making a folder in it.
     TestCluster.await(this::hasUpload);
     FileUtils.deleteFully(folder);
+    // Without its trail, the job's end shows whether the pool has seen a cold start.
+    FileUtils.deleteFully(root.resolve(Trails.FOLDER));
     awaitJoined();
   }
 

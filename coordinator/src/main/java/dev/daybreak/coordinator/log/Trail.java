@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param place the catalog's folder, or one above an output; null for the one that holds the state,
  *     which may be moved
  * @param path of the trail's first object, within the trails of that place
- * @param imagedWithState whether a copy of the local folder that holds the state includes it
+ * @param imagedWithState whether a copy of a local folder that holds the state may include it
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Trail(@Nullable String place, String path, boolean imagedWithState) {

@@ -74,27 +74,31 @@ public final class TrailPlaces {
 
   /** In the stores that such a job needs, the best first. It fails while that cannot be told. */
   List<Place> of(Footprint job) {
-    Optional<String> tables = job.catalog() ? catalogRoot() : Optional.empty();
-    List<Place> places = new ArrayList<>(inCatalog(tables).toList());
+    // The catalog's comes first, so that a trail goes back in time with the names that it tells of.
+    List<Place> places =
+        new ArrayList<>(job.catalog() ? inCatalog(catalogRoot()).toList() : List.of());
     if (besideState().allMatch(Place::imagedWithState)) {
-      Stream.concat(job.outputs().stream(), tables.filter(_ -> places.isEmpty()).stream())
+      job.outputs().stream()
           .sorted(comparing(ObjectStores::isLocal))
           .flatMap(output -> above(output).stream())
           // One that may go back with the state vouches only for what it holds.
           .filter(place -> !(place.imagedWithState && job.catalog()))
           .forEachOrdered(places::add);
     }
-    return Stream.concat(places.stream(), besideState())
-        .distinct()
-        .sorted(comparing(Place::imagedWithState))
-        .toList();
+    return Stream.concat(places.stream(), besideState()).distinct().toList();
   }
 
+  /** A copy of more than the state's folder may include any local one. */
   private Optional<Place> above(String output) {
     Optional<Place> found =
         OutputRoots.of(output, state)
             .flatMap(folder -> ifAllowed(() -> Optional.of(folder)).stream())
-            .map(folder -> new Place(folder, pool + "/", isImagedWithState(folder)))
+            .map(
+                folder ->
+                    new Place(
+                        folder,
+                        pool + "/",
+                        ObjectStores.isLocal(state) && ObjectStores.isLocal(folder)))
             .findFirst();
     found.ifPresent(ofOutputs::add);
     return found;

@@ -2,9 +2,11 @@ package dev.daybreak.coordinator.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.daybreak.coordinator.FakeTable;
 import dev.daybreak.coordinator.FaultyStore;
 import dev.daybreak.coordinator.log.Snapshot;
 import dev.daybreak.coordinator.trails.Trails;
+import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
@@ -12,11 +14,12 @@ import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A pool with a local state cannot use the place for trails in its output's store. */
+/** What a pool with a local state cannot tell after a restart or a restore. */
 class TrailKnownIssuesTest {
   private final ObjectStore store = ObjectStores.fromEnvironment();
   @TempDir private Path root;
@@ -52,6 +55,25 @@ class TrailKnownIssuesTest {
         "local-restart-doubts-job",
         "OUTCOME_UNKNOWN",
         () -> assertThat(world.status("job").errorCode()).isEqualTo("CANCELLED"));
+  }
+
+  @Test
+  void aKeyIsKnownWhereverTheStateIsRestored() {
+    String table = "iceberg:" + root + "/t";
+    for (String state : List.of("first", "second")) {
+      var world = new World(store, store, root.resolve(state));
+      world.submit(
+          state,
+          World.job(table)
+              .writing(new TableWrite(TableWrite.Mode.APPEND, List.of()))
+              .withKey("monday"),
+          null);
+      world.settle();
+    }
+    KnownIssue.shows(
+        "restored-elsewhere-forgets-keys",
+        "but was: 2",
+        () -> assertThat(FakeTable.jobsIn(store, table)).hasSize(1));
   }
 
   private World failing(StoreException.Kind fault, Predicate<String> where) {

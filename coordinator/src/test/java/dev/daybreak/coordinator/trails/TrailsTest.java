@@ -199,8 +199,8 @@ class TrailsTest {
     "ROOT/pool/state, false, s3://out/a/b.csv, s3://out",
     "ROOT/pool/state, false, ROOT/out/a/b.csv, ROOT",
     "ROOT/pool/state, false, ROOT/pool/b.csv, ROOT",
-    "ROOT/pool/state, true, s3://out/a, s3://out",
-    "ROOT/pool/state, true, s3://out, ROOT/pool/lake",
+    "ROOT/pool/state, true, s3://out/a, ROOT/pool/lake",
+    "ROOT/pool/state, false, s3://out,",
     "/elsewhere/pool/state, false, ROOT/out/a/b.csv, ROOT",
     "s3://whole, false, s3://out/a/b.csv, s3://out",
     "s3://own/state, false, s3://out/a/b.csv,",
@@ -217,6 +217,15 @@ class TrailsTest {
             url -> guard.checkWrite(url, null));
     assertThat(places.of(new Footprint(catalog, List.of(real.apply(output)))).getFirst().folder())
         .isEqualTo(real.apply(place));
+  }
+
+  @Test
+  void aLocalTrailAboveAnOutputVouchesOnlyForWhatGoesBackWithIt() {
+    Trail trail =
+        script(new Trails(store, places("/lake")), "s", 0, Footprint.of(root + "/out/day")).trail();
+    assertThat(trail.vouchesFor(root + "/out/day/a.csv")).isTrue();
+    assertThat(trail.vouchesFor("iceberg:/data/t")).isFalse();
+    assertThat(trail.vouchesFor("iceberg:s3://lake/t")).isFalse();
   }
 
   @Test

@@ -66,7 +66,9 @@ final class RestRoot {
           .filter(Matcher::matches)
           .map(offer -> offer.group(1));
     } catch (StoreException e) {
-      if (e.kind() == StoreException.Kind.TRY_AGAIN) {
+      // A catalog that stages no tables may say so with an internal error.
+      if (e.kind() == StoreException.Kind.TRY_AGAIN
+          && !String.valueOf(e.getMessage()).contains("status 500:")) {
         throw e;
       }
       return Optional.empty();
