@@ -1,10 +1,11 @@
-# A `TIMESTAMP(0)` column kept fractions of a second
+# A `TIMESTAMP(0)` column keeps fractions of a second
 
 - **Harm:** wrong answer
 - **Found by:** an independent tester (a model), of users' answers
-- **Test:** `CoarseTimestampsTest`
+- **Test:** `CoarseTimestampsTest.aValueIsRounded`, expected to fail
+- **Open**
 
-Two times within a second were distinct in such a column, and are one in DuckDB. Iceberg has no coarser type than microseconds, and the table forgot what was declared. 0.4.0 has this too.
+Two times within a second are distinct in such a column, and are one in DuckDB. Iceberg has no coarser type than microseconds, and the table forgets what was declared. 0.4.0 has this too.
 
-The declared type is now a property of the table, as `VARCHAR(n)` is, and statements round what they write. Refusing the type would have broken scripts that work.
-It holds for a column that `CREATE TABLE` or `ALTER TABLE` lists, and not for a nested field, a column of `CREATE TABLE AS`, or rows that are there already.
+`b61636ca` kept the declared type as a property, and rounded what statements wrote. The next tester (a model) found that text which is compared with the column was not rounded.
+So `DELETE … WHERE run_at = $ts` missed its rows, and `run_at < $ts` took those just written. That is worse, and it was undone. A fix needs the precision in the column's type within queries.

@@ -79,9 +79,9 @@ record Spelling(boolean spark) {
                     column ->
                         name(column.name())
                             + " "
-                            + (table.declared().sparksLimitOf(column.name()).isEmpty()
+                            + (table.declared().limitOf(column.name()).isEmpty()
                                 ? type(column.type())
-                                : table.declared().sparksLimitOf(column.name()))
+                                : table.declared().limitOf(column.name()))
                             + (column.required() ? " NOT NULL" : "")
                             + otherwise(column)
                             + comment(column))));

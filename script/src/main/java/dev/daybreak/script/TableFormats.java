@@ -50,7 +50,7 @@ record TableFormats(Binding binding) {
       name = hive && create.like() == null ? "hive" : model.name();
     }
     if (name.equals(DeclaredFormat.ICEBERG.name()) || needsIceberg(create, name)) {
-      return withColumns(model.isIceberg() ? model : DeclaredFormat.ICEBERG, create);
+      return DeclaredFormat.ICEBERG;
     }
     String mode = model.name().equals("hive") ? "" : model.overwriteMode();
     for (var option : create.format().options().entrySet()) {
@@ -60,12 +60,7 @@ record TableFormats(Binding binding) {
         throw binding.text().unsupported(create, "The table's option " + option);
       }
     }
-    return withColumns(
-        new DeclaredFormat(name, name.equals("hive") ? "dynamic" : mode, model.limits()), create);
-  }
-
-  private DeclaredFormat withColumns(DeclaredFormat start, CreateTable create) {
-    DeclaredFormat format = start;
+    var format = new DeclaredFormat(name, name.equals("hive") ? "dynamic" : mode, model.limits());
     for (var column : create.columns()) {
       format = withType(format, column.name(), column.type());
     }
@@ -173,7 +168,7 @@ record TableFormats(Binding binding) {
     DeclaredFormat next = format;
     for (var copy : binding.copies(query).entrySet()) {
       if (sources.get(AsOf.without(copy.getValue().table())) instanceof DeclaredFormat source) {
-        next = next.withLimit(copy.getKey(), source.sparksLimitOf(copy.getValue().column()));
+        next = next.withLimit(copy.getKey(), source.limitOf(copy.getValue().column()));
       }
     }
     return next;
@@ -182,12 +177,6 @@ record TableFormats(Binding binding) {
   private DeclaredFormat withType(DeclaredFormat format, Name column, TypeName type) {
     String words = type.toString();
     boolean own = type instanceof TypeName.Simple && column.isSimple();
-    if (own && words.matches("TIMESTAMP\\([0-3]\\)( WITHOUT TIME ZONE)?")) {
-      return format.withLimit(column.last(), words.substring(0, words.indexOf(')') + 1));
-    }
-    if (format.isIceberg()) {
-      return column.isSimple() ? format.withLimit(column.last(), "") : format;
-    }
     if (has(type, "CHAR(ACTER)?\\(.*") || (!own && has(type, "VARCHAR\\(.*"))) {
       throw binding
           .text()
@@ -218,6 +207,9 @@ record TableFormats(Binding binding) {
   /** Binds an ALTER's edits. Limits follow their columns, and partition columns stay last. */
   List<TableEdit> altered(TableInfo table, List<Edit> edits, Function<Edit, TableEdit> bind) {
     DeclaredFormat format = table.declared();
+    if (format.isIceberg()) {
+      return edits.stream().map(bind).toList();
+    }
     List<String> plain = new ArrayList<>();
     table.columns().forEach(column -> plain.add(column.name()));
     table.partitioning().forEach(field -> plain.remove(field.column()));

@@ -11,8 +11,7 @@ import java.util.TreeMap;
  * @param name such as {@code parquet}, or {@code hive} for any STORED AS
  * @param overwriteMode {@code static} or {@code dynamic}, or empty if the session decides
  * @param limits by folded name, each column's declared type if that takes fewer values than the one
- *     in which it is kept: {@code TINYINT}, {@code SMALLINT}, {@code VARCHAR(n)} or {@code
- *     TIMESTAMP(n)}
+ *     in which it is kept: {@code TINYINT}, {@code SMALLINT} or {@code VARCHAR(n)}
  */
 public record DeclaredFormat(String name, String overwriteMode, Map<String, String> limits) {
   public static final DeclaredFormat ICEBERG = new DeclaredFormat("iceberg", "", Map.of());
@@ -60,15 +59,6 @@ public record DeclaredFormat(String name, String overwriteMode, Map<String, Stri
   /** Empty if the column has none. */
   public String limitOf(String column) {
     return limits.getOrDefault(NameCase.fold(column), "");
-  }
-
-  /** The same, if Spark has such a type. */
-  public String sparksLimitOf(String column) {
-    return roundsTimes(column) ? "" : limitOf(column);
-  }
-
-  public boolean roundsTimes(String column) {
-    return limitOf(column).startsWith("TIMESTAMP");
   }
 
   /** An empty type removes the limit. */

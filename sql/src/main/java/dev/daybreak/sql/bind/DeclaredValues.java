@@ -7,7 +7,6 @@ import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.DeclaredFormat;
 import dev.daybreak.sql.scalar.Build;
-import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Dialect;
 import dev.daybreak.sql.scalar.spark.SparkDialect;
 import java.time.ZoneOffset;
@@ -42,9 +41,6 @@ public final class DeclaredValues {
     String limit = format.limitOf(column);
     if (narrowTypeOf(column, format) instanceof Type narrow && value.type().equals(Type.INTEGER)) {
       return caster.cast(Function.CAST, caster.cast(Function.CAST, value, narrow), value.type());
-    }
-    if (format.roundsTimes(column) && value.type().equals(Type.TIMESTAMP)) {
-      return Coercion.written(Function.CAST, value, limit);
     }
     if (limit.startsWith(VARCHAR) && value.type().equals(Type.VARCHAR)) {
       Expr most = SPARK.number(limit.substring(VARCHAR.length(), limit.length() - 1));
