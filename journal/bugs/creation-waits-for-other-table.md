@@ -12,3 +12,5 @@ A job in doubt that had found no table always searched for a renamed one with it
 
 ## Fix
 It first reads its list of sent commits. If each went to the table that has the name, or to one that was never published, there is nothing to search for.
+
+`CatalogCommitTest.aLostCreationWaitsForACatalogThatCannotBeSearched` demanded that wait. It now deletes the list first, and asserts the same.

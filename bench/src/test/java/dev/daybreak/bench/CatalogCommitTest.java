@@ -442,7 +442,10 @@ class CatalogCommitTest {
     assertThat(rows(renamed.get())).containsExactly("1");
   }
 
-  /** Nobody has touched the job's table, so its outcome may not be unknown. */
+  /**
+   * Nobody has touched the job's table, so its outcome may not be unknown. It needs a search only
+   * without its list of sent commits.
+   */
   @ParameterizedTest
   @CsvSource({"lake/tables/other,500,72", "lake/tables,403,18"})
   void aLostCreationWaitsForACatalogThatCannotBeSearched(String path, int status, int times)
@@ -452,7 +455,14 @@ class CatalogCommitTest {
       catalog.tables().createTable(other, SCHEMA);
     }
     AtomicInteger left = fail(path, status, times);
-    NEXT_COMMIT.set(request -> request.reply(504, "No server"));
+    NEXT_COMMIT.set(
+        request -> {
+          Path metadata = folder.resolve("warehouse", name.replace('.', '/'), "metadata");
+          try (var lists = Files.newDirectoryStream(metadata, "*-commits.sent")) {
+            Files.delete(lists.iterator().next());
+          }
+          return request.reply(504, "No server");
+        });
     assertSucceeded(write(1, Mode.CREATE));
     assertThat(left).hasNegativeValue();
     assertThat(rows(name)).containsExactly("1");

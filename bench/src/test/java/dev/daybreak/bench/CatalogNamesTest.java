@@ -86,7 +86,8 @@ class CatalogNamesTest {
       assertThat(rig.run("SHOW TABLES IN lake")).containsExactly("lake,t,false", "lake,v,false");
       assertThat(rig.run("SHOW VIEWS IN lake")).containsExactly("lake,v,false");
       assertThat(rig.run("SHOW USER FUNCTIONS IN lake")).containsExactly("lake.f");
-      assertThat(rig.run("SHOW TABLE EXTENDED IN lake LIKE '*'")).contains("Type: VIEW");
+      assertThat(String.join("\n", rig.run("SHOW TABLE EXTENDED IN lake LIKE '*'")))
+          .containsPattern("lake,v,false,\"[^\"]*Type: VIEW");
       rig.refuses("SELECT * FROM lake.v", "is damaged");
       rig.refuses("DROP SCHEMA lake CASCADE", "is damaged");
     }

@@ -14,6 +14,7 @@ import dev.daybreak.storage.iceberg.Attempt;
 import dev.daybreak.storage.iceberg.TableNeeds;
 import dev.daybreak.storage.iceberg.TableSweep;
 import dev.daybreak.storage.iceberg.Targets;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -195,6 +196,27 @@ class DroppedTablesTest {
     dropAndRepeatLastCommit();
     assertThat(sweep(change)).isFalse();
     requireOnlyTheMark();
+  }
+
+  @Test
+  void soIsAProxysCopyOfAnAnsweredCommit() throws IOException {
+    CatalogIntent drop = rig.intent("DROP TABLE lake.t");
+    rig.run("INSERT INTO lake.t VALUES (2)");
+    dropAndRepeatLastCommit();
+    assertThat(sweep(drop)).isFalse();
+    KnownIssue.shows("failed-jobs-version-stays", "v2.metadata.json", this::requireOnlyTheMark);
+  }
+
+  @Test
+  void sparedFilesStayIfTheirTableIsCopiedBack() throws IOException {
+    Query reader = reader();
+    Path version = metadata.resolve("v1.metadata.json");
+    byte[] backup = Files.readAllBytes(version);
+    CatalogIntent drop = rig.intent("DROP TABLE lake.t");
+    rig.apply(drop, "job", false, reader);
+    Files.write(version, backup);
+    assertThat(sweep(drop)).isFalse();
+    assertThat(fileOf(reader)).exists();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.daybreak.storage.iceberg;
 
 import java.util.Collections;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -38,7 +39,12 @@ record SparedFiles(StoreIo io, String root, String owner) {
         left = true;
         continue;
       }
-      home.current()
+      Optional<TableHome.Version> current = home.current();
+      if (home instanceof TableFolder folder && folder.hasStrayOf(owner)) {
+        // The dropped table may have been copied back from a backup.
+        return false;
+      }
+      current
           .map(TableHome.Version::metadata)
           .filter(table -> home instanceof TableFolder || StoreIo.folderOf(table).equals(root))
           .ifPresent(table -> urls.removeAll(new DeadFiles(io, root, table).liveAmong(urls)));

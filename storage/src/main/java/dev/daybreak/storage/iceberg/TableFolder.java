@@ -570,6 +570,11 @@ final class TableFolder implements TableHome {
     }
   }
 
+  /** Whether the last look has passed over a version of this table. */
+  boolean hasStrayOf(String uuid) {
+    return strays.stream().map(Stray::uuid).anyMatch(uuid::equals);
+  }
+
   private boolean isUsedUp(Stray stray) {
     return stray.name.number <= marks.floor()
         && numbered.filter(live -> live.number() <= marks.floor()).isEmpty();
