@@ -231,7 +231,7 @@ class RacingTagsTest {
     rig.run(EXPIRE);
     rig.proxy.heal();
     rig.run(
-        "DROP TABLE lake.t; CREATE TABLE lake.t AS SELECT 7 AS n; INSERT INTO lake.t VALUES (8);"
+        "DROP TABLE lake.t; CREATE TABLE lake.t AS SELECT 7 n; INSERT OVERWRITE lake.t SELECT 8;"
             + EXPIRE);
     assertThat(rig.run("SELECT count(*) FROM lake.t.snapshots")).containsExactly("1");
   }
