@@ -16,6 +16,7 @@ import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.CatalogPlace;
 import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -382,6 +383,26 @@ INSERT INTO u SELECT named_struct('f', 1234567.89D); SELECT s.f FROM w"""))
                 "CREATE TABLE t AS SELECT sum(x) AS n FROM range(3) r(x); " + script,
                 Environment.at(Instant.EPOCH)))
         .isEqualTo("half\n" + half + "\n");
+  }
+
+  @Test
+  void aTableThatIsLikeAnotherHasItsIntegers() throws IOException {
+    String half =
+        run(
+            "CREATE TABLE t (n HUGEINT); CREATE TABLE u LIKE t; INSERT INTO u VALUES (3); SELECT n // 2 AS half FROM u",
+            Environment.at(Instant.EPOCH));
+    KnownIssue.shows(
+        "like-forgets-integers", "1\\.5", () -> assertThat(half).isEqualTo("half\n1\n"));
+  }
+
+  @Test
+  void aDerivedTablesCastSparesRowsThatNobodyAsksFor() {
+    String script =
+        "CREATE TABLE u AS FROM (VALUES (0, '1'), (9, 'x')) v(k, s); SELECT (SELECT count(*) FROM (FROM u WHERE s::INT > 0) d WHERE d.k = x) AS n FROM range(1) r(x)";
+    KnownIssue.shows(
+        "derived-cast-unguarded",
+        "'x'",
+        () -> assertThat(run(script, Environment.at(Instant.EPOCH))).isEqualTo("n\n1\n"));
   }
 
   @Test
