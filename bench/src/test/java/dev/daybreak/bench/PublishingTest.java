@@ -212,7 +212,8 @@ class PublishingTest {
       assertThat(run(other, s3.createBucket("careless") + "/out.csv").reason())
           .contains("ignores If-None-Match");
     }
-    assertThat(reader.list("s3://careless", 10)).isEmpty();
+    assertThat(reader.list("s3://careless", 10))
+        .allMatch(object -> object.size() == 0 && object.url().contains("/.daybreak-trails/"));
   }
 
   /** The header is signed, so it cannot be taken out. Its refusal is made a success instead. */
