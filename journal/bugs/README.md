@@ -18,8 +18,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A leader without the shared mount read its bare mount point as an empty table](bare-mount-point-is-empty-table.md)
 - [After `disks` is deleted, a bare volume at an allowed mount point can be noted first](bare-volume-is-noted-first.md)
 - [A container's bare mount point passes for an empty disk](bare-volume-passes-for-empty-disk.md)
+- [A passing fault at its submission cost a job its trail](blip-leaves-job-without-trail.md)
 - [A bucket's folder with brackets in its name was read as a glob](bucket-folder-taken-for-glob.md)
-- [A cached view keeps its clock, but not its rows](cached-view-keeps-no-rows.md) (open)
+- [A cached view kept its clock, but not its rows](cached-view-keeps-no-rows.md)
 - [A cancellation was given up during a long outage](cancel-given-up-in-long-outage.md)
 - [A cancelled call's USE undid a later one](cancelled-cell-undoes-next-use.md)
 - [A cancellation missed a submission that was under way](cancelled-statement-runs-later.md)
@@ -54,6 +55,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A drop or an alter that was sent twice acted on a newer table](drop-sent-twice-acts-twice.md)
 - [A late version hid a table that had been made anew](dropped-during-commit.md)
 - [In DuckDB's dialect, an overwrite emptied a table that was declared dynamic](duckdb-ignores-declared-dynamic.md)
+- [A column with no value became an integer in a new table](empty-column-becomes-integer.md)
 - [An input with no rows gave an invented row, which replaced a partition](empty-input-replaces-partition.md)
 - [A container's empty volume passed for a disk that is mounted further up](empty-volume-replaces-disk-further-up.md)
 - [Schema evolution rounded values](evolution-rounds-values.md)
@@ -87,7 +89,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A rename left its table under neither name in a catalog that keeps no properties](no-properties-strand-table.md)
 - [A script whose trail lacks its first run erases newer rows after a restore](no-trail-repeats-script.md) (open)
 - [`"mode": 3` and `"overwrite": 2` replaced a table's rows](number-as-mode-overwrites.md)
+- [A parameter with no type lost its offset or its time of day](old-clients-datetime-loses-offset.md)
 - [One coordinator of an older version erased grants, limits and tables' options](old-coordinator-strips-state.md)
+- [A REST catalog's passing 500 leaves a job with a weaker trail](one-500-costs-trail.md) (open)
 - [A URL with one slash was written to a local folder](one-slash-url-is-local.md)
 - [One failed look at a local folder made it empty](one-stat-error-empties-input.md)
 - [Reading and writing lake.Totals meant two tables](output-case-forks.md)
@@ -96,12 +100,13 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A dynamic overwrite with a LIMIT emptied the wrong partitions](overwrite-with-limit-loses-rows.md)
 - [A parameter added a clause](parameter-adds-clause.md)
 - [Overwriting partitions put back rows that pyiceberg had deleted](pyiceberg-delete-undone.md)
-- [A Python datetime lost its zone or its time of day](python-datetime-loses-offset.md) (open)
+- [A Python datetime lost its zone or its time of day](python-datetime-loses-offset.md)
 - [The Python client sent an enum's name for its value](python-enum-parameter.md)
 - [A quoted name with a dot dropped a field of a struct](quoted-name-drops-field.md)
 - [A restored job adds its rows again to a rebuilt table that it had created](rebuilt-new-table-doubles.md)
 - [A refused look at a data file counted as a free name](refused-look-overwrites-data-file.md)
 - [A remount during a commit left a table unreadable](remount-breaks-table.md)
+- [A racing tag was not put back if its table had just been renamed](rename-loses-racing-tag.md)
 - [A commit that was repeated unseen, after a rename, deleted the table's live files](renamed-after-retried-commit.md)
 - [A renamed table lost the files of a commit that was sent twice](renamed-table-loses-committed-files.md)
 - [A repair left out the files in a table's folder](repair-loads-nothing.md)
@@ -111,7 +116,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Overwriting partitions put back rows that CREATE OR REPLACE had removed](replaced-table-unnoticed.md)
 - [A replacement cut a view's history to one version](replaced-view-loses-history.md)
 - [A script that was sent again after a restore erased its own rows](resent-script-erases-its-rows.md)
+- [A new leader looked for a script's key in another folder](resent-script-misses-its-trail.md)
 - [A restored job succeeded on the catalog's old reply, with no table](restored-creation-succeeds-without-table.md)
+- [A state that is restored under another path forgets keys](restored-elsewhere-forgets-keys.md) (open)
 - [After a restore, a job overwrote its own committed file](restored-job-destroys-table.md)
 - [After a restore, a job committed the file of its earlier input](restored-job-keeps-old-file.md)
 - [After a restore, a job deleted a renamed table's files, or committed a second time](restored-job-sweeps-renamed-table.md)
@@ -121,11 +128,13 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A rewrite gave untouched rows new ids](row-ids-change.md)
 - [New files of a table at s3a:// were named s3://, which Spark cannot read](s3a-table.md)
 - [A second Airflow cancelled the first's script](second-airflow-cancels-script.md)
-- [A second expiry deletes the files of a racing tag](second-expiry-empties-racing-tag.md)
+- [A second expiry deleted the files of a racing tag](second-expiry-empties-racing-tag.md) (open)
 - [An insert into several tables failed half done](several-inserts-half-done.md)
 - [A manifest or a list that was cut short read as empty, and an append dropped every earlier row](short-manifest-drops-rows.md)
+- [A local warehouse's trail vouches for a table in a bucket](sibling-warehouse-vouches-falsely.md) (open)
 - [A slow statement undid another's USE](slow-statement-undoes-use.md)
 - [An output was published again after a SlowDown](slowdown-publishes-twice.md)
+- [A drop's sweep deleted the data files of a table that was copied back](spared-sweep-empties-restored-table.md)
 - [Commits succeeded, and a read-only hint stayed old](stale-hint.md)
 - [A worker joined with a table that it had built for a lost plan](stale-join-table.md)
 - [A job that started over filtered a scan by its abandoned plan's keys](stale-key-filter.md)
@@ -135,7 +144,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A write had the clock of the declaration before it](statements-share-a-clock.md)
 - [Every -0.0 became 0.0](stored-negative-zero.md)
 - [A file in a bare mount point made the pool refuse the real, empty disk](stray-file-passes-for-empty-disk.md)
-- [A write swapped the values of two columns that had just swapped names](swapped-names-swap-values.md)
+- [A write that read its own table swapped the values of two columns that had just swapped names](swapped-names-swap-values.md)
 - [A failed job's sweep deleted files that an older snapshot had](sweep-deletes-tagged-files.md)
 - [A job succeeded though a sync of its table's folder had failed](table-names-not-synced.md)
 - [An unfinished table's files were read as plain Parquet](uncommitted-table-is-read.md)
@@ -170,13 +179,13 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An amount lost its hundredths when it was ordered beside a FLOAT](amount-ordered-as-float.md)
 - [A table that takes columns by name took them by position](any-schema-ignored.md)
 - [ARRAY of a subquery was a list of one item](array-of-subquery-has-one-item.md)
-- [query_arrow gave an interval as raw bytes](arrow-interval-is-bytes.md)
+- [query_arrow gave an interval as raw bytes](arrow-interval-is-bytes.md) (open)
 - [`BETWEEN` dropped the offset of a text](between-drops-offset.md)
 - [An overwrite kept a day's other buckets in a Parquet table](bucket-keeps-old-rows.md)
 - [EXCEPT ALL BY NAME was a union](by-name.md)
 - [A cached view's clock hid rows that its script had written](cached-clock-hides-rows.md)
 - [A late column's namesake kept its table from being read](captured-name-skips-its-scan.md)
-- [Tables and schemas got twins in another letter case](case-twins.md)
+- [Tables and schemas got twins in another letter case](case-twins.md) (open)
 - [A column that the catalog masks was read unmasked](catalog-restrictions-ignored.md)
 - [Deleted rows returned where a lake table's log could not be read](closed-log-returns-deleted-rows.md)
 - [`max` of a column of parameters took 9 over 10](column-of-parameters-is-text.md)
@@ -187,6 +196,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`CREATE TABLE AS` lost the length of a `VARCHAR(n)`](copy-loses-varchar-length.md)
 - [Two uses of a correlated WITH kept different rows](correlated-with.md)
 - [A disk that a later mount hid was not missed](covered-mount-drops-rows.md)
+- [In Spark's dialect, a small number of a CSV file is hashed as a `BIGINT`](csv-int-hashes-as-bigint.md) (open)
 - [A file that Databricks replaced is read if it is named alone](databricks-file-named-alone.md)
 - [strptime took day 366 of a common year](day-366.md)
 - [dbt's retry was missed if its comment came last](dbt-appended-comment-doubles-rows.md)
@@ -212,6 +222,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Arrow's durations lose their unit](durations-lose-their-unit.md)
 - [pandas' durations and Oracle's timestamps were ordered as text](durations-ordered-as-text.md)
 - [An empty folder with brackets in its name was read as a glob](empty-folder-taken-for-glob.md)
+- [An empty column that is used as a number is an integer in a new table](empty-number-becomes-integer.md) (open)
 - [An empty .parquet.gzip part was skipped](empty-part.md)
 - [A spreadsheet's empty rows at the end counted as rows](empty-rows.md)
 - [Two guarded inserts both committed](empty-target-under-second-name.md)
@@ -228,7 +239,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A filter hid a finer type in a file that was not examined](finer-type.md)
 - [A record above an empty column was taken for a header](first-line.md)
 - [A job succeeded though it could not move the table's hint](first-refused-hint-stays-behind.md)
-- [`f OR NOT f` is true for a null in more shapes than in Spark](flag-cancels-too-much.md) (open)
+- [`f OR NOT f` is true for a null in more shapes than in Spark](flag-cancels-too-much.md)
 - [A floating value gained digits in a cast to a decimal](float-gains-digits-in-decimal.md)
 - [A partition folder overrode other values in its file](folder.md)
 - [Partition folders did not have Spark's types in its dialect](folders-lack-sparks-types.md)
@@ -261,7 +272,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`array_to_string` of an emptied list was null](joined-empty-list-is-null.md)
 - [Spark's JSON functions dropped or changed some values](json-functions-differ-from-spark.md)
 - [One use of a JSON array as text made it text for the whole query](json-list-read-as-text.md)
-- [`->>` parsed a string that lay among objects](json-string-read-as-object.md) (open)
+- [A JSON column's time with an offset has the day of UTC](json-offset-moves-day.md) (open)
+- [`->>` parsed a string that lay among objects](json-string-read-as-object.md)
 - [JSON strings got other types than the dialect's engine gives](json-strings-inferred-unlike-the-engines.md)
 - [A null hid a key that came twice](json.md)
 - [`k` and `t.k` were different keys of grouping sets](key-depends-on-spelling.md)
@@ -269,7 +281,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A margin of large floats was summed with the other rows](large-margin-is-summed.md)
 - [A filter missed a row that contradicts its folder in a large table](large-table-misses-stray-row.md)
 - [A late commit in format 1 undid a rollback](late-commit-undoes-rollback.md)
-- [`1.200` is 1.2 beside decimal commas in rows that a job skips](late-decimal-commas-missed.md) (no bug)
+- [`1.200` is 1.2 beside decimal commas in rows that a job skips](late-decimal-commas-missed.md)
 - [A field that came after the sample was dropped, or failed a query that did not need it](late-field-is-dropped.md)
 - [A column whose sample was all NA counted each as a value](late-numbers-count-na.md)
 - [A late `N/A` among padded ids was their maximum](late-stand-in-is-greatest.md)
@@ -278,6 +290,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Five of Spark's functions gave other values on less common arguments](lesser-spark-functions.md)
 - [`levenshtein` counted bytes](levenshtein-counts-bytes.md)
 - [LIKE ANY dropped its ESCAPE](like-any-drops-escape.md)
+- [`CREATE TABLE … LIKE` forgets which decimals are integers](like-forgets-integers.md) (open)
 - [(?m)^ missed the last, empty line](line-after-the-last-line-feed.md)
 - [A link to a bare mount point was read as an empty folder](link-to-bare-mount-point-drops-rows.md)
 - [A parameter of digits was compared as text within a list](list-hides-parameter.md)
@@ -291,7 +304,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The median of a date and infinity was in the year 148133](median-beside-infinity.md)
 - [Values entered manifests although the table's metrics were `none`](metrics-none-ignored.md)
 - [TRY_CAST gave null for an interval with months](months-in-text.md)
-- [Durations are still compared as text in three forms](more-durations-as-text.md) (no bug)
+- [Durations are still compared as text in three forms](more-durations-as-text.md)
 - [ORDER BY took the later of two output columns with one name](name-in-order-by.md)
 - [Trino's formats read only one length of a month's name](name-of-a-month.md)
 - [A day's filter found no row in a column of nanoseconds](nanoseconds-in-sparks-dialect.md)
@@ -302,6 +315,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [SQL clients got nested values rounded, or not at all](nested-values-rounded-for-clients.md)
 - [A night took a query for a script, and wrote nothing](night-query-writes-nothing.md)
 - [A file with no ETag that was written twice in a second kept its old footer](no-etag-keeps-old-footer.md)
+- [A `NOT` meets an `IN` in a few other plans than in Spark](not-meets-in-by-plan.md) (open)
 - [An interval with a null number of months was only half null](null-months.md)
 - [A variable of no type became an `INT` on a pool](null-variable-is-int.md)
 - [1.200 between semicolons was compared as 1.2](number-beside-doubtful-text.md)
@@ -310,6 +324,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [One irregular place made a whole JSON column text](odd-json-array-counts-characters.md)
 - [Text with an offset was cast to the wrong day](offset-moves-the-day.md)
 - [strptime read +530 as 53 hours](offset.md)
+- [A view of 0.4.0 got the new rules for `VALUES` and `NATURAL JOIN`](old-view-gets-new-values-rules.md)
 - [A CSV file of only empty rows made a group for its partition](only-padding-counts.md)
 - [The items of a list lost their order](order-of-a-list.md)
 - [Ties of arg_max and mode ignored a subquery's order](order-of-a-subquery.md)
@@ -318,6 +333,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A subquery read an outer table's column in place of its own struct's field](outer-table-hides-inner-struct.md)
 - [An outer -0.0 is 0.0 within a correlated subquery](outer-zero-loses-sign.md)
 - [An output below the name of an object was hidden from listings](output-hidden-below-object.md)
+- [A job's output table took times in UTC, and not in the session's zone](output-ignores-zone.md)
 - [A dynamic overwrite kept rows once the last partition field was dropped](overwrite-keeps-rows-in-format-1.md)
 - [Daybreak's own CSV read back with doubled backslashes](own-csv-doubles-backslashes.md)
 - [A machine that never had a mount point forgot its disk](own-parent-without-mount-point.md)
@@ -348,6 +364,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A key that every file keeps as a range is taken from the outer query](range-key-is-no-column.md)
 - [More of Spark's functions differed on rare arguments](rare-arguments-of-spark-functions.md)
 - [After a lost reply, a job added its rows to a table that had been rebuilt from them](rebuilt-after-lost-reply.md)
+- [A job that was refused gave its letter case to a later table](refused-job-spells-table.md)
 - [Keys that were refused for a moment let a Delta table be read as plain files](refused-keys-hide-log.md)
 - [Parentheses in a chain of `AND` decided whether it was a key](regrouped-and-under-rollup.md)
 - [A remainder of wide decimals was computed in doubles](remainder-of-a-sum.md)
@@ -357,9 +374,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A repeated header was read as a row](repeated-header.md)
 - [REPLACE TABLE created a misspelt table](replace-creates.md)
 - [Files that Databricks or Hudi had replaced were read](replaced.md)
+- [A keyed overwrite that read its table through a function counted twice after a restore](resent-total-through-function-counts-twice.md)
 - [A restored job published again, or was reported cancelled, though the store could tell that it had published](restore-republishes-consumed-output.md)
 - [A restore by the manual was taken for a restart, and a job added its rows twice](restore-taken-for-restart.md)
 - [After a restore, a job that had waited added its rows again to a rebuilt table](restored-append-doubles-rebuilt-table.md)
+- [After a restore, an append to a table that had come and gone was made again](restored-append-remakes-dropped-table.md)
 - [After a restore, a job was cancelled with its output in place if one look failed](restored-cancel-passes-failed-look.md)
 - [A restored first append added its rows to a rebuilt table](restored-first-append-doubles.md)
 - [After images of a pool's disks are put back, an append can be committed twice](restored-image-appends-twice.md)
@@ -369,13 +388,15 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A restored job published an output again that had been taken away](restored-job-publishes-twice.md)
 - [A repeated key appended twice, after a restore and an expiry](restored-key-appends-twice.md)
 - [A restored script inserted twice](restored-script-inserts-twice.md)
-- [CREATE SCHEMA needs rights to a hidden namespace](schema-claim-needs-rights.md)
+- [A trail that is put back with the state lets a job publish twice](restored-trail-publishes-twice.md) (open)
+- [`CREATE SCHEMA` needed rights to a hidden namespace](schema-claim-needs-rights.md)
 - [All statements of a script had one clock](script-clock-stands.md)
 - [The last second before a zone changed had the new offset, before 1970](second-before-a-zone-changes.md)
 - [A second mount of one disk was not missed](second-mount-of-disk-drops-rows.md)
 - [After two restores, a script's current statement acted again](second-restore-repeats-statement.md)
 - [A window in a series was never computed](series-of-a-window.md)
 - [A setting's backquotes, and a comment's backslash](set-and-comments-unlike-spark.md)
+- [`SET a=eu--07` set `eu`](set-value-cut-at-dashes.md)
 - [A variable got another value than in Spark](set-var-differs-from-spark.md)
 - [31/01/26 became the year 31](short-year.md)
 - [`SHOW PARTITIONS` and `SHOW … LIKE` differed from Spark's](show-spells-unlike-spark.md)
@@ -385,7 +406,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Six small parts of a query were accepted and dropped](small-parts-dropped.md)
 - [Spark's date functions were a day off for text with an offset](spark-day-of-text.md)
 - [Spark's intervals were read as integers](spark-interval-is-an-integer.md)
+- [In Spark's dialect, an empty string in a JSON array was a null element](spark-json-empty-string-in-array.md)
 - [Spark's dialect read JSON and folders as DuckDB does](spark-reads-files-as-duckdb.md)
+- [In Spark's dialect, a file's times were not Spark's](sparks-file-times.md)
 - [In DuckDB's dialect, a list of Spark's counted from 1 once it had a name](sparks-list-counts-from-one.md)
 - [A part of a dotted date was compared with an ISO date as text](spelling-lost-in-a-part.md)
 - [Dotted dates were still compared as text after `trim`, or with a day alone](spelling-lost-in-trim.md)
@@ -393,10 +416,12 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An update that was sent twice could act twice after a stale reply](stale-reply-repeats-update.md)
 - [Some stand-ins for null were still counted](stand-ins-still-counted.md)
 - [False statistics in a Parquet footer blanked columns and hid rows](statistics.md)
-- [`//` gives a fraction of a stored sum of integers](stored-sum-divides-with-fraction.md) (open)
+- [`//` gives a fraction of a stored sum of integers](stored-sum-divides-with-fraction.md)
 - [A file that shared no column with its table added rows of nulls](stranger.md)
-- [A version that landed after its table was dropped stayed in the folder](stray-version-stays.md)
+- [One late number hid the keys of a column's strings of JSON](stray-number-hides-keys.md)
+- [A version that landed after its table was dropped stayed in the folder](stray-version-stays.md) (open)
 - [`string_agg(v ORDER BY v)` ordered number parameters as text](string-agg-orders-parameters-as-text.md)
+- [`try_strptime` of a file's date was null from the 13th on](strptime-of-inferred-date.md)
 - [Subtotals named Total were summed, and a column of one year passed for a total](subtotals-named-total.md)
 - [A last row labelled Summe was summed with the rest](summe-row-counts-twice.md)
 - [A table was created in a schema that had been dropped](table-created-in-dropped-schema.md)
@@ -408,6 +433,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A job's total depended on whether other jobs read its table](ties-break-on-unread-fields.md)
 - [Hive's timestamps were shifted, and pandas' last nanosecond was infinity](time.md)
 - [Three functions of time differed from Spark's outside UTC](times-at-a-clock-change.md)
+- [A `TIMESTAMP(0)` column keeps fractions of a second](timestamp-column-keeps-fraction.md) (open)
 - [A title as wide as the table was taken for the header](title-as-wide-as-table.md)
 - [A total was summed if it came first, or if a footer followed it](total-above-footer-or-first.md)
 - [A last `Total` row below subtotals of the same label was summed](total-of-all-is-summed.md)
@@ -433,7 +459,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A time in an unknown form was dropped beside a date](unread-time-beside-date.md)
 - [A column that the sample missed was taken for an alias or an outer query's column](unsampled-column-captured.md)
 - [A job that waited during the upgrade gave nulls for a column with a byte-order mark in its name](upgrade-blanks-marked-column.md)
-- [An old script's computed comment takes in the next line](upgrade-joins-computed-comment.md) (open)
+- [An old script's computed comment takes in the next line](upgrade-joins-computed-comment.md)
 - [A job that waited through an upgrade had neither release's answer](upgrade-mixes-two-meanings.md)
 - [A job that waited through the upgrade lost a line of its SQL](upgraded-job-loses-line.md)
 - [`INSERT … VALUES ('007'), (2)` stored 7 in Spark's dialect](values-mix-text-and-numbers.md)
@@ -444,7 +470,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A view rounded a column that had been widened to `DOUBLE`](view-rounds-widened-float.md)
 - [A view was read under the wrong session](view-settings-unlike-spark.md)
 - [A WHERE without FROM hid an outer column](where-without-from.md)
-- [pandas' durations of whole days are ordered as text](whole-days-ordered-as-text.md) (no bug)
+- [pandas' durations of whole days are ordered as text](whole-days-ordered-as-text.md)
 - [A join of decimal ids with text paired different ids](whole-decimal-compared-as-double.md)
 - [Parts with no header and different widths were read by position](widths.md)
 - [A window beside `explode` counted the rows before it](window-before-generator.md)
@@ -470,6 +496,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`denied` took a glob with no star, and closed nothing](denied-glob-closes-nothing.md)
 - [A leader that woke from a pause served a revoked token](deposed-leader-serves-revoked-token.md)
 - [Descriptions showed more than was granted](descriptions-show-more-than-granted.md)
+- [A follower with an empty disk left a busy pool without a leader](disk-probe-stops-pool.md)
 - [A coordinator exited as stuck while its disk stalled](disk-stall-ends-coordinators.md)
 - [Two survivors never elected a leader after one failed write](election-dies.md)
 - [After one slow election, every later failover waited 4 or 16 s](election-wait-stays-long.md)
@@ -527,7 +554,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A silent bucket held up first uploads to any other](silent-bucket-holds-first-uploads.md)
 - [One folder's unanswered reads stopped another team's job](silent-prefix-stops-others.md)
 - [A large submission deposed a leader at every try on a slow link between coordinators](slow-link-between-coordinators.md)
-- [A follower that catches up on a slow link deposes the leader](slow-link-still-deposes-leader.md) (open)
+- [A follower that catches up on a slow link deposes the leader](slow-link-still-deposes-leader.md)
 - [Pins below a slow prefix kept the turns that tables with many footers need](slow-pins-take-all-turns.md)
 - [A healthy submission waited behind the reads of another's slow prefix](slow-prefix-fills-read-window.md)
 - [Two tables below a slow prefix took all the threads that read footers](slow-prefix-takes-read-threads.md)
@@ -560,17 +587,20 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A worker without the shared mount called an upload gone](bare-mount-point-loses-upload.md)
 - [A disk that was away for a moment failed its readers](brief-unmount-fails-jobs.md)
 - [After a change of leader, disks that were full for a moment failed a job](briefly-full.md)
+- [Many changes of one name gave `OUTCOME_UNKNOWN`, with no fault](busy-name-is-unknown.md)
 - [A job that only waited was blamed for three crashes](bystander-blamed-for-crashes.md) (open)
+- [A cached view fails once the files of its rows are gone](cached-rows-need-their-files.md) (open)
 - [After a restart, a cancel of an older job waited without limit for a look at its output](cancel-after-restart-waits-for-output.md)
 - [A committing job could not be cancelled, even while nothing could be published](cancel-loses-between-uploads.md)
 - [Searches of cancelled jobs piled up](cancelled-regexes-pile-up.md)
+- [`DROP SCHEMA … CASCADE` gave `OUTCOME_UNKNOWN` if another dropped one of its views](cascade-race-is-unknown.md)
 - [A `CASE` on the left of `IN` does not guard its subquery](case-before-in-unguarded.md)
 - [A cast in the `ON` of a correlated subquery failed on rows that no outer row asks for](cast-below-correlation-unguarded.md)
 - [A cast key between two subqueries pairs all rows](cast-key-between-subqueries-pairs.md)
 - [Two cast keys made a join store all pairs of a key with few values](cast-keys-store-all-pairs.md)
 - [A catalog's secret that was refused for five seconds failed committing jobs](catalog-secret-fails-commits.md)
 - [A chain of steps that each have a cast in a subquery is refused as too large](chained-guards-too-large.md)
-- [Nine lateral items with casts, each reading the two before it, are refused as too large](chained-limits-too-large.md) (open)
+- [Nine lateral items with casts, each reading the two before it, are refused as too large](chained-limits-too-large.md)
 - [A `chmod` or a hard link of a local input fails its readers](chmod-fails-reader.md) (open)
 - [Clean CSV files are refused by the checks for totals, titles and decimal commas](clean-csv-refused-by-chance.md) (open)
 - [A script that had passed its look was doubted again](cleared-script-doubted-at-failover.md)
@@ -586,17 +616,21 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A coordinator exited with the code that is never retried, for a fault that would pass](coordinator-gives-up-on-temp-folder.md)
 - [Within a correlated subquery, a join's cast is unguarded in the copy that a lateral item makes](copied-join-unguarded.md) (open)
 - [A column of Parquet dates and CSV numbers broke every query of its table](crash.md)
+- [After a failover, a creation waited for an unrelated table](creation-waits-for-other-table.md)
 - [A stage was made again though all its holders had drained](crossing-complaint-drops-copies.md)
-- [The leader's sums of CSV files grow with a scan's tasks](csv-sums-grow-with-tasks.md) (open)
+- [The leader's sums of CSV files grew with a scan's tasks](csv-sums-grow-with-tasks.md)
 - [An empty 200 to the opening of an upload left the job running for ever](cut-create-hangs.md)
 - [A job never ended if the only worker that reached the store could not fetch from the other](cut-off-worker-alone-reaches-store.md)
 - [The one worker that stayed cut off kept the healthy ones out of use](cut-worker-keeps-healthy-out.md)
 - [Workers that could not reach each other undid each other's runs for minutes](cut-workers-crawl.md)
 - [One damaged table failed `SHOW TABLES` of its schema](damaged-table-fails-list.md)
+- [A damaged view or function failed the lists of its schema](damaged-view-fails-lists.md)
 - [A dbt model with a capital was built only once](dbt-model-with-capital.md)
 - [A follower voted but took no entries, so no leader got ready](deaf-follower.md)
 - [Five nested `NOT IN` subqueries with casts are refused](deep-not-in-refused.md)
 - [A deposed leader aborted its successor's upload](deposed-leader-aborts-upload.md)
+- [A deposed leader's drop or expiry could delete files that the next leader's jobs had pinned](deposed-leader-deletes-pinned-files.md)
+- [A derived table's cast fails on a row that no outer row asks for](derived-cast-unguarded.md) (open)
 - [A fetch never ended after the worker had been out of descriptors](descriptors-fetch.md)
 - [A worker that was out of descriptors never reconnected to a coordinator](descriptors-link.md)
 - [A task that hung on a draining worker was never tried on the only other](drained-hung-disk-stalls-job.md)
@@ -608,6 +642,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An EXISTS whose outer side was the smaller tried every pair of each key](exists-on-few-keys.md)
 - [An `EXISTS` over two tables that only the outer row ties makes every matching pair](exists-over-two-tables-pairs-rows.md)
 - [An `EXISTS` over two tables with a time window on each makes all pairs of a key](exists-time-window-pairs.md)
+- [An expiry left a job in doubt that was older than its table](expiry-doubts-first-append.md)
 - [An expiry failed a job that was being planned](expiry-fails-job-being-planned.md)
 - [An expiry under load left files that no snapshot names](expiry-leaves-orphans.md)
 - [An expiry waited for other teams' planning](expiry-waits-for-others-planning.md)
@@ -656,6 +691,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Two tables of a subquery that only the outer row ties were paired in full](lifted-conditions-leave-no-key.md)
 - [A symbolic link to itself in a table's folder hung the submission](link-loop-hangs.md)
 - [A disk that was full for a moment failed a job as ACCESS_DENIED](local-open-denied.md)
+- [With a local state, a restart puts a job in doubt](local-restart-doubts-job.md) (open)
 - [A split that had to run alone waited for as long as every worker had a long task](lone-split-waits-for-long-tasks.md)
 - [A chain of 1,000 terms was refused, and a shorter one could fill the stack](long-chain-refused.md)
 - [A stream of short jobs kept a long one from its turn at the disks](long-job-never-gets-turn.md)
@@ -730,6 +766,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A large job and a few small ones stood still on a full disk](small-jobs-lock-full-disk.md)
 - [A sort that could have spilled failed its job for lack of heap](sort-doubles-past-heap.md)
 - [A sort copied a repeated text once for each row, and killed its worker](sort-unpacks-repeated-text.md)
+- [In Spark's dialect, `hour` refused a CSV file's time of day](spark-hour-of-csv-time.md)
 - [Unnesting a text cost the square of its parts](split-into-many-parts.md)
 - [daybreak sql took a comment for an option](sql-command-takes-comment-for-option.md)
 - [Nothing could be created where a staged table keeps its folder](staged-table-holds-its-folder.md)
@@ -758,7 +795,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A job that fitted nowhere never failed while one worker was cut off from the store](too-large-beside-cut-off-worker.md)
 - [A join that fits nowhere waits for a worker that is cut off from the store](too-large-join-waits-for-cut-off-worker.md)
 - [A job that fitted nowhere never failed beside a worker with stale keys](too-large.md)
-- [For its trail, a job waits for a catalog or a warehouse that it does not use](trail-holds-up-job.md) (open)
+- [For its trail, a job waited for a catalog or a warehouse that it did not use](trail-holds-up-job.md)
 - [A coordinator's trial of the store left an upload open](trial-upload-left-open.md)
 - [`try_cast` and `try_divide` failed their job on a time or an interval](try-forms-fail-on-times.md)
 - [A task that stuck on two workers was never tried on a third](two-hung-disks-stall-job.md)
@@ -771,12 +808,15 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A summary that fitted no message was asked for again for ever](unsendable-summary-loops.md)
 - [Tasks in a full queue, and those that ran alone, were never tried elsewhere](unstarted-and-lone-tasks-never-late.md)
 - [A pool's own updates of one table failed each other](updates-fail-each-other.md)
+- [An upgrade failed a creation that had not committed, and spoke of a restore](upgrade-fails-creation.md)
 - [A job that waited during the upgrade failed on a row that its join drops](upgrade-fails-guarded-cast.md)
 - [New rules broke the views and functions that 0.4.0 had stored](upgrade-fails-partial-aliases.md)
 - [An upgrade failed three kinds of waiting job](upgrade-fails-waiting-jobs.md)
 - [A store that lost every upload was uploaded to for ever](upload-always-gone.md)
 - [A spilled part was read back a whole chunk at a time](uploads-exhaust-heap.md)
+- [A `CREATE VIEW` during the `DROP TABLE` of its name failed the table's readers](view-creation-deletes-pinned-files.md)
 - [A job that wrote to a view's name stayed committing for ever](view-name-hang.md)
+- [In format 1, a partition field that came and went failed an append](void-field-fails-append.md)
 - [A scan of 50 columns of text, which 0.2.0 answered, fails on a worker of 512 MB](wide-dictionaries-now-fail.md)
 - [550 million rows of 110 numbers failed after their scan](wide-output-bounds.md)
 - [A table of many wide partitions was written again for ever](wide-partitions-hang.md)
@@ -804,6 +844,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A `chown` or `chmod` of the coordinators' folders was taken for a restore](chown-taken-for-restore.md)
 - [A job that only the leader had left to publish was said to wait for workers](committing-job-awaits-workers.md)
 - [A job that was shown as committing was then cancelled](committing-then-cancelled.md)
+- [A test of running totals failed now and then](copies-fail-totals-test.md)
 - [The manual said that every copy of a grant gets the first answer](copy-of-grant-gets-another-answer.md)
 - [A test asked which of two limits a plan meets first](costly-jobs-test-races-collector.md)
 - [`credentials` replaced another pool's `cluster.json`](credentials-overwrites.md)
@@ -817,6 +858,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A sound job was refused when a column had no value](empty-night-refused.md)
 - [An ended job's page stayed open after its token was revoked](ended-page-outlives-token.md)
 - [An EXISTS that cast an outer column failed unless the query selected that column](exists-casts-outer-column.md)
+- [An expiry beside an insert deleted no file](expiry-beside-insert-deletes-nothing.md)
 - [A failed rename out of a transit moved its table](failed-recovery-moves-table.md)
 - [A new leader did not sweep a late creation](failover-forgets-late-creation.md)
 - [A busy leader gave healthy workers up, and then asked them all again](false-silences.md)
@@ -838,7 +880,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Jobs fail instead of waiting when a link in their table leads to a disk that is away](links-in-table-fail-on-unmount.md)
 - [SHOW TABLES left out tables whose names no statement can use](list-leaves-tables-out.md)
 - [LOCATION was accepted over another table](location-over-live-table.md)
-- [The rename of a view with a long history fails, but acts](long-history-rename-fails.md)
+- [The rename of a view with a long history failed, but acted](long-history-rename-fails.md)
 - [A job did not show the loss of a worker that died with the leader](loss-with-leader-not-shown.md)
 - [A job that lost the race to create a table ended as `OUTCOME_UNKNOWN`](lost-creation-race-unknown.md)
 - [A plain 409 ended as OUTCOME_UNKNOWN](lost-race-unknown.md)
@@ -849,8 +891,10 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A change of the coordinators' list left the loser of a race in doubt](new-list-taken-for-restore.md)
 - [Two odd partitions were reported as damage to the table](odd-partition-called-damage.md)
 - [Below an outer join, a lateral cast is not guarded by a condition that nulls pass](outer-join-unguards-lateral.md)
+- [`DROP SCHEMA` succeeded while its request was on its way](overtaken-schema-drop-lands-late.md) (open)
 - [An overwrite left a sound table that was then refused](overwrite-makes-table-unreadable.md)
-- [A script's own ALTER hides another job's](own-alter-hides-others-alter.md) (open)
+- [A script's own ALTER hid another job's](own-alter-hides-others-alter.md)
+- [A script's own write hides another job's `ALTER` from `compare`](own-write-hides-others-alter.md) (open)
 - [A pool of three spoke of "a majority of the 1 coordinators"](pool-of-one-between-generations.md)
 - [Progress fell to nothing at a failover, and no worker was said to be up](progress-jumps-at-failover.md)
 - [Python's query raised Refused after it had acted](python-query-refused-after-acting.md)
@@ -859,7 +903,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A submission got 403 while the leader's keys were refused](refused-keys-refuse-submission.md)
 - [With TLS, a worker of another release did not log why it was refused](refused-worker-says-nothing.md)
 - [A coordinator that was removed while it ran never exited](removed-coordinator-lives-on.md)
+- [Files that an expiry had spared stayed if their table was renamed or dropped](renamed-table-keeps-spared-files.md)
 - [A revocation that worked was reported as refused](repeated-revoke-reports-refusal.md)
+- [A restored script made a finished change of the catalog again](restored-change-is-made-again.md)
 - [After a restore, a job that found its own object left its second upload open](restored-job-leaves-upload.md)
 - [A restored job failed though the bucket kept its version](restored-replaced-output-fails.md)
 - [A chain of NOT INs of three columns was refused as too large](row-in-chain-too-large.md)
@@ -871,7 +917,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A worker with a slow disk exited long after its grace](sigterm-outlasts-grace.md)
 - [A job's and the pool's slot time fell](slot-time-falls.md)
 - [A wait for slots was shown as running](slot-wait-shown-as-running.md)
-- [`cancel` said that it was too late, and the script then ended as cancelled](slow-cancel-called-too-late.md) (open)
+- [`cancel` said that it was too late, and the script then ended as cancelled](slow-cancel-called-too-late.md)
 - [A slow link from the leader has healthy workers given up again and again](slow-link-from-leader.md)
 - [An upload that the store opened as it answered SlowDown stayed open](slowdown-leaves-upload.md)
 - [Four kinds of valid query were newly refused](small-new-refusals.md)

@@ -123,16 +123,18 @@ class TimesTest {
         .isEqualTo(name.equals("a.csv") ? "2025-10-26" : "2025-10-25;2025-10-26");
   }
 
-  @ParameterizedTest
-  @CsvSource({"12", "14"})
-  void strptimeReadsAFilesDateOnAnyDayOfTheMonth(int day) throws IOException {
-    Files.writeString(file("a.json"), "{\"v\":\"01/%d/2026\"}".formatted(day));
-    assertThat(run("SELECT day(strptime(v, '%m/%d/%Y')), day(try_strptime(v, '%m/%d/%Y')) FROM t"))
-        .isEqualTo(day + "," + day);
+  @Test
+  void strptimeTakesAFilesDateInItsOwnFormat() throws IOException {
+    Files.writeString(file("a.json"), "{\"v\":\"2026/01/14\"}");
+    assertThat(
+            run(
+                "SELECT day(coalesce(try_strptime(v, '%Y%m%d'), try_strptime(v, '%Y/%m/%d'))) FROM t"))
+        .isEqualTo("14");
   }
 
   @ParameterizedTest
   @CsvSource({
+    "01/14/2026,%m/%d/%Y,2026-01-14 00:00:00",
     "2026/03/04,%Y/%d/%m,2026-04-03 00:00:00",
     "2026-03-04T10:00:00+02:00,%Y-%m-%dT%H:%M:%S+02:00,2026-03-04 10:00:00"
   })

@@ -33,8 +33,10 @@ public final class TimeFunctions {
 
   /** The spellings from which a file's column gets the value that strptime would give it. */
   private static final Pattern INFERRED_FORMAT =
-      Pattern.compile(
-          "(%Y[-/]%m[-/]%d|%[md][-/.]%[md][-/.]%Y|%x)([ T](%H:%M(:%S)?|%[TX])(\\.%[fgn])?(Z| ?%z)?)?|%c");
+      Pattern.compile("(%Y[-/]%m[-/]%d|%[xF])([ T](%H:%M(:%S)?|%[TX])(\\.%[fgn])?(Z| ?%z)?)?|%c");
+
+  /** Formats that the text of such a column may have had, though it no longer prints so. */
+  private static final Pattern SEPARATED_DATE = Pattern.compile("(%[Ymd][-/.]){2}%[Ymd]|%[xF]");
 
   private TimeFunctions() {}
 
@@ -272,13 +274,15 @@ public final class TimeFunctions {
     String fields = format.replace("%%", "").replace("%-", "%");
     Type type = Type.timestamp(fields.contains("%z"), fields.contains("%n"));
     if (args.get(0).type().moment()) {
-      if (!INFERRED_FORMAT.matcher(fields).matches()) {
+      if (INFERRED_FORMAT.matcher(fields).matches()) {
+        return Coercion.to(type, args.get(0));
+      }
+      if (SEPARATED_DATE.matcher(fields).lookingAt()) {
         throw new JobException(
             ErrorCode.TYPE_MISMATCH,
             "strptime takes text, and this is a %s. If it is a file's column, declare it as VARCHAR."
                 .formatted(args.get(0).type()));
       }
-      return Coercion.to(type, args.get(0));
     }
     return Call.of(function, type, args.text(0), Literal.of(format));
   }
