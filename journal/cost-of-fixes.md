@@ -39,3 +39,16 @@ The same was run with seed 80109. Every answer was right. The host was busy duri
 | | `bb510581` | 15.5, 17.8, 16.2 | 271, 304, 283 | 3.5, 4.8, 3.1 |
 
 The median makespan is 6% higher clean, and 1% with losses. Both lie within the range of the old runs. Scripts were not timed.
+
+## The fixes of 0.5.0, up to `509b825c`
+
+The same was run with seed 80309. Every answer was right.
+
+| The night | Commit | Makespan, s | CPU, s | Small jobs' p95, s |
+|---|---|---|---|---|
+| Clean | `ea6dbdd6` | 13.9, 13.4, 11.8 | 249, 243, 205 | 4.2, 3.9, 3.2 |
+| | `509b825c` | 15.1, 13.2, 13.0 | 264, 233, 234 | 5.3, 4.5, 4.3 |
+| With three losses | `ea6dbdd6` | 17.6, 16.7, 15.7 | 298, 287, 268 | 3.8, 3.8, 2.7 |
+| | `509b825c` | 18.0, 16.2, 15.3 | 315, 281, 268 | 5.0, 4.4, 4.3 |
+
+The makespans differ by less than the runs do. The small jobs' p95 was higher in all six pairs, by 0.6 to 1.6 s; the cause was not looked for. Scripts were not timed.

@@ -347,6 +347,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A number parameter missed 09 in an optional filter, and two were ordered as text](parameter-misses-09-still.md)
 - [A number parameter missed 09 in a declared column](parameter-misses-declared-09.md)
 - [A number parameter missed month=09 in set operations and ASOF joins](parameter-misses-month-in-joins-and-sets.md)
+- [A parameter such as `16:9` moves an unrelated variable's time](parameter-moves-unrelated-variable.md) (open)
 - [A number parameter still missed month=09 one step away](parameter-still-misses-month.md)
 - [Spark's dialect took INT96 for a time on a clock, and gave an unsigned long 38 digits](parquet-types-that-spark-lacks.md)
 - [Paths into JSON missed values in Trino's and Spark's functions](path-into-json.md)
@@ -587,7 +588,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A worker without the shared mount called an upload gone](bare-mount-point-loses-upload.md)
 - [A disk that was away for a moment failed its readers](brief-unmount-fails-jobs.md)
 - [After a change of leader, disks that were full for a moment failed a job](briefly-full.md)
-- [Many changes of one name gave `OUTCOME_UNKNOWN`, with no fault](busy-name-is-unknown.md)
+- [Many changes of one name gave `OUTCOME_UNKNOWN`, with no fault](busy-name-is-unknown.md) (open)
 - [A job that only waited was blamed for three crashes](bystander-blamed-for-crashes.md) (open)
 - [A cached view fails once the files of its rows are gone](cached-rows-need-their-files.md) (open)
 - [After a restart, a cancel of an older job waited without limit for a look at its output](cancel-after-restart-waits-for-output.md)

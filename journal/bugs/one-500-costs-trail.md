@@ -15,3 +15,5 @@ With a local `state`, the catalog answered 500 to a staged creation for a second
 ## Fix
 
 **Open.** None has been tried.
+
+Two more passing faults are taken for lasting ones: a second of 403 or of a full quota at submission, and a spare place that is throttled for 100 s. After either, a restore published an output twice.
