@@ -3,28 +3,20 @@ package dev.daybreak.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TextOptions;
-import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.Language;
-import dev.daybreak.storage.store.ObjectStores;
-import dev.daybreak.testkit.DuckDb;
 import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.time.ZoneOffset;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the values of text files mean: whatever else a query does, and in each dialect. */
-class FileMeaningsTest {
+class FileMeaningsTest extends TextTableTests {
   private static final String RECORDS =
       """
       {"id": 1, "tags": ["ab", "c"], "n": [10, 2], "p": {"a": 1, "b": "x"}, "items": [{"sku": 7, "more": {}}], "codes": [12, "3a"], \
@@ -35,32 +27,6 @@ class FileMeaningsTest {
 
   /** More than a sample of one file. */
   private static final int MANY = 120_000;
-
-  @TempDir Path table;
-  @TempDir Path scratch;
-  private TextOptions options = TextOptions.NONE;
-
-  private Path write(String name, String text) throws IOException {
-    Files.createDirectories(table.resolve(name).getParent());
-    return Files.writeString(table.resolve(name), text);
-  }
-
-  private String run(Language dialect, String sql) throws IOException {
-    Path output = scratch.resolve("out.csv");
-    Files.deleteIfExists(output);
-    Reference.run(
-        sql,
-        Map.of("t", new TableSpec(table.toString(), null, List.of(), List.of(), options)),
-        output.toString(),
-        ObjectStores.fromEnvironment(),
-        TestTable.options()
-            .withEnvironment(new Environment(Instant.EPOCH, ZoneOffset.UTC, Map.of(), dialect)));
-    return String.join(" ", Files.readAllLines(output).stream().skip(1).toList());
-  }
-
-  private String run(String sql) throws IOException {
-    return run(Language.DUCKDB, sql);
-  }
 
   @ParameterizedTest
   @ValueSource(
@@ -86,15 +52,6 @@ class FileMeaningsTest {
       })
   void nestedJsonIsReadAsDuckDbReadsIt(String sql) throws IOException {
     assertAsInDuckDb(write("a.jsonl", RECORDS), sql);
-  }
-
-  private void assertAsInDuckDb(Path file, String sql) throws IOException {
-    try (DuckDb db = DuckDb.open()) {
-      db.execute("CREATE VIEW t AS FROM " + DuckDb.quote(file));
-      assertThat(run(sql))
-          .isEqualTo(
-              String.join(" ", db.rows(sql).stream().map(row -> String.join(",", row)).toList()));
-    }
   }
 
   @ParameterizedTest
@@ -417,15 +374,6 @@ class FileMeaningsTest {
         "json-offset-moves-day",
         "2026-01-15",
         () -> assertAsInDuckDb(file, "SELECT v::DATE FROM t"));
-  }
-
-  @Test
-  void sparkHashesASmallNumberOfCsvAsAnInt() throws IOException {
-    write("a.csv", "id,v\n1,x\n");
-    String hash = run(Language.SPARK, "SELECT hash(id) FROM t");
-    assertThat(run(Language.SPARK, "SELECT hash(int(id)) FROM t")).isEqualTo("-559580957");
-    KnownIssue.shows(
-        "csv-int-hashes-as-bigint", "-559580957", () -> assertThat(hash).isEqualTo("-559580957"));
   }
 
   @Test

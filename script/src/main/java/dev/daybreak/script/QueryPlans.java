@@ -17,6 +17,7 @@ import dev.daybreak.sql.syntax.SparkSettings;
 import dev.daybreak.storage.source.FileKind;
 import java.time.ZoneOffset;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.ToIntFunction;
@@ -45,7 +46,9 @@ public final class QueryPlans {
       Environment environment) {
     Map<String, PinnedTable> pinned =
         SqlCompiler.withJsonAsUsed(script, listed, FileKind::areAllJson, environment, misfits);
-    Select select = SqlCompiler.compile(script, schemasOf(pinned), environment, misfits);
+    Set<String> csv = Maps.filterValues(pinned, FileKind::isInferredFromCsv).keySet();
+    Select select =
+        SqlCompiler.compile(script, schemasOf(pinned), Set.copyOf(csv), environment, misfits);
     VariantFunctions.requireNone(select.fields());
     Map<String, PinnedTable> guarded = PartialStars.guard(script, pinned, environment);
     Query query = finish.apply(select, inZoneOf(script, OrderedShapes.guard(select, guarded)));

@@ -1,5 +1,6 @@
 package dev.daybreak.sql.bind;
 
+import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Literal;
@@ -177,7 +178,10 @@ final class CallBinder {
       return clock.get();
     }
     if (context.spark) {
-      return context.dialect.call(name, nested.arguments(call, this::sparksArgument));
+      Expr result = context.dialect.call(name, nested.arguments(call, this::sparksArgument));
+      return HashedWidths.FUNCTIONS.contains(name) && result instanceof Call hash
+          ? context.hashes.bound(call, hash)
+          : result;
     }
     return DigitColumns.call(
         context,
