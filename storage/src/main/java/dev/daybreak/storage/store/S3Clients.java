@@ -215,6 +215,7 @@ final class S3Clients implements AutoCloseable {
                     config
                         .retryStrategy(AwsRetryStrategy.doNotRetry())
                         .addExecutionInterceptor(new WrongClock())
+                        .addExecutionInterceptor(new FailedConditions())
                         .addExecutionInterceptor(plainGets));
     if (settings != null) {
       settings.applyTo(builder);

@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class S3RepliesTest {
   private static final String URL = "s3://bucket/key";
   private static final String OWN = "x-amz-request-id: 1\r\n";
+  private static final String KEPT_OPEN = "Connection: keep-alive";
   private static final String TAG = "ETag: \"1\"\r\n";
   private static final String XML = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
   private static final String PAGE = "<html><body>Back soon</body></html>";
@@ -73,6 +74,10 @@ class S3RepliesTest {
         requests.incrementAndGet();
         String reply = script.size() > 1 ? script.remove() : script.element();
         call.getOutputStream().write(reply.getBytes(UTF_8));
+        if (reply.contains(KEPT_OPEN)) {
+          // It closes all the same, just as the next request comes.
+          var _ = request.read();
+        }
       } catch (IOException _) {
         // The client has hung up, or the test is over.
       }
@@ -240,6 +245,16 @@ class S3RepliesTest {
     play(error(503, "SlowDown"), whole(200, OWN, "<R><UploadId>second</UploadId></R>"));
     assertThat(failureOf(() -> store.createUpload(URL, "job"))).isEqualTo(Kind.GIVEN_UP);
     assertThat(requests).hasValue(1);
+  }
+
+  @Test
+  void aConnectionThatIsClosedAfterAFailedConditionLeavesNoWriteInDoubt() {
+    play(error(412, "PreconditionFailed").replace("Connection: close", KEPT_OPEN));
+    for (int i = 0; i < 2; i++) {
+      assertThat(failureOf(() -> store.claim(URL, "job"))).isEqualTo(Kind.CONDITION_FAILED);
+      assertThat(failureOf(this::complete)).isEqualTo(Kind.CONDITION_FAILED);
+    }
+    assertThat(requests).hasValue(4);
   }
 
   @Test
