@@ -8,7 +8,6 @@ import com.google.common.io.RecursiveDeleteOption;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Query;
-import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.planner.AdaptiveStager;
 import dev.daybreak.script.Bound;
@@ -146,12 +145,10 @@ public final class ReferenceScript {
     Path unseen = scratch.resolve("rows.parquet").toAbsolutePath();
     switch (bound) {
       case Bound.SessionChange(SessionState next) -> session = next;
-      case Bound.Assignment(String variable, Query query, Type type) -> {
-        execute(query, unseen.toString());
-
-        session =
-            Variables.assign(
-                session, variable, Variables.read(resources.store(), unseen.toString(), type));
+      case Bound.Assignment assignment -> {
+        execute(assignment.query(), unseen.toString());
+        var value = Variables.read(resources.store(), unseen.toString(), assignment.type());
+        session = Variables.assign(session, assignment.variable(), value, assignment.marks());
       }
       case Bound.Rows(Query query) -> execute(query, requireNonNullElse(output, unseen.toString()));
       case Bound.Listing listing -> {

@@ -351,7 +351,7 @@ INSERT INTO u SELECT named_struct('f', 1234567.89D); SELECT s.f FROM w"""))
 
   @Test
   void aVariableOfNoTypeHasNoneOnceItIsLogged() {
-    SessionState session = Variables.assign(SessionState.INITIAL, "v", Literals.NULL);
+    SessionState session = Variables.assign(SessionState.INITIAL, "v", Literals.NULL, null);
     assertThat(session.variables().get("v").type()).isEqualTo(Type.UNTYPED);
   }
 

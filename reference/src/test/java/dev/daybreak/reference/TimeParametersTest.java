@@ -2,6 +2,9 @@ package dev.daybreak.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.daybreak.plan.Literal;
+import dev.daybreak.script.SessionChanges;
+import dev.daybreak.script.SessionState;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.CatalogPlace;
@@ -12,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,19 +28,28 @@ class TimeParametersTest {
 
   @TempDir Path folder;
 
+  /** As the last script has left it. */
+  private SessionState session;
+
   private String lastRow(String script, String parameter) throws IOException {
+    return lastRow(SessionState.INITIAL, script, parameter);
+  }
+
+  private String lastRow(SessionState start, String script, String parameter) throws IOException {
     Path output = Files.createTempDirectory(folder, "run").resolve("out.csv");
     try (ObjectStores store = ObjectStores.fromEnvironment()) {
       var warehouse = new CatalogPlace.Folder(output.resolveSibling("warehouse").toString());
-      ReferenceScript.run(
-          script,
-          Map.of(),
-          output.toString(),
-          store,
-          TestTable.options()
-              .withEnvironment(
-                  new Environment(Instant.EPOCH, ZoneOffset.UTC, Map.of("p", parameter)))
-              .withCatalog(Catalog.at(warehouse, store)));
+      session =
+          ReferenceScript.run(
+              script,
+              start,
+              Map.of(),
+              output.toString(),
+              store,
+              TestTable.options()
+                  .withEnvironment(
+                      new Environment(Instant.EPOCH, ZoneOffset.UTC, Map.of("p", parameter)))
+                  .withCatalog(Catalog.at(warehouse, store)));
     }
     return Files.readAllLines(output).getLast();
   }
@@ -58,6 +71,14 @@ class TimeParametersTest {
         "SELECT max(x.a)::TIMESTAMP FROM (VALUES ({'a': '2020-01-01'}), ({'a': $p})) t(x)",
         "DECLARE v = replace($p, '01:30:00+02', '02:30:00+03'); SELECT v::TIMESTAMP",
         "DECLARE v = $p; SELECT v::TIMESTAMP",
+        "DECLARE v VARCHAR DEFAULT $p; DECLARE w = trim(v); SELECT w::TIMESTAMP",
+        "DECLARE v VARCHAR; SET VAR v = (SELECT max($p) FROM range(2)); SELECT v::TIMESTAMP",
+        "DECLARE v = {'d': INTERVAL 1 DAY, 'z': -0e0, 'a': $p}; SELECT v.a::TIMESTAMP",
+        "DECLARE v STRUCT(n BIGINT, a VARCHAR) = {'n': 1, 'a': $p}; SELECT v.a::TIMESTAMP",
+        "SELECT ([{'n': 1, 'a': $p}]::STRUCT(a VARCHAR, z INT)[])[1].a::TIMESTAMP",
+        "DECLARE v = MAP {'k': $p}; SELECT v['k']::TIMESTAMP",
+        "DECLARE v VARCHAR[] = [$p]; SELECT v[1]::TIMESTAMP",
+        "CREATE TEMP VIEW g AS SELECT $p AS a; DECLARE v = (FROM g); SELECT v::TIMESTAMP",
         "DECLARE v = (SELECT list($p) FROM range(2)); SELECT v[1]::TIMESTAMP",
         "CREATE TABLE t (ts TIMESTAMP); INSERT INTO t VALUES ($p); SELECT ts FROM t",
         "CREATE TABLE t (ts TIMESTAMP); INSERT INTO t SELECT $p; SELECT ts FROM t",
@@ -96,6 +117,38 @@ class TimeParametersTest {
     assertThat(lastRow(sql, "2030-01-02T00:00:00-06:00")).isEqualTo("true,false,true,true");
     assertThat(lastRow("SELECT $p BETWEEN DATE '2030-01-02' AND TIMESTAMP '2030-01-02'", MOMENT))
         .isEqualTo("true");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DECLARE v = '%s'; SELECT v::TIMESTAMP",
+        "DECLARE v = (SELECT list('%s') FROM range(2) WHERE $p <> ''); SELECT v[1]::TIMESTAMP",
+        "DECLARE v = $p; SET VAR v = '%s'; SELECT v::TIMESTAMP",
+        "DECLARE v = [$p]; SET VAR v = ['%s']; SELECT v[1]::TIMESTAMP",
+        "DECLARE v STRUCT(a TEXT, r TEXT) = {'r': $p, 'a': '%s'}; SELECT v.a::TIMESTAMP",
+        "DECLARE v = {'ratio': $p, 'at': '%s'}; SELECT v.at::TIMESTAMP"
+      })
+  void aVariableOfOtherTextKeepsItsOwnClock(String script) throws IOException {
+    assertThat(lastRow(script.formatted(MOMENT), "16:9")).isEqualTo("2030-01-02 01:30:00");
+  }
+
+  @Test
+  void aVariableMeansTheSameInALaterCallOfItsSession() throws IOException {
+    lastRow("DECLARE v = '%s'; DECLARE w = v; SELECT 1".formatted(MOMENT), "");
+    SessionState before = session;
+    lastRow(before, "SET VAR v = $p; SELECT 1", MOMENT);
+    SessionState merged =
+        new SessionChanges(session, Set.of("variable v"), Set.of()).applyTo(before);
+    String hours = "SELECT hour(v::TIMESTAMP), hour(w::TIMESTAMP)";
+    assertThat(lastRow(merged, hours, "")).isEqualTo("23,1");
+    assertThat(lastRow(merged, hours, "16:9")).isEqualTo("23,1");
+  }
+
+  @Test
+  void aVariableThatAnOlderReleaseLoggedMayBeOfItsJobsParameter() throws IOException {
+    SessionState old = SessionState.INITIAL.withVariable("v", Literal.of(MOMENT));
+    assertThat(lastRow(old, "SELECT v::TIMESTAMP", MOMENT)).isEqualTo(IN_UTC);
   }
 
   @Test

@@ -163,7 +163,8 @@ public final class Binding {
     used.addThoseOf(query, origin);
     var variables =
         origin.spark() == null
-            ? TimeParameters.passedOn(session.variables(), environment.parameters())
+            ? TimeParameters.passedOn(
+                session.variables(), session.marks(), environment.parameters())
             : session.variables();
     return new Script(origin, used.inOrder(), variables, query);
   }

@@ -4,6 +4,7 @@ import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.Type;
+import dev.daybreak.sql.scalar.TimeParameters;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,12 @@ public sealed interface Bound {
   record SessionChange(SessionState next) implements Bound {}
 
   /** Gives a variable the one value of a query, whose format is Parquet. */
-  record Assignment(String variable, Query query, Type type) implements Bound {}
+  record Assignment(String variable, Query query, Type type) implements Bound {
+    /** Which text in the value is a parameter's time. */
+    public List<Boolean> marks() {
+      return TimeParameters.marksOf(type);
+    }
+  }
 
   /** A query whose rows are returned or discarded. */
   record Rows(Query query) implements Bound {}

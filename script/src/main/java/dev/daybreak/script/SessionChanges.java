@@ -1,6 +1,7 @@
 package dev.daybreak.script;
 
 import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.script.SessionState.Definition;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +32,11 @@ public record SessionChanges(SessionState after, Set<String> touched, Set<String
     for (String name : taken(SETTING, current.settings(), after.settings())) {
       merged = merged.withSetting(name, after.settings().get(name));
     }
-    for (String name : taken(VARIABLE, current.variables(), after.variables())) {
-      merged = merged.withVariable(name, after.variables().get(name));
+    for (String name :
+        Nodes.concat(
+            taken(VARIABLE, current.variables(), after.variables()),
+            taken(VARIABLE, current.marks(), after.marks()))) {
+      merged = merged.withVariable(name, after.variables().get(name), after.marks().get(name));
     }
     for (Definition old : current.definitions()) {
       if (takes(partOf(old.kind(), old.name()))) {

@@ -10,6 +10,7 @@ import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
+import dev.daybreak.sql.scalar.TimeParameters;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.sql.syntax.ViewClock;
 import java.time.Instant;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param settings what SET has given, in which parameters are not yet filled in
  * @param namespace where a bare name is looked for
  * @param variables by folded name
+ * @param marks for each variable that holds text, {@linkplain TimeParameters#marksOf which} is a
+ *     parameter's time
  * @param touched the {@linkplain SessionChanges parts} that a client's call has set so far, also to
  *     the values that they had; null outside such a call
  */
@@ -37,6 +40,7 @@ public record SessionState(
     String namespace,
     List<Definition> definitions,
     Map<String, Literal> variables,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<Boolean>> marks,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> touched) {
   public static final SessionState INITIAL =
       new SessionState(Map.of(), "default", List.of(), Map.of());
@@ -44,12 +48,17 @@ public record SessionState(
   /** The leader holds a session uncompressed, for each script that it is binding. */
   private static final int MAX_CHARACTERS = 16_000_000;
 
+  @JsonCreator
+  public SessionState {
+    marks = requireNonNullElse(marks, Map.of());
+  }
+
   public SessionState(
       Map<String, String> settings,
       String namespace,
       List<Definition> definitions,
       Map<String, Literal> variables) {
-    this(settings, namespace, definitions, variables, null);
+    this(settings, namespace, definitions, variables, Map.of(), null);
   }
 
   /** With other text, of the same length, in each definition. */
@@ -59,6 +68,7 @@ public record SessionState(
         namespace,
         definitions.stream().map(each -> each.withSource(change)).toList(),
         variables,
+        marks,
         touched);
   }
 
@@ -172,6 +182,7 @@ public record SessionState(
             namespace,
             Stream.concat(others.definitions.stream(), Stream.of(definition)).toList(),
             variables,
+            marks,
             others.touched)
         .grownFrom(this);
   }
@@ -184,12 +195,13 @@ public record SessionState(
         namespace,
         List.copyOf(left),
         variables,
+        marks,
         touching(SessionChanges.partOf(kind, name)));
   }
 
   public SessionState using(String other) {
     return new SessionState(
-        settings, other, definitions, variables, touching(SessionChanges.SCHEMA));
+        settings, other, definitions, variables, marks, touching(SessionChanges.SCHEMA));
   }
 
   /** A null value removes the setting. */
@@ -199,6 +211,7 @@ public record SessionState(
             namespace,
             definitions,
             variables,
+            marks,
             touching(SessionChanges.SETTING + name))
         .grownFrom(this);
   }
@@ -212,11 +225,12 @@ public record SessionState(
         namespace,
         definitions,
         variables,
+        marks,
         touching(SessionChanges.ALL_SETTINGS));
   }
 
   public SessionState withTouched(@Nullable List<String> parts) {
-    return new SessionState(settings, namespace, definitions, variables, parts);
+    return new SessionState(settings, namespace, definitions, variables, marks, parts);
   }
 
   private @Nullable List<String> touching(String part) {
@@ -227,11 +241,16 @@ public record SessionState(
 
   /** A null value drops the variable. */
   public SessionState withVariable(String name, @Nullable Literal value) {
+    return withVariable(name, value, null);
+  }
+
+  SessionState withVariable(String name, @Nullable Literal value, @Nullable List<Boolean> ofText) {
     return new SessionState(
             settings,
             namespace,
             definitions,
             changed(variables, NameCase.fold(name), value),
+            changed(marks, NameCase.fold(name), ofText == null || ofText.isEmpty() ? null : ofText),
             touching(SessionChanges.VARIABLE + NameCase.fold(name)))
         .grownFrom(this);
   }

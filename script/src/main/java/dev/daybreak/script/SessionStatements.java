@@ -113,11 +113,15 @@ final class SessionStatements {
     Script script =
         binding.scriptOf(List.of(variable), query("SELECT %s AS value", variable.name(), binding));
     var query = binding.plan(script, new QueryTarget(OutputFormat.PARQUET, null, null));
+    Bound.Assignment assignment = Variables.assignment(variable.name(), query);
     return KnownRows.of(query).orElse(null) instanceof Bound.Listing known
         ? new Bound.SessionChange(
             Variables.assign(
-                binding.session(), variable.name(), known.rows().getFirst().getFirst()))
-        : Variables.assignment(variable.name(), query);
+                binding.session(),
+                variable.name(),
+                known.rows().getFirst().getFirst(),
+                assignment.marks()))
+        : assignment;
   }
 
   /** They get one struct, of values that are cast to their types. With no row, each is null. */

@@ -26,6 +26,7 @@ import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableFormat;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.sql.scalar.Literals;
+import dev.daybreak.sql.scalar.TimeParameters;
 import dev.daybreak.storage.scan.Scanner;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.table.Tables;
@@ -33,6 +34,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Gives variables their values. */
 public final class Variables {
@@ -64,21 +66,28 @@ public final class Variables {
     };
   }
 
-  public static SessionState assign(SessionState session, String name, Literal value) {
+  /**
+   * Takes the {@linkplain Bound.Assignment#marks marks} of its assignment, unless 0.4.0 logged
+   * that.
+   */
+  public static SessionState assign(
+      SessionState session, String name, Literal value, @Nullable List<Boolean> marks) {
     if (lengthOf(value) > MAX_BYTES) {
       throw tooLarge();
     }
     if (!name.equals(SEVERAL)) {
       // The keyword is known by its identity, which a logged session would lose.
       return session.withVariable(
-          name, Literals.isKeywordNull(value) ? new Literal.Null(Type.UNTYPED) : value);
+          name, Literals.isKeywordNull(value) ? new Literal.Null(Type.UNTYPED) : value, marks);
     }
+    // Only Spark sets several, and its parameters are plain text.
     SessionState next = session;
     for (int i = 0; i < value.type().children().size(); i++) {
       next =
           next.withVariable(
               value.type().children().get(i).name(),
-              Constants.evaluate(NestedExprs.field(value, i)));
+              Constants.evaluate(NestedExprs.field(value, i)),
+              TimeParameters.marksOf(value.type().child(i)));
     }
     return next;
   }
@@ -89,7 +98,7 @@ public final class Variables {
     Symbol value = select.columns().getFirst();
     Type carrier = carrierOf(value.type());
     if (carrier.equals(value.type())) {
-      return new Bound.Assignment(name, query, carrier);
+      return new Bound.Assignment(name, query, value.type());
     }
     var ids = new Ids(select.nextId());
     Symbol carried = ids.symbol(value.name(), carrier);

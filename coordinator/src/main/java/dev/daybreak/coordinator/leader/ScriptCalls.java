@@ -70,7 +70,7 @@ public final class ScriptCalls {
   private static final int MAX_SHOWN_SQL = 16 << 10;
 
   /** What a turn holds of an assignment. */
-  record Variable(String name, Type type) {}
+  record Variable(String name, Type type, @Nullable List<Boolean> marks) {}
 
   /** What a turn holds of a change of the catalog. Like a commit, it outlives its grants. */
   record Intent(String id, CatalogIntent change, @Nullable Grants grants) {}
@@ -294,7 +294,10 @@ public final class ScriptCalls {
     return planning.valueOf(turn.jobs().getFirst(), variable.type()).orElse(null)
             instanceof Literal value
         ? advance(
-            job, statements, call.statement(), Variables.assign(session, variable.name(), value))
+            job,
+            statements,
+            call.statement(),
+            Variables.assign(session, variable.name(), value, variable.marks()))
         : advance(job, statements, turn.statement(), session);
   }
 
@@ -361,9 +364,9 @@ public final class ScriptCalls {
           jobs.returning(Returned.of(query, call.script().submission(), next.session()));
       case Bound.Listing listing ->
           jobs.returning(KnownRows.queryOf(listing, formatOf(call.script().submission())));
-      case Bound.Assignment(String variable, Query query, Type type) -> {
-        jobs.returning(query);
-        assignment = Blob.of(new Variable(variable, type));
+      case Bound.Assignment work -> {
+        jobs.returning(work.query());
+        assignment = Blob.of(new Variable(work.variable(), work.type(), work.marks()));
       }
       case Bound.Writes(var writes, var several) -> {
         writes.forEach(jobs::writing);

@@ -21,6 +21,7 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.script.ScriptTraces;
 import dev.daybreak.script.SessionState;
+import dev.daybreak.script.Variables;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.storage.iceberg.NameHistory;
 import java.io.IOException;
@@ -50,7 +51,8 @@ class StoredScriptsTest {
                   "Z",
                   "default",
                   List.of()));
-  private static final ScriptCalls.Variable VARIABLE = new ScriptCalls.Variable("n", Type.BIGINT);
+  private static final ScriptCalls.Variable VARIABLE =
+      new ScriptCalls.Variable("n", Type.BIGINT, null);
 
   private static List<Change> changes() {
     var job =
@@ -128,6 +130,13 @@ class StoredScriptsTest {
     var pins =
         StoredPlansTest.readWhole(SAMPLE.resolveSibling("script-pins"), ScriptTraces.Pins.class);
     assertThat(pins.byName()).containsValue(new NameHistory.Pin("uuid", "j0", 2));
+  }
+
+  @Test
+  void aSessionKeepsWhichTextIsAParametersTime() {
+    SessionState session = Variables.assign(SESSION, "at", Literal.of("1:30+02"), List.of(true));
+    assertThat(ScriptCalls.unpack(ScriptCalls.pack(session), null).marks())
+        .isEqualTo(Map.of("at", List.of(true)));
   }
 
   @Test

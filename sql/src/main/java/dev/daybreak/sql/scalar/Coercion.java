@@ -176,7 +176,8 @@ public final class Coercion {
       return Intervals.reinterpret(type, value);
     }
     if (type.nested()) {
-      return NestedCoercion.convert(value, type, (child, to) -> cast(function, child, to));
+      return NestedCoercion.convert(
+          value, TimeParameters.withMarksOf(type, from), (child, to) -> cast(function, child, to));
     }
     boolean possible =
         from.equals(Type.VARCHAR)

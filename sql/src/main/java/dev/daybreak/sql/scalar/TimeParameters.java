@@ -1,18 +1,22 @@
 package dev.daybreak.sql.scalar;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /**
  * A parameter can carry a moment only as text, so that text counts in full: its offset moves it to
@@ -39,28 +43,33 @@ public final class TimeParameters {
   /** Text that is computed from such a parameter, as by {@code nullif($at, '')}, counts as one. */
   public static Expr passedOn(Expr value) {
     return value instanceof Call call && isOne(call)
-        ? new Call(call.function(), call.args(), withText(call.type(), MARKED))
+        ? new Call(call.function(), call.args(), allMarked(call.type()))
         : value;
   }
 
   /** So does a column, a list or a field that has one among its values. */
   public static Type passedOn(Type common, List<Expr> values) {
     if (values.stream().anyMatch(TimeParameters::isOne)) {
-      return withText(common, MARKED);
+      return allMarked(common);
     }
     return values.stream().map(Expr::type).reduce(common, TimeParameters::withMarksOf);
   }
 
-  private static Type withMarksOf(Type type, Type other) {
+  /** The type that a value of the other is cast to, in which the same text counts. */
+  static Type withMarksOf(Type type, Type other) {
     if (!hasMark(other)) {
       return type;
     }
-    return type.nested() && type.equals(other)
-        ? type.holding(
-            IntStream.range(0, type.children().size())
-                .mapToObj(i -> withMarksOf(type.child(i), other.child(i)))
-                .toList())
-        : withText(type, MARKED);
+    boolean byName = NestedCoercion.hasNames(type) && NestedCoercion.hasNames(other);
+    if (!byName && !NestedExprs.alike(type, other)) {
+      return allMarked(type);
+    }
+    List<Type> parts = new ArrayList<>();
+    for (Field part : type.children()) {
+      int source = byName ? Nested.positionOf(other, part.name()) : parts.size();
+      parts.add(source < 0 ? part.type() : withMarksOf(part.type(), other.child(source)));
+    }
+    return type.holding(parts);
   }
 
   /** An equal value, from which the column or list that has this type can take it. */
@@ -78,32 +87,55 @@ public final class TimeParameters {
     };
   }
 
-  /** The log does not say what a variable came of, so in a job with such a parameter all count. */
+  /**
+   * For each text in a type, in order, whether it is one. Unlike an identity, this can be logged.
+   */
+  public static List<Boolean> marksOf(Type type) {
+    return type.equals(Type.VARCHAR)
+        ? List.of(isMarked(type))
+        : type.children().stream().flatMap(child -> marksOf(child.type()).stream()).toList();
+  }
+
+  /** An equal type, which has these {@linkplain #marksOf marks}. */
+  private static Type withMarks(Type type, Iterator<Boolean> marks) {
+    if (type.nested()) {
+      return type.holding(
+          type.children().stream().map(child -> withMarks(child.type(), marks)).toList());
+    }
+    return type.equals(Type.VARCHAR) ? (marks.next() ? MARKED : Type.VARCHAR) : type;
+  }
+
+  /**
+   * Variables with their logged marks. 0.4.0 logged none, so each of its variables counts in a job
+   * that has such a parameter.
+   */
   public static Map<String, Literal> passedOn(
-      Map<String, Literal> variables, Map<String, String> parameters) {
-    Type ofText = parameters.values().stream().anyMatch(HAS_CLOCK) ? MARKED : Type.VARCHAR;
-    return Maps.transformValues(
+      Map<String, Literal> variables,
+      Map<String, List<Boolean>> logged,
+      Map<String, String> parameters) {
+    boolean given = parameters.values().stream().anyMatch(HAS_CLOCK);
+    return Maps.transformEntries(
         variables,
-        value ->
-            switch (value) {
-              case Literal.Text(var type, var text) ->
-                  new Literal.Text(withText(type, ofText), text);
-              case Literal.Nested(var type, var bytes) ->
-                  new Literal.Nested(withText(type, ofText), bytes);
-              default -> value;
-            });
+        (name, value) -> {
+          Iterator<Boolean> marks =
+              Iterators.concat(
+                  logged.getOrDefault(name, List.of()).iterator(), Iterators.cycle(given));
+          return switch (value) {
+            case Literal.Text(var type, var text) -> new Literal.Text(withMarks(type, marks), text);
+            case Literal.Nested(var type, var bytes) ->
+                new Literal.Nested(withMarks(type, marks), bytes);
+            case Literal.Null(var type) -> new Literal.Null(withMarks(type, marks));
+            default -> value;
+          };
+        });
   }
 
   private static boolean hasMark(Type type) {
     return isMarked(type) || type.children().stream().anyMatch(child -> hasMark(child.type()));
   }
 
-  private static Type withText(Type type, Type text) {
-    if (type.nested()) {
-      return type.holding(
-          type.children().stream().map(child -> withText(child.type(), text)).toList());
-    }
-    return type.equals(Type.VARCHAR) ? text : type;
+  private static Type allMarked(Type type) {
+    return withMarks(type, Iterators.cycle(true));
   }
 
   @SuppressWarnings("ReferenceEquality")
