@@ -183,6 +183,35 @@ class CatalogRacesTest {
     assertThat(rig.run("SELECT a FROM lake.b")).containsExactly("1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"TABLE s.u (n INT)", "TABLE s.u AS SELECT 1 n", "VIEW s.u AS SELECT 1 n"})
+  void aCreationWhoseSchemaIsDroppedJustBeforeItsRenameIsInNoDoubt(String what) throws Exception {
+    start(ScriptRig.Kind.REST);
+    rig.run("CREATE SCHEMA s");
+    before(1, saying("destination"), "DROP SCHEMA s");
+    rig.refuses("CREATE " + what, "has no namespace s");
+
+    rig.run("CREATE SCHEMA s");
+    before(1, saying("destination"), "DROP SCHEMA s; CREATE SCHEMA s");
+    assertThat(rig.run("CREATE " + what + "; SELECT * FROM s.u"))
+        .hasSize(what.contains("SELECT") ? 1 : 0);
+  }
+
+  @Test
+  void aSchemasDropWaitsForNoRequestThatOnlyTidied() throws Exception {
+    start(ScriptRig.Kind.REST);
+    rig.run("CREATE SCHEMA s");
+    CatalogIntent create = rig.intent("CREATE TABLE s.u (n INT)");
+    CatalogIntent drop = rig.intent("DROP SCHEMA s");
+    var _ = hold(saying("destination"));
+    assertThat(endOf(create, "creator", false)).isEqualTo(ErrorCode.STORE_UNAVAILABLE);
+    var _ = hold(request -> request.method().equals("DELETE"));
+    assertThat(endOf(drop, "job", false)).isEqualTo(ErrorCode.STORE_UNAVAILABLE);
+    rig.proxy.follow(ScriptRig::passWithoutKey);
+    assertThat(endOf(drop, "job", true)).isNull();
+    assertThat(endOf(create, "creator", true)).isEqualTo(ErrorCode.TABLE_NOT_FOUND);
+  }
+
   @Test
   void oneTrysLateRenamePublishesNoOthersLateCreation() throws Exception {
     start(ScriptRig.Kind.REST);

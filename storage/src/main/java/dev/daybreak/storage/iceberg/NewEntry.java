@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.StoreException;
@@ -17,6 +18,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
@@ -109,6 +111,44 @@ final class NewEntry {
     }
   }
 
+  /**
+   * Empties a schema that is to be dropped of what no list shows. A creator that is still at work
+   * finds its table withdrawn, if its folder may be written.
+   */
+  static void dropAllIn(CatalogClient client, Namespace schema, StoreIo io, Attempt attempt) {
+    for (RestNames names : RestNames.allOf(client)) {
+      for (TableIdentifier stray : names.in(schema).filter(NewEntry::isUnpublished).toList()) {
+        attempt.confirm();
+        TableIdentifier aside = withdrawn(stray);
+        if (!stray.equals(aside) && Races.refusalOf(() -> setAside(names, stray)) != null) {
+          names.drop(stray);
+        }
+        if (names.load(aside).orElse(null) instanceof RestNames.Entry entry) {
+          tellCreator(entry, aside, io);
+          names.drop(aside);
+        }
+      }
+    }
+  }
+
+  private static void tellCreator(RestNames.Entry entry, TableIdentifier aside, StoreIo io) {
+    try {
+      if (entry.receipts().newest() instanceof String creator) {
+        String root = IcebergUrl.place(IcebergUrl.of(StoreIo.plain(entry.location())));
+        var job = new JobTrace(StoreIo.below(root, io.store(), io::urlOf), root, creator);
+        var _ = Races.refusalOf(() -> recordWithdrawal(job, aside));
+      }
+    } catch (JobException e) {
+      if (e.code().fault() != ErrorCode.Fault.USER) {
+        throw e;
+      }
+    }
+  }
+
+  private static void recordWithdrawal(JobTrace job, TableIdentifier aside) {
+    job.io().files().put(fileNamed(job, aside.name() + WITHDRAWN), new byte[0], Condition.ALWAYS);
+  }
+
   private static List<TableIdentifier> twinsOf(CatalogClient client, TableIdentifier name) {
     return RestNames.allOf(client).stream()
         .flatMap(names -> beside(names, name, NameCase.sameAs(name.name())))
@@ -162,7 +202,7 @@ final class NewEntry {
   private Optional<String> findOrMake(
       Function<TableIdentifier, RestNames.Entry> creation, UUID key, Attempt attempt) {
     StoreIo io = job.io();
-    String url = fileNamed(key + CREATED);
+    String url = fileNamed(job, key + CREATED);
     for (int n = 1; noteAt(url).orElse(null) instanceof Note note; n++) {
       created = note;
       if (names.has(note.name, note.uuid)) {
@@ -172,7 +212,7 @@ final class NewEntry {
         return Optional.empty();
       }
       withdraw(note);
-      url = fileNamed(key + "-" + n + CREATED);
+      url = fileNamed(job, key + "-" + n + CREATED);
     }
     if (created != null) {
       boolean twin = !twinsOf(names.client(), name).isEmpty();
@@ -212,7 +252,7 @@ final class NewEntry {
     return Optional.of(uuid);
   }
 
-  private String fileNamed(String ending) {
+  private static String fileNamed(JobTrace job, String ending) {
     return job.io()
         .urlOf(NextVersion.manifestPrefix(job.root(), job.job()) + NextVersion.IN_CATALOG + ending);
   }
@@ -331,7 +371,7 @@ final class NewEntry {
   private boolean isKeptBack(Note note) {
     return names.has(note.name, note.uuid)
         || names.has(withdrawn(note.name), note.uuid)
-        || Stream.of(fileNamed(withdrawn(note.name).name() + WITHDRAWN), note.url + WITHDRAWN)
+        || Stream.of(fileNamed(job, withdrawn(note.name).name() + WITHDRAWN), note.url + WITHDRAWN)
             .anyMatch(url -> job.io().files().get(url).isPresent());
   }
 
@@ -357,7 +397,7 @@ final class NewEntry {
    * it.
    */
   private boolean discard(TableIdentifier aside) {
-    job.io().files().put(fileNamed(aside.name() + WITHDRAWN), new byte[0], Condition.ALWAYS);
+    recordWithdrawal(job, aside);
     return Races.refusalOf(() -> names.drop(aside)) == null;
   }
 

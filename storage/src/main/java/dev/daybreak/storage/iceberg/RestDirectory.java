@@ -147,7 +147,7 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
 
   @Override
   public Slot<Map<String, String>> schema(String name, StoreIo io) {
-    return new RestSchema(client.get(), namespaceOf(name));
+    return new RestSchema(client.get(), namespaceOf(name), io);
   }
 
   @Override

@@ -27,13 +27,13 @@ record RestNames(CatalogClient client, Kind kind) {
   }
 
   /** A table or a view. */
-  record Entry(String uuid, Receipts receipts) {
+  record Entry(String uuid, Receipts receipts, String location) {
     static Entry of(TableMetadata table) {
-      return new Entry(String.valueOf(table.uuid()), Receipts.of(table));
+      return new Entry(String.valueOf(table.uuid()), Receipts.of(table), table.location());
     }
 
     static Entry of(ViewMetadata view) {
-      return new Entry(view.uuid(), RestView.receiptsOf(view));
+      return new Entry(view.uuid(), RestView.receiptsOf(view), view.location());
     }
   }
 

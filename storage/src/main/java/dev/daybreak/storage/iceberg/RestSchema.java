@@ -1,11 +1,12 @@
 package dev.daybreak.storage.iceberg;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.StoreException;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -44,11 +45,18 @@ final class RestSchema implements Slot<Map<String, String>> {
 
   private final CatalogClient client;
   private final Namespace name;
+  private final @Nullable StoreIo io;
   private Optional<Map<String, String>> seen = Optional.empty();
 
   private boolean creationSent;
 
+  /** For one that no statement drops. */
   RestSchema(CatalogClient client, Namespace name) {
+    this(client, name, null);
+  }
+
+  RestSchema(CatalogClient client, Namespace name, @Nullable StoreIo io) {
+    this.io = io;
     this.client = client;
     this.name = name;
   }
@@ -93,16 +101,11 @@ final class RestSchema implements Slot<Map<String, String>> {
   @Override
   public void send(Content<Map<String, String>> next, Attempt attempt) {
     if (next.value().isEmpty()) {
-      List<Runnable> strays = dropsOfUnpublished();
+      NewEntry.dropAllIn(client, name, requireNonNull(io), attempt);
       var others = new HashMap<>(PropertyUtil.propertiesWithPrefix(seen.orElseThrow(), SENT));
       others.remove(attempt.job());
       client.lateRequests.remember(others);
-      sendNoted(
-          attempt,
-          key -> {
-            strays.forEach(Runnable::run);
-            drop(key);
-          });
+      sendNoted(attempt, this::drop);
       return;
     }
     Map<String, String> properties = new HashMap<>(next.value().get());
@@ -211,18 +214,6 @@ final class RestSchema implements Slot<Map<String, String>> {
   /** As of the last look. */
   private @Nullable String valueOf(String key) {
     return seen.orElse(Map.of()).get(key);
-  }
-
-  /** A creation that came late leaves a table that no list shows, and the schema is not empty. */
-  private List<Runnable> dropsOfUnpublished() {
-    return RestNames.allOf(client).stream()
-        .flatMap(
-            names ->
-                names
-                    .in(name)
-                    .filter(NewEntry::isUnpublished)
-                    .<Runnable>map(stray -> () -> names.drop(stray)))
-        .toList();
   }
 
   /** False if no request of the statement may be under way. */
