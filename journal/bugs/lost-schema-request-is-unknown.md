@@ -3,7 +3,7 @@
 - **Harm:** an unjust failure, and a false statement
 - **Found by:** an independent tester (a model), of the manual
 - **Test:** `CatalogRacesTest.aSchemasRequestThatIsSentAgainActsOnce`, `soDoesItsCreation`, and `LateSchemaRequestsTest`
-- **Open:** for a creation in a catalog that ignores keys and forbids hidden namespaces, as `late-request-revives-schema`
+- **Open:** for a creation in a catalog that ignores keys and forbids hidden namespaces, as `late-request-revives-schema`. And the wait itself, as `lost-schema-request-waits`
 
 ## How it showed
 In a REST catalog, `ALTER SCHEMA` and `DROP SCHEMA` failed after one lost request. `CREATE SCHEMA` sent another, and the first could land after a drop.
@@ -31,3 +31,15 @@ These were worked through, and not built:
 | Keep the true properties under numbered keys, and repair | Other engines see the undone value meanwhile, and their own changes cannot be repaired |
 | Keep a successor from a late drop by a hidden table in it | It guards only Daybreak's successors, and blocks other engines' drops |
 | Hide a schema until a second request confirms it | Two plain creations that race cannot tell each other from a late one, and both succeed |
+
+## The wait
+The check of scripts has a gateway that strips keys, and met the wait in seeds 88201 and 91733. In one a script was unfinished. In the other a client cancelled it,
+which gives `OUTCOME_UNKNOWN` since the request may still land. These ways to shorten it were worked through, and not built:
+
+| Way | Why not |
+|---|---|
+| Take a 5xx or a closed connection for the request's end | A gateway answers alike whether it has dropped a request or still holds it. The check's does both |
+| Count from the time in the note, through changes of leader | A paused leader can send its request long after its note. Only its replacement starts the 15 minutes, and nodes' clocks may differ |
+| Send it again at once, and hold up the schema's next statement | That moves the wait to a statement with no fault, and other engines do not wait |
+
+With no note, a new leader sees the same log and catalog whether the old one's creation was never sent or is still held. So `late-request-revives-schema` could go only if every change of leader or outage during a creation cost 15 minutes.

@@ -139,6 +139,12 @@ class LateSchemaRequestsTest {
   }
 
   @Test
+  void aLostOneHoldsNothingUp() {
+    hold("DROP SCHEMA lake", "DELETE");
+    KnownIssue.shows("lost-schema-request-waits", "is sent again", this::tryAgain);
+  }
+
+  @Test
   void oneThatIsThrottledIsSentAgainAtOnce() {
     change = rig.intent("DROP SCHEMA lake");
     rig.proxy.follow(

@@ -330,6 +330,55 @@ class ScriptsInCatalogTest {
     assertThat(catalog.tables().tableExists(TableIdentifier.of("other", "t"))).isTrue();
   }
 
+  @Test
+  void aProxysLateCopiesOfAnsweredCreationsAreSwept() throws Exception {
+    List<StoreRequest> creations = new CopyOnWriteArrayList<>();
+    proxy.follow(
+        request -> {
+          String body = new String(request.body(), UTF_8);
+          if (request.target().endsWith("/namespaces")
+              ? body.contains("daybreak_transit")
+              : body.contains("assert-create") || body.contains("view-version")) {
+            creations.add(request);
+          }
+          return ScriptRig.passWithoutKey(request);
+        });
+    for (String statement :
+        List.of(
+            "CREATE SCHEMA echo",
+            "CREATE TABLE echo.filled AS SELECT 1 AS n",
+            "CREATE TABLE echo.a (n INT); ALTER TABLE echo.a RENAME TO b; DROP TABLE echo.b",
+            "CREATE VIEW echo.v AS SELECT n FROM echo.filled")) {
+      succeeds(submit(statement));
+    }
+    for (StoreRequest creation : creations) {
+      assertThat(new String(ScriptRig.passWithoutKey(creation), UTF_8)).startsWith("HTTP/1.1 200");
+    }
+    var schema = Namespace.of("echo");
+    Waiting.until(
+        () ->
+            !catalog.tables().listNamespaces().toString().contains("daybreak_transit")
+                && catalog.tables().listTables(schema).size() == 1
+                && catalog.tables().listViews(schema).size() == 1);
+    succeeds(
+        submit(
+            "CREATE TABLE echo.checked AS SELECT assert_true(sum(n) = 1) IS NULL AS ok FROM echo.v"));
+
+    for (StoreRequest creation : creations) {
+      if (creation.target().contains("/echo/")) {
+        var _ = ScriptRig.passWithoutKey(creation);
+      }
+    }
+    // A new leader at once makes every sweep that is still due.
+    cluster.kill(cluster.leader());
+    up();
+    succeeds(submit("INSERT INTO echo.filled VALUES (2)"));
+    KnownIssue.shows(
+        "late-copy-leaves-hidden-name",
+        "echo.daybreak_new_",
+        () -> assertThat(catalog.tables().listTables(schema)).hasSize(2));
+  }
+
   private static List<StoreRequest> holdFirstCreation() {
     List<StoreRequest> held = new CopyOnWriteArrayList<>();
     proxy.follow(

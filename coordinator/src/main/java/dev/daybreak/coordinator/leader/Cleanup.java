@@ -9,6 +9,8 @@ import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.log.Upload;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.protocol.ToWorker;
 import java.util.List;
 import java.util.stream.Stream;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Works out what one job may leave in the store, and sweeps until nothing more can appear. */
 final class Cleanup {
-  private static final long SECOND_SWEEP_MICROS = 30_000_000;
+  static final long SECOND_SWEEP_MICROS = 30_000_000;
 
   /** A sweep is never given up, so those that keep failing must cost little. */
   private static final int EAGER_SWEEPS = 100;
@@ -35,6 +37,10 @@ final class Cleanup {
   private long sweptMicros;
   private int failures;
   private boolean commitUnanswered;
+
+  /** A proxy's second copy of an answered creation can make the table's hidden name again. */
+  private boolean creationMayRecur;
+
   private final boolean inherited;
   private final boolean mayBeRestored;
 
@@ -84,6 +90,11 @@ final class Cleanup {
         && (inherited || commitUnanswered || ended.state() != JobState.SUCCEEDED)) {
       doubtMicros = leader.now().micros();
     }
+    creationMayRecur =
+        IcebergUrl.isInCatalog(ended.output())
+            && plan != null
+            && plan.query().output() instanceof TableOutput table
+            && table.base() == null;
     sweepAfter(firstPauseMicros(ended, plan), call(ended));
   }
 
@@ -92,6 +103,9 @@ final class Cleanup {
       failures = 0;
       if (sweptTooEarly()) {
         sweepAfter(nextPauseMicros(leader.now().micros()), sweep);
+      } else if (creationMayRecur && doubtMicros == null) {
+        creationMayRecur = false;
+        sweepAfter(SECOND_SWEEP_MICROS, sweep);
       } else {
         leader.propose(new Change.Cleaned(sweep.job()));
       }

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record LoggedPlans(
     Map<String, Blob> pinned, Map<String, String> targets, Set<String> ended) {
+  /** For a call that deletes no file. */
+  static final LoggedPlans UNASKED = new LoggedPlans(Map.of(), Map.of(), Set.of());
+
   static LoggedPlans in(JobLog log, Instant now) {
     var logged = new LoggedPlans(new HashMap<>(), new HashMap<>(), new HashSet<>());
     Instant lately = now.minus(UnloggedPlans.REMEMBERED.multipliedBy(2));
