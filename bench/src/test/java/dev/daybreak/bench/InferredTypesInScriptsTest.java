@@ -3,6 +3,7 @@ package dev.daybreak.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.sql.syntax.Language;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,5 +45,20 @@ class InferredTypesInScriptsTest {
   void sparkHashesASmallNumberOfCsvAsAnInt(String script) throws IOException {
     give("a.csv", "id,name\n1,x\n");
     assertThat(rig.run(script)).containsExactly("-559580957");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE VIEW lake.v AS FROM f; INSERT INTO lake.t SELECT id, v::DATE, v FROM lake.v",
+        "INSERT INTO lake.t SELECT id, v, v FROM f",
+        "INSERT INTO lake.t (id) VALUES (1); UPDATE lake.t SET d = v::DATE, z = v FROM f WHERE f.id = t.id",
+        "INSERT INTO lake.t (id) VALUES (1); MERGE INTO lake.t USING f ON f.id = t.id WHEN MATCHED THEN UPDATE SET d = v, z = v WHEN NOT MATCHED THEN INSERT VALUES (f.id, v, v)"
+      })
+  void aJsonTimeWithAnOffsetIsStoredWithItsOwnDay(String script) throws IOException {
+    give("a.json", "{\"id\": 1, \"v\": \"2026-01-14T23:00:00-05:00\"}\n");
+    rig.run(Language.DUCKDB, "CREATE TABLE lake.t (id INT, d DATE, z TIMESTAMPTZ); " + script);
+    assertThat(rig.run(Language.DUCKDB, "FROM lake.t"))
+        .containsExactly("id,d,z", "1,2026-01-14,2026-01-15 04:00:00+00");
   }
 }

@@ -7,6 +7,7 @@ import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.sql.bind.IrregularJson;
 import dev.daybreak.sql.bind.JsonColumns;
+import dev.daybreak.sql.bind.JsonOffsets;
 import dev.daybreak.sql.bind.JsonTexts;
 import dev.daybreak.sql.bind.ValuelessColumns;
 import dev.daybreak.sql.scalar.Coercion;
@@ -115,7 +116,9 @@ public final class SqlCompiler {
       DoubtfulHeaders.check(script, tables);
       MixedUnits.check(select, tables);
       return IrregularJson.admit(
-          JsonTexts.supply(DoubtfulColumns.check(select, tables), tables), tables);
+          JsonOffsets.supply(
+              JsonTexts.supply(DoubtfulColumns.check(select, tables), tables), tables),
+          tables);
     } catch (SqlException e) {
       UnusableColumns.blame(e, script, tables.values());
       throw e;

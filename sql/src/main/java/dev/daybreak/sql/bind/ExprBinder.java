@@ -401,10 +401,14 @@ final class ExprBinder {
               bind(cast.value()),
               context.dialect.type(cast.type()));
       case Cast cast ->
-          Coercion.written(
-              cast.lenient() ? Function.TRY_CAST : Function.CAST,
+          JsonOffsets.cast(
               bindOperand(cast.value()),
-              cast.type().toString());
+              value ->
+                  Coercion.written(
+                      cast.lenient() ? Function.TRY_CAST : Function.CAST,
+                      value,
+                      cast.type().toString()),
+              context);
       case Case choice ->
           context.dialect.choose(
               tests.conditions(choice),

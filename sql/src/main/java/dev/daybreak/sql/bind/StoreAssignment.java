@@ -37,7 +37,7 @@ record StoreAssignment(Context context, boolean lenient) {
       return value;
     }
     if (!context.spark) {
-      return context.cast(value, type);
+      return JsonOffsets.cast(value, each -> context.cast(each, type), context);
     }
     Expr aligned = byName ? inOrderOf(type, value, column) : value;
     if (!lenient && !isSafe(aligned.type(), type)) {
