@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -45,6 +46,40 @@ class CatalogTrailsTest {
       Trails later = trailsOf(after);
       assertThat(later.underKeyOf(script("again", later), Footprint.CATALOG))
           .containsExactly(commit);
+    }
+  }
+
+  @Test
+  void aPassingInternalErrorCostsNoScriptItsTrail() throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
+      var errors = new AtomicInteger(2);
+      rig.proxy.follow(
+          request ->
+              new String(request.body(), UTF_8).contains("stage-create")
+                      && errors.getAndDecrement() > 0
+                  ? request.reply(500, "No")
+                  : request.pass());
+      assertThat(script("s", trailsOf(rig)).trail().vouchesForCatalog()).isTrue();
+    }
+  }
+
+  @Test
+  void norDoesALongOneOnceALeaderHasFoundTheFolder() throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
+      script("first", trailsOf(rig));
+      failStaging(rig, 500);
+      assertThat(script("s", trailsOf(rig)).trail().vouchesForCatalog()).isTrue();
+    }
+  }
+
+  @Test
+  void aScriptThatWasAcceptedDuringALongOneAnnouncesInTheCatalogAfterIt() throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
+      failStaging(rig, 500);
+      Change.Submitted script = script("s", trailsOf(rig));
+      rig.proxy.heal();
+      trailsOf(rig).announce(script.trail(), new Announcement("s-1", 0, "at5"));
+      assertThat(rig.stores.list(rig.folder + "/" + Trails.FOLDER, 10)).hasSize(1);
     }
   }
 

@@ -225,7 +225,7 @@ public final class ScriptTraces {
       for (List<Use> all : uses.values()) {
         Use use = all.getLast();
         if (use.statement >= done) {
-          boolean isTrusted = use.isOfUrl() && trusted.test(requireNonNull(use.name));
+          boolean isTrusted = use.isOfUrl() && isTrusted(requireNonNull(use.name));
           NameHistory now = isTrusted ? historyIfAllowed(use) : historyOf(use);
           List<String> left =
               now.uuid() == null
@@ -254,6 +254,11 @@ public final class ScriptTraces {
       throw unknown(unproven);
     }
     return last;
+  }
+
+  /** By where it really is, since a link may lead into a trusted folder, or out of it. */
+  private boolean isTrusted(String url) {
+    return trusted.test(folderOf(url).orElse(url));
   }
 
   private static boolean isUnbroken(

@@ -384,6 +384,7 @@ final class ScriptRun extends JobRun {
               .toList();
       forgotten = others.isEmpty() ? null : ScriptCalls.goneOnTo(others);
       cleared = unknown.isEmpty() && reading.whole();
+      unknown = unknown.stream().filter(each -> !reading.undone().contains(each)).toList();
       failedChanges = 0;
     } else if (result instanceof BlockingCall.Failed cause && givesUp(cause)) {
       forgotten =
@@ -488,7 +489,7 @@ final class ScriptRun extends JobRun {
 
   /** Whether its trail alone shows that nothing was forgotten, whatever its outputs are. */
   private boolean isVouchedFor() {
-    return cleared && !requireNonNull(logged().submitted().trail()).imagedWithState();
+    return cleared && requireNonNull(logged().submitted().trail()).unvouched().isEmpty();
   }
 
   /** Of the inserts that are left. The binder has seen to it, unless 0.4.0 logged the last turn. */

@@ -92,7 +92,8 @@ record QueryIntake(
             job, submission, fingerprint, replaces, now, sender.grants() != null, version, null);
     boolean byName = IcebergUrl.isInCatalog(IcebergUrl.ofOutput(request.output()));
     var submitted =
-        bare.with(calls.trails().begin(bare, byName ? Footprint.CATALOG : Footprint.of(output)));
+        bare.with(
+            calls.trails().begin(bare, new Footprint(byName, List.of(IcebergUrl.place(output)))));
     if (query == null) {
       return new Change[] {submitted};
     }

@@ -14,12 +14,15 @@ import java.util.stream.Stream;
  * above it, so that whoever takes the output away leaves them.
  */
 final class OutputRoots {
+  /** Each costs a keyed script a listing. */
+  private static final int MAX_DEPTH_IN_BUCKET = 5;
+
   private OutputRoots() {}
 
   /** The best first. On the state's own disk, that is the first one outside the state's folder. */
   static Stream<String> of(String output, String state) {
     if (!ObjectStores.isLocal(output)) {
-      return above(output).limit(1);
+      return above(output).limit(MAX_DEPTH_IN_BUCKET);
     }
     return Stream.concat(above(state).toList().reversed().stream().skip(1).limit(1), above(output))
         .filter(folder -> ObjectStores.isLocal(folder) && isWritableOnDiskOf(output, folder));

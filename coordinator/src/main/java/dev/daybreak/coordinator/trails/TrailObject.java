@@ -32,6 +32,11 @@ record TrailObject(
         submitted.getEpochSecond() + "." + owner);
   }
 
+  /** What {@link #firstPath} gave, without a pool's folder before it. */
+  static String withoutPrefix(String path) {
+    return path.replaceFirst("^[^/]+/(?=[^/]+/[^/]+/)", "");
+  }
+
   static String pathOfShard(int shard) {
     return "%02x/".formatted(shard);
   }

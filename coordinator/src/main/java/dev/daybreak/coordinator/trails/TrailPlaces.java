@@ -11,13 +11,13 @@ import dev.daybreak.script.Footprint;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.store.ObjectStores;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -40,6 +40,17 @@ public final class TrailPlaces {
     Trail trailAt(String path) {
       return new Trail(folder, prefix + path, imagedWithState);
     }
+
+    /** Takes an output or {@link Trail#CATALOG}, whose tables go back with its own folder. */
+    boolean vouchesFor(String target) {
+      return target.equals(Trail.CATALOG)
+          ? !imagedWithState || isOfCatalog()
+          : trailAt("").vouchesFor(target);
+    }
+
+    boolean isOfCatalog() {
+      return folder != null && prefix.isEmpty();
+    }
   }
 
   private final String state;
@@ -49,9 +60,9 @@ public final class TrailPlaces {
   private final Supplier<Optional<String>> recentRoot;
   private volatile @Nullable String root;
   private final Supplier<List<Place>> recentSearch =
-      Suppliers.memoizeWithExpiration(
-          () -> ifSoonKnown(() -> inCatalog(catalogRoot()).toList()), Duration.ofMinutes(1));
-  private final Set<Place> ofOutputs = ConcurrentHashMap.newKeySet();
+      Suppliers.memoizeWithExpiration(() -> ifSoonKnown(this::ofCatalog), Duration.ofMinutes(1));
+  private final Refusals refusals = new Refusals();
+  private final Set<Place> used = ConcurrentHashMap.newKeySet();
 
   /**
    * Takes the state's URL, with no link in it.
@@ -64,7 +75,7 @@ public final class TrailPlaces {
     this.pool = pool;
     this.catalog = catalog;
     this.writable = writable;
-    recentRoot = Suppliers.memoizeWithExpiration(catalog::rootFolder, Duration.ofSeconds(10));
+    recentRoot = Suppliers.memoizeWithExpiration(this::askForRoot, Duration.ofSeconds(1));
   }
 
   /** The same for a pool that shares no store. */
@@ -72,36 +83,48 @@ public final class TrailPlaces {
     this(state, "pool", catalog, writable);
   }
 
-  /** In the stores that such a job needs, the best first. It fails while that cannot be told. */
-  List<Place> of(Footprint job) {
-    // The catalog's comes first, so that a trail goes back in time with the names that it tells of.
-    List<Place> places =
-        new ArrayList<>(job.catalog() ? inCatalog(catalogRoot()).toList() : List.of());
-    if (besideState().allMatch(Place::imagedWithState)) {
-      job.outputs().stream()
-          .sorted(comparing(ObjectStores::isLocal))
-          .flatMap(output -> above(output).stream())
-          // One that may go back with the state vouches only for what it holds.
-          .filter(place -> !(place.imagedWithState && job.catalog()))
-          .forEachOrdered(places::add);
-    }
-    return Stream.concat(places.stream(), besideState()).distinct().toList();
+  /**
+   * What needs a place that vouches for it. The catalog comes first, so that a trail's first place
+   * goes back in time with the names that it tells of. Then come buckets, which vouch for all.
+   */
+  static List<String> targetsOf(Footprint job) {
+    return Stream.concat(
+            Stream.of(Trail.CATALOG).filter(_ -> job.catalog()),
+            job.outputs().stream().sorted(comparing(ObjectStores::isLocal)))
+        .distinct()
+        .toList();
   }
 
-  /** A copy of more than the state's folder may include any local one. */
-  private Optional<Place> above(String output) {
-    Optional<Place> found =
-        OutputRoots.of(output, state)
-            .flatMap(folder -> ifAllowed(() -> Optional.of(folder)).stream())
-            .map(
-                folder ->
-                    new Place(
-                        folder,
-                        pool + "/",
-                        ObjectStores.isLocal(state) && ObjectStores.isLocal(folder)))
-            .findFirst();
-    found.ifPresent(ofOutputs::add);
-    return found;
+  /** Empty if the catalog does not tell its folder. It fails while the catalog is out of reach. */
+  List<Place> ofCatalog() {
+    return inCatalog(catalogRoot()).toList();
+  }
+
+  /** Those that whoever takes the output away is likely to leave, the best first. */
+  List<Place> bestFor(String output) {
+    Stream<Place> above =
+        ObjectStores.isLocal(output)
+            ? Stream.concat(
+                above(output).limit(1),
+                above(output).filter(place -> place.vouchesFor(output)).limit(1))
+            : allowed(OutputRoots.of(output, state).limit(1));
+    return above.toList();
+  }
+
+  /** All that the output's store may have, wherever the state was at the time. */
+  Stream<Place> above(String output) {
+    return allowed(OutputRoots.of(output, state));
+  }
+
+  private Stream<Place> allowed(Stream<String> folders) {
+    return folders
+        .flatMap(folder -> ifAllowed(() -> Optional.of(folder)).stream())
+        .map(folder -> new Place(folder, pool + "/", isImagedWithState(folder)));
+  }
+
+  /** Has it swept from now on. */
+  void noteUseOf(Place place) {
+    used.add(place);
   }
 
   /** The catalog's, for a job that does not use it, and that its outage must not hold up. */
@@ -114,10 +137,15 @@ public final class TrailPlaces {
     return folderOfState().map(folder -> new Place(null, "", isImagedWithState(folder))).stream();
   }
 
+  List<Place> besideStateInBucket() {
+    return besideState().filter(place -> !place.imagedWithState).toList();
+  }
+
   /** All that this process has come across. */
   Stream<Place> known() {
-    return Stream.of(besideState(), inCatalog(Optional.ofNullable(root)), ofOutputs.stream())
-        .flatMap(places -> places);
+    return Stream.of(besideState(), inCatalog(Optional.ofNullable(root)), used.stream())
+        .flatMap(places -> places)
+        .distinct();
   }
 
   String urlOf(Trail trail) {
@@ -153,15 +181,24 @@ public final class TrailPlaces {
     return Optional.ofNullable(root);
   }
 
-  /** A REST catalog's names would not go back with a copy of its folder. */
+  /** A 500 may mean that it stages no tables. Beside a state in a bucket, a trail is as good. */
+  private Optional<String> askForRoot() {
+    var found = new AtomicReference<>(catalog.rootFolder());
+    if (found.get().isEmpty() && catalog.exists() && besideStateInBucket().isEmpty()) {
+      refusals.waitOut(catalog, () -> found.updateAndGet(_ -> catalog.rootFolder()).isPresent());
+    }
+    return found.get();
+  }
+
+  /** A REST catalog's names would not go back with a copy of the state's folder. */
   Stream<Place> inCatalog(Optional<String> folder) {
     return folder.stream()
-        .map(found -> new Place(found, "", isImagedWithState(found)))
-        .filter(place -> catalog.isWarehouse() || !place.imagedWithState);
+        .filter(found -> catalog.isWarehouse() || !isInFolderOfLocalState(found))
+        .map(found -> new Place(found, "", isImagedWithState(found)));
   }
 
   /** Empty if the pool may not use the folder. It fails while that cannot be told. */
-  private Optional<String> ifAllowed(Supplier<Optional<String>> folder) {
+  Optional<String> ifAllowed(Supplier<Optional<String>> folder) {
     try {
       return folder.get().map(writable);
     } catch (JobException e) {
@@ -172,7 +209,12 @@ public final class TrailPlaces {
     }
   }
 
+  /** A copy of more than the state's folder may include any local one. */
   private boolean isImagedWithState(String folder) {
+    return ObjectStores.isLocal(state) && ObjectStores.isLocal(folder + "/");
+  }
+
+  private boolean isInFolderOfLocalState(String folder) {
     return ObjectStores.isLocal(state)
         && (folder + "/").startsWith(folderOfState().orElseThrow() + "/");
   }

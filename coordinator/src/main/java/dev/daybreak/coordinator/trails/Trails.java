@@ -7,7 +7,6 @@ import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.coordinator.log.Trail;
 import dev.daybreak.coordinator.trails.TrailPlaces.Place;
-import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.script.Footprint;
 import dev.daybreak.storage.store.Condition;
@@ -16,16 +15,13 @@ import dev.daybreak.storage.store.StoreException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Writes and reads each job's {@link Trail}, which is made of empty objects. Calls block. */
 public final class Trails {
@@ -37,18 +33,24 @@ public final class Trails {
 
   private static final int MAX_TRIES = 5;
   private static final Duration RETRIED_FOR = Duration.ofSeconds(3);
-  private static final Logger LOG = LoggerFactory.getLogger(Trails.class);
 
   /**
    * What a trail has.
    *
    * @param whole whether it surely lacks nothing
+   * @param undone those of the announcements that a local warehouse lacks, since it may have been
+   *     put back with the state
    */
-  public record Reading(boolean whole, List<Announcement> announced) {}
+  public record Reading(boolean whole, List<Announcement> announced, List<Announcement> undone) {
+    public Reading(boolean whole, List<Announcement> announced) {
+      this(whole, announced, List.of());
+    }
+  }
 
   private final ObjectStore store;
   private final TrailPlaces places;
   private final Set<Place> listable = ConcurrentHashMap.newKeySet();
+  private final Refusals refusals = new Refusals();
 
   public Trails(ObjectStore store, TrailPlaces places) {
     this.store = store;
@@ -62,53 +64,27 @@ public final class Trails {
    * it is thrown, and the job is submitted again.
    */
   public @Nullable Trail begin(Change.Submitted job, Footprint changes) {
-    var search = new Search(job);
-    List<Place> own = search.noting(() -> places.of(changes)).orElse(places.besideState().toList());
-    // Beside a local state a trail vouches for nothing, so even a spare place is better.
-    Predicate<Place> vouches = place -> place.folder() != null || !place.imagedWithState();
-    if (search.first(own.stream().filter(vouches).toList()) instanceof Trail trail) {
-      return trail;
-    }
-    if (search.passing instanceof JobException fault) {
-      throw fault;
-    }
-    return !changes.catalog() && search.first(places.spare()) instanceof Trail spare
-        ? spare
-        : new Search(job).first(own.stream().filter(vouches.negate()).toList());
+    var search =
+        new PlaceSearch(
+            job.job(),
+            TrailPlaces.targetsOf(changes),
+            places,
+            this::ofCatalog,
+            place -> beginAt(place, job));
+    search.run().ifPresent(place -> refusals.waitOut(place, () -> search.run().isEmpty()));
+    return search.trail();
   }
 
-  /** Tries places for one job. */
-  private final class Search {
-    private final Change.Submitted job;
-    private @Nullable JobException passing;
+  /** If the catalog does not tell its folder now, those that it has told before. */
+  private List<Place> ofCatalog() {
+    List<Place> told = places.ofCatalog();
+    return told.isEmpty() ? noted().toList() : told;
+  }
 
-    Search(Change.Submitted job) {
-      this.job = job;
-    }
-
-    @Nullable Trail first(List<Place> some) {
-      for (Place place : some) {
-        if ((passing == null || !place.imagedWithState())
-            && noting(() -> beginAt(place, job)).orElse(null) instanceof Trail trail) {
-          return trail;
-        }
-      }
-      return null;
-    }
-
-    <T> Optional<T> noting(Supplier<T> call) {
-      JobException fault;
-      try {
-        return Optional.of(call.get());
-      } catch (StoreException e) {
-        fault = e.asJobException();
-      } catch (JobException e) {
-        fault = e;
-      }
-      LOG.warn("Job {} cannot keep its trail in one place: {}", job.job(), fault.getMessage());
-      passing = fault.codeAtLeader().fault() == ErrorCode.Fault.ENVIRONMENT ? fault : passing;
-      return Optional.empty();
-    }
+  private Stream<Place> noted() {
+    return notes().stream()
+        .flatMap(notes -> notes.folders().stream())
+        .flatMap(folder -> places.inCatalog(places.ifAllowed(() -> Optional.of(folder))));
   }
 
   /** A store may take objects where it refuses a listing. Each place is asked once. */
@@ -116,12 +92,14 @@ public final class Trails {
     Trail trail = place.trailAt(pathOf(job));
     if (!listable.contains(place)) {
       var _ = beside(places.urlOf(trail), Instant.EPOCH);
-      if (place.folder() instanceof String folder && place.prefix().isEmpty()) {
+      if (place.folder() instanceof String folder && place.isOfCatalog()) {
         notes().ifPresent(notes -> notes.add(folder));
       }
-      listable.add(place);
     }
     add(places.urlOf(trail));
+    listable.add(place);
+    refusals.ended(place);
+    places.noteUseOf(place);
     return trail;
   }
 
@@ -143,6 +121,49 @@ public final class Trails {
   }
 
   public void announce(Trail trail, Announcement commit) {
+    String path = TrailObject.withoutPrefix(trail.path());
+    try {
+      trail.inEachPlace().forEach(each -> announceAt(each, commit));
+      // A refusal at the submission may have passed since.
+      for (String target : trail.unvouched()) {
+        offer(ownPlacesOf(target).filter(place -> place.vouchesFor(target)), path, commit);
+      }
+    } catch (StoreException | JobException e) {
+      // A script must end, so it may go on without this one.
+      if (commit.isProgress()) {
+        offer(places.besideState(), path, commit);
+      }
+      throw e;
+    }
+  }
+
+  /** Announces at the first place that does not refuse it, if there is one. */
+  private void offer(Stream<Place> some, String path, Announcement commit) {
+    for (Place place : some.toList()) {
+      try {
+        announceAt(place.trailAt(path), commit);
+        places.noteUseOf(place);
+        return;
+      } catch (StoreException e) {
+        if (!e.refusesTheCall()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** All that are in a target's own store. */
+  private Stream<Place> ownPlacesOf(String target) {
+    return target.equals(Trail.CATALOG)
+        ? Stream.concat(places.ofCatalog().stream(), noted())
+        : places.above(target);
+  }
+
+  private Stream<Place> placesOf(List<String> targets) {
+    return Stream.concat(targets.stream().flatMap(this::ownPlacesOf), places.besideState());
+  }
+
+  private void announceAt(Trail trail, Announcement commit) {
     String url = TrailObject.urlOf(places.urlOf(trail), commit);
     try {
       add(url);
@@ -175,51 +196,54 @@ public final class Trails {
   }
 
   public Reading read(Change.Submitted job) {
-    String first = places.urlOf(requireNonNull(job.trail()));
-    List<Announcement> announced = announcements(beside(first, job.at()));
+    Trail trail = requireNonNull(job.trail());
+    String path = TrailObject.withoutPrefix(trail.path());
+    var all = new LinkedHashSet<>(announcements(elsewhere(placesOf(trail.unvouched()), path, job)));
+    trail.copies().forEach(copy -> all.addAll(announcements(beside(places.urlOf(copy), job.at()))));
+    // The first place is written first, and so is read last.
+    List<Announcement> inFirst = announcements(beside(places.urlOf(trail), job.at()));
+    inFirst.forEach(all::remove);
+    List<Announcement> undone =
+        trail.imagedWithState() && trail.vouchesForCatalog() ? List.copyOf(all) : List.of();
+    all.addAll(inFirst);
     // A sweep deletes the first object first, and a listing is not of one moment.
-    return new Reading(store.head(first).isPresent(), announced);
+    boolean whole =
+        trail.inEachPlace().stream().allMatch(each -> store.head(places.urlOf(each)).isPresent());
+    return new Reading(whole, List.copyOf(all), undone);
   }
 
   /** What other runs have announced under a script's key, wherever their trails may lie. */
   public List<Announcement> underKeyOf(Change.Submitted script, Footprint changes) {
-    Stream<Place> former =
-        notes().filter(_ -> changes.catalog()).stream()
-            .flatMap(notes -> notes.folders().stream())
-            .flatMap(folder -> places.inCatalog(Optional.of(folder)));
-    List<Announcement> found =
-        new ArrayList<>(
-            underKeyIn(
-                Stream.concat(places.of(changes).stream(), former).distinct().toList(), script));
-    if (script.trail() instanceof Trail own) {
-      found.addAll(ofOthersBeside(own, script));
-    }
+    String path = pathOf(script);
+    List<TrailObject> found = new ArrayList<>();
+    elsewhere(placesOf(TrailPlaces.targetsOf(changes)), path, script).forEach(found::add);
+    begunBy(script).forEach(own -> beside(places.urlOf(own), script.at()).forEach(found::add));
     if (!changes.catalog()) {
-      found.addAll(TrailPlaces.ifSoonKnown(() -> underKeyIn(places.spare(), script)));
+      found.addAll(
+          TrailPlaces.ifSoonKnown(() -> elsewhere(places.spare().stream(), path, script).toList()));
     }
-    return found;
+    return announcements(found.stream().filter(object -> !object.owner().equals(script.job())));
   }
 
-  /** Leaves out the script's own place. One that refuses the listing has got no trail either. */
-  private List<Announcement> underKeyIn(List<Place> some, Change.Submitted script) {
-    List<Announcement> found = new ArrayList<>();
-    for (Place place : some) {
-      Trail there = place.trailAt(pathOf(script));
+  private static List<Trail> begunBy(Change.Submitted job) {
+    return job.trail() instanceof Trail trail ? trail.inEachPlace() : List.of();
+  }
+
+  /** Leaves out the job's own places. One that refuses the listing has got no trail either. */
+  private Stream<TrailObject> elsewhere(Stream<Place> some, String path, Change.Submitted job) {
+    List<TrailObject> found = new ArrayList<>();
+    for (Trail there : some.distinct().map(place -> place.trailAt(path)).toList()) {
       try {
-        found.addAll(there.equals(script.trail()) ? List.of() : ofOthersBeside(there, script));
+        if (!begunBy(job).contains(there)) {
+          beside(places.urlOf(there), job.at()).forEach(found::add);
+        }
       } catch (StoreException e) {
         if (!e.refusesTheCall()) {
           throw e;
         }
       }
     }
-    return found;
-  }
-
-  private List<Announcement> ofOthersBeside(Trail trail, Change.Submitted script) {
-    return announcements(
-        beside(places.urlOf(trail), script.at())
-            .filter(object -> !object.owner().equals(script.job())));
+    return found.stream();
   }
 
   private Stream<TrailObject> beside(String first, Instant submitted) {
@@ -228,6 +252,6 @@ public final class Trails {
   }
 
   private static List<Announcement> announcements(Stream<TrailObject> objects) {
-    return objects.flatMap(object -> Stream.ofNullable(object.announcement())).toList();
+    return objects.flatMap(object -> Stream.ofNullable(object.announcement())).distinct().toList();
   }
 }

@@ -9,6 +9,7 @@ import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Snapshot;
 import dev.daybreak.coordinator.submit.RealScripts;
 import dev.daybreak.coordinator.trails.Trails;
+import dev.daybreak.script.Footprint;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.TableCommit;
 import dev.daybreak.storage.store.ObjectStores;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,6 +38,7 @@ class ScriptRunTest {
 
   @TempDir private Path root;
   private boolean trailsAreDown;
+  private boolean warehouseRefusesTrails;
   private RealScripts real;
   private World world;
 
@@ -46,9 +49,14 @@ class ScriptRunTest {
             root,
             FaultyStore.of(
                 ObjectStores.fromEnvironment(),
-                (_, url, call) -> {
+                (method, url, call) -> {
                   if (trailsAreDown && url.contains(Trails.FOLDER)) {
                     throw new StoreException(StoreException.Kind.TRY_AGAIN, "Not now.");
+                  }
+                  if (warehouseRefusesTrails
+                      && url.contains("/tables/" + Trails.FOLDER)
+                      && method.equals("put")) {
+                    throw new StoreException(StoreException.Kind.REFUSED, "Over the quota.");
                   }
                   return call.get();
                 }));
@@ -292,6 +300,51 @@ class ScriptRunTest {
     world.restore(backup);
     world.settle();
     assertThat(run("check", "DROP TABLE t", null)).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void norDoesOneWhoseAnnouncementWasRefused(boolean cancelled) {
+    world.hangs = _ -> true;
+    world.propose(real.submitted("s", "DROP TABLE IF EXISTS t; DROP TABLE u"));
+    Snapshot backup = world.backUp();
+    world.hangs = _ -> false;
+    warehouseRefusesTrails = true;
+    world.runUntil(() -> world.logged("s").cursor().done() == 1);
+    if (cancelled) {
+      world.askToCancel("s");
+    }
+    world.settle();
+    assertThat(world.status("s").reason()).contains("2 of 2");
+    warehouseRefusesTrails = false;
+    assertThat(run("newer", "CREATE TABLE t (n INT)", null)).isNull();
+
+    world.reported.clear();
+    world.restore(backup);
+    world.settle();
+    assertThat(run("check", "DROP TABLE t", null)).isNull();
+  }
+
+  @Test
+  void aChangeThatWentBackWithTheWarehouseIsNotReportedAsMade() throws IOException {
+    world.hangs = BlockingCall.ChangeCatalog.class::isInstance;
+    Change.Submitted script = real.withoutTrail("s", "CREATE SCHEMA a", null);
+    var changes = new Footprint(true, List.of(root + "/out"));
+    world.propose(script.with(real.calls().trails().begin(script, changes)));
+    world.run(MOVES);
+    Snapshot backup = world.backUp();
+    var store = ObjectStores.fromEnvironment();
+    var copied = store.list(root + "/tables/", 100);
+    world.hangs = _ -> false;
+    world.settle();
+    eraseSchema();
+    store.list(root + "/tables/", 100).stream()
+        .filter(object -> !copied.contains(object))
+        .forEach(object -> store.delete(object.url()));
+    world.restore(backup);
+    world.settle();
+    assertThat(world.status("s").state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(run("check", "DROP SCHEMA a", null)).isNull();
   }
 
   /** Runs a script, and gives a backup from between the logging and the making of its change. */

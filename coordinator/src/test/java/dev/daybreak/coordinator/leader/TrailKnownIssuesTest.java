@@ -29,7 +29,9 @@ class TrailKnownIssuesTest {
   void anOutputIsNotPublishedAgainThoughItsTrailWasPutBack() throws IOException {
     Path output = root.resolve("taken.csv");
     var world =
-        failing(StoreException.Kind.REFUSED, url -> url.startsWith(root + "/" + Trails.FOLDER));
+        failing(
+            StoreException.Kind.REFUSED,
+            url -> url.contains(Trails.FOLDER) && !url.startsWith(root + "/pool/"));
     world.submit("job", World.job(output), null);
     Snapshot backup = world.backUp();
     world.settle();

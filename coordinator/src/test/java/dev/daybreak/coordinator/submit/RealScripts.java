@@ -39,7 +39,10 @@ public record RealScripts(SqlScripts scripts, BlockingCalls calls) {
             planning,
             new Places(guard, SharedDisks.none(store, state)),
             new Results(store, state));
-    var trails = new Trails(store, new TrailPlaces(state.url(), planning.catalog(), url -> url));
+    var trails =
+        new Trails(
+            store,
+            new TrailPlaces(state.url(), planning.catalog(), url -> guard.checkWrite(url, null)));
     return new RealScripts(
         scripts,
         new BlockingCalls(store, state.url(), planning, _ -> {}).with(scripts).with(trails));

@@ -23,11 +23,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class TrailsTest {
   private static final Announcement COMMIT = new Announcement("s-2", 1, "at5");
@@ -36,15 +33,18 @@ class TrailsTest {
   @TempDir private Path root;
 
   private TrailPlaces places(String warehouse) {
+    var guard = new PathGuard(List.of(root.toString()), List.of());
     return new TrailPlaces(
-        root + "/pool/state", Catalog.warehouse(store, root + warehouse), url -> url);
+        root + "/pool/state",
+        Catalog.warehouse(store, root + warehouse),
+        url -> guard.checkWrite(url, null));
   }
 
   private static Change.Submitted script(Trails trails, String id, int day) {
     return script(trails, id, day, Footprint.CATALOG);
   }
 
-  private static Change.Submitted script(Trails trails, String id, int day, Footprint changes) {
+  static Change.Submitted script(Trails trails, String id, int day, Footprint changes) {
     var bare =
         new Change.Submitted(
             id,
@@ -86,7 +86,7 @@ class TrailsTest {
             script(new Trails(store, places("/pool2")), "s", 0)
                 .trail()
                 .vouchesFor("s3://lake/out.csv"))
-        .isTrue();
+        .isFalse();
   }
 
   @Test
@@ -192,31 +192,6 @@ class TrailsTest {
     var others =
         new Trails(store, new TrailPlaces(root + "/pool/state", "new", Catalog.NONE, url -> url));
     assertThat(others.underKeyOf(script(others, "again", 1, export), export)).isEmpty();
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "ROOT/pool/state, false, s3://out/a/b.csv, s3://out",
-    "ROOT/pool/state, false, ROOT/out/a/b.csv, ROOT",
-    "ROOT/pool/state, false, ROOT/pool/b.csv, ROOT",
-    "ROOT/pool/state, true, s3://out/a, ROOT/pool/lake",
-    "ROOT/pool/state, false, s3://out,",
-    "/elsewhere/pool/state, false, ROOT/out/a/b.csv, ROOT",
-    "s3://whole, false, s3://out/a/b.csv, s3://out",
-    "s3://own/state, false, s3://out/a/b.csv,",
-    "s3://own/state, true, s3://out/a, ROOT/pool/lake"
-  })
-  void aTrailLiesInAStoreThatItsJobNeeds(
-      String state, boolean catalog, String output, String place) {
-    UnaryOperator<String> real = url -> url == null ? null : url.replace("ROOT", root.toString());
-    var guard = new PathGuard(List.of(root.toString()), List.of());
-    var places =
-        new TrailPlaces(
-            real.apply(state),
-            Catalog.warehouse(store, root + "/pool/lake"),
-            url -> guard.checkWrite(url, null));
-    assertThat(places.of(new Footprint(catalog, List.of(real.apply(output)))).getFirst().folder())
-        .isEqualTo(real.apply(place));
   }
 
   @Test
