@@ -31,6 +31,7 @@ import dev.daybreak.coordinator.submit.Sessions;
 import dev.daybreak.coordinator.submit.SqlPlanning;
 import dev.daybreak.coordinator.submit.SqlScripts;
 import dev.daybreak.coordinator.submit.Submitter;
+import dev.daybreak.coordinator.trails.OriginNote;
 import dev.daybreak.coordinator.trails.TrailPlaces;
 import dev.daybreak.coordinator.trails.TrailSweeper;
 import dev.daybreak.coordinator.trails.Trails;
@@ -203,10 +204,11 @@ public final class Coordinator implements AutoCloseable {
     var calls =
         new BlockingCalls(store, state, planning, outputCheck.andThen(trial::requireFor), disks);
     var scripts = new SqlScripts(onDisks, planning, new Places(guard, disks), results);
+    var origin = OriginNote.in(store, state, credentials.derive("name of trails").substring(0, 16));
     var trailPlaces =
         new TrailPlaces(
             PathGuard.configured(config.state()),
-            credentials.derive("name of trails").substring(0, 16),
+            origin,
             planning.catalog(),
             url -> disks.guarding(url, null, () -> guard.checkWrite(url, null)));
     var transport = new Transport(credentials, self.name(), NETWORK_THREADS);
@@ -222,7 +224,7 @@ public final class Coordinator implements AutoCloseable {
             disk,
             credentials,
             witness,
-            calls.with(scripts).with(new Trails(onDisks, trailPlaces)),
+            calls.with(scripts).with(new Trails(onDisks, trailPlaces)).withOrigin(origin),
             results,
             crashes,
             links,

@@ -113,6 +113,7 @@ public final class Supervisor implements AutoCloseable {
     thread.start();
     Thread.ofPlatform().name("lookout").daemon().start(this::lookOut);
     Thread.ofPlatform().name("notes").daemon().start(this::followWitness);
+    Thread.ofPlatform().name("origin").daemon().start(this::noteOrigin);
   }
 
   /**
@@ -288,6 +289,21 @@ public final class Supervisor implements AutoCloseable {
         }
       }
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(CHECK_MILLIS));
+    }
+  }
+
+  /** The first backup must have the note, which is written only in a state that is this pool's. */
+  private void noteOrigin() {
+    while (!closed) {
+      try {
+        if (raft != null) {
+          var _ = tools.calls().origin();
+          return;
+        }
+      } catch (StoreException _) {
+        // The lookout reports a store that cannot be read.
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS));
     }
   }
 

@@ -15,6 +15,7 @@ import dev.daybreak.coordinator.log.InputDigest;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.coordinator.log.Trail;
 import dev.daybreak.coordinator.trails.Announcement;
+import dev.daybreak.coordinator.trails.Origin;
 import dev.daybreak.coordinator.trails.TrailPlaces;
 import dev.daybreak.coordinator.trails.Trails;
 import dev.daybreak.plan.ErrorCode;
@@ -62,6 +63,7 @@ public final class BlockingCalls {
   private final SharedDisks disks;
   private @Nullable ScriptCalls scripts;
   private Trails trails;
+  private Supplier<Origin> origin;
 
   /** Takes a check that throws {@link JobException} for an output that may no longer be written. */
   public BlockingCalls(
@@ -88,6 +90,7 @@ public final class BlockingCalls {
     this.objects = new ObjectPublisher(store, plans, outputCheck);
     this.state = state;
     this.planning = planning;
+    origin = () -> new Origin("pool", List.of(state.url()));
     trails = new Trails(store, new TrailPlaces(state.url(), Catalog.NONE, url -> url));
   }
 
@@ -101,6 +104,16 @@ public final class BlockingCalls {
   public BlockingCalls with(Trails others) {
     trails = others;
     return this;
+  }
+
+  /** Lets it know its keys after the state has moved. Call this before it is used. */
+  public BlockingCalls withOrigin(Supplier<Origin> noted) {
+    origin = noted;
+    return this;
+  }
+
+  public Origin origin() {
+    return origin.get();
   }
 
   public Trails trails() {
@@ -353,7 +366,7 @@ public final class BlockingCalls {
 
   /** What a table keeps of a keyed request. */
   String asCommitted(String request) {
-    return Stored.digest(state.url() + " " + request);
+    return Stored.digest(origin().states().getFirst() + " " + request);
   }
 
   private BlockingCall.FilesListed listFiles(BlockingCall.ListFiles list) {

@@ -54,7 +54,7 @@ public final class TrailPlaces {
   }
 
   private final String state;
-  private final String pool;
+  private final Supplier<Origin> origin;
   private final Catalog catalog;
   private final UnaryOperator<String> writable;
   private final Supplier<Optional<String>> recentRoot;
@@ -67,12 +67,12 @@ public final class TrailPlaces {
   /**
    * Takes the state's URL, with no link in it.
    *
-   * @param pool a name that no other pool has, and that a restore keeps
    * @param writable gives the real name of a folder, or throws if the pool may not write there
    */
-  public TrailPlaces(String state, String pool, Catalog catalog, UnaryOperator<String> writable) {
+  public TrailPlaces(
+      String state, Supplier<Origin> origin, Catalog catalog, UnaryOperator<String> writable) {
     this.state = state;
-    this.pool = pool;
+    this.origin = origin;
     this.catalog = catalog;
     this.writable = writable;
     recentRoot = Suppliers.memoizeWithExpiration(this::askForRoot, Duration.ofSeconds(1));
@@ -80,7 +80,7 @@ public final class TrailPlaces {
 
   /** The same for a pool that shares no store. */
   public TrailPlaces(String state, Catalog catalog, UnaryOperator<String> writable) {
-    this(state, "pool", catalog, writable);
+    this(state, () -> new Origin("pool", List.of(state)), catalog, writable);
   }
 
   /**
@@ -119,7 +119,7 @@ public final class TrailPlaces {
   private Stream<Place> allowed(Stream<String> folders) {
     return folders
         .flatMap(folder -> ifAllowed(() -> Optional.of(folder)).stream())
-        .map(folder -> new Place(folder, pool + "/", isImagedWithState(folder)));
+        .map(folder -> new Place(folder, origin.get().pool() + "/", isImagedWithState(folder)));
   }
 
   /** Has it swept from now on. */
@@ -141,6 +141,14 @@ public final class TrailPlaces {
     return besideState().filter(place -> !place.imagedWithState).toList();
   }
 
+  /** Where the state was before it was restored elsewhere. Those stores may be gone for good. */
+  Stream<Place> besideFormerStates() {
+    return origin.get().states().stream()
+        .flatMap(former -> folderOf(former.replaceFirst("/+$", "")).stream())
+        .filter(folder -> !folderOfState().equals(Optional.of(folder)))
+        .map(folder -> new Place(folder, "", isImagedWithState(folder)));
+  }
+
   /** All that this process has come across. */
   Stream<Place> known() {
     return Stream.of(besideState(), inCatalog(Optional.ofNullable(root)), used.stream())
@@ -157,7 +165,7 @@ public final class TrailPlaces {
   Optional<String> urlOfNotes() {
     return besideState()
         .filter(_ -> catalog.exists() && !catalog.isWarehouse())
-        .map(place -> urlOf(place.trailAt(pool + "/places/")))
+        .map(place -> urlOf(place.trailAt(origin.get().pool() + "/places/")))
         .findAny();
   }
 
@@ -170,7 +178,11 @@ public final class TrailPlaces {
   }
 
   private Optional<String> folderOfState() {
-    return Optional.of(state.substring(0, state.lastIndexOf('/')))
+    return folderOf(state);
+  }
+
+  private static Optional<String> folderOf(String state) {
+    return Optional.of(state.substring(0, Math.max(0, state.lastIndexOf('/'))))
         .filter(folder -> !folder.endsWith(":/"));
   }
 

@@ -199,6 +199,7 @@ public final class Trails {
     Trail trail = requireNonNull(job.trail());
     String path = TrailObject.withoutPrefix(trail.path());
     var all = new LinkedHashSet<>(announcements(elsewhere(placesOf(trail.unvouched()), path, job)));
+    all.addAll(announcements(ifSoonListed(places.besideFormerStates(), path, job)));
     trail.copies().forEach(copy -> all.addAll(announcements(beside(places.urlOf(copy), job.at()))));
     // The first place is written first, and so is read last.
     List<Announcement> inFirst = announcements(beside(places.urlOf(trail), job.at()));
@@ -218,6 +219,7 @@ public final class Trails {
     List<TrailObject> found = new ArrayList<>();
     elsewhere(placesOf(TrailPlaces.targetsOf(changes)), path, script).forEach(found::add);
     begunBy(script).forEach(own -> beside(places.urlOf(own), script.at()).forEach(found::add));
+    ifSoonListed(places.besideFormerStates(), path, script).forEach(found::add);
     if (!changes.catalog()) {
       found.addAll(
           TrailPlaces.ifSoonKnown(() -> elsewhere(places.spare().stream(), path, script).toList()));
@@ -227,6 +229,13 @@ public final class Trails {
 
   private static List<Trail> begunBy(Change.Submitted job) {
     return job.trail() instanceof Trail trail ? trail.inEachPlace() : List.of();
+  }
+
+  private Stream<TrailObject> ifSoonListed(Stream<Place> some, String path, Change.Submitted job) {
+    return some.flatMap(
+        place ->
+            TrailPlaces.ifSoonKnown(() -> elsewhere(Stream.of(place), path, job).toList())
+                .stream());
   }
 
   /** Leaves out the job's own places. One that refuses the listing has got no trail either. */

@@ -60,7 +60,7 @@ class TrailKnownIssuesTest {
   }
 
   @Test
-  void aKeyIsKnownWhereverTheStateIsRestored() {
+  void aKeyIsKnownWhereverAStateWithNoOriginIsRestored() {
     String table = "iceberg:" + root + "/t";
     for (String state : List.of("first", "second")) {
       var world = new World(store, store, root.resolve(state));

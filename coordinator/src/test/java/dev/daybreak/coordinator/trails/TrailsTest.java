@@ -190,7 +190,13 @@ class TrailsTest {
     var trails = new Trails(store, places("/lake"));
     trails.announce(script(trails, "s", 0, export).trail(), COMMIT);
     var others =
-        new Trails(store, new TrailPlaces(root + "/pool/state", "new", Catalog.NONE, url -> url));
+        new Trails(
+            store,
+            new TrailPlaces(
+                root + "/pool/state",
+                () -> new Origin("new", List.of()),
+                Catalog.NONE,
+                url -> url));
     assertThat(others.underKeyOf(script(others, "again", 1, export), export)).isEmpty();
   }
 
