@@ -25,6 +25,13 @@ A job that is older than the last cold start reads its trail before it commits o
 Scripts with one team, key and text share a folder, and a keyed script lists it before its first statement.
 Objects are only added, so a backup that is copied over the folder hides none. A sweep deletes the first object first, and a reader asks for it last.
 
+## Which place vouches
+
+A place vouches for an output only if no copy of a folder can take the place back with `state`, and leave the output. So if the place and `state` are both local, it vouches for what lies in its own folder. Otherwise it vouches for everything.
+The catalog's names count as lying in the catalog's folder. `Trail.vouchesFor` is that rule.
+
+`PlaceSearch` adds places until all that the job changes has one. Every announcement goes to each. A [refusal](bugs/one-500-costs-trail.md) counts as lasting after 5 s.
+
 ## Where it lies
 
 In a store that the job needs anyway, so that it waits for nothing else.
@@ -34,9 +41,9 @@ A job that changes the catalog keeps it with the catalog's tables: whoever takes
 A REST catalog has no request for its folder. A staged table is offered `ROOT/SCHEMA/TABLE`, so a leader stages one in up to seven schemas and takes the commonest root. In a catalog with no schema it makes one for a moment.
 The job logs its place, and [a note](bugs/resent-script-misses-its-trail.md) keeps each answer for the check of keys. This was tried only against Iceberg's own server.
 
-Any other job keeps it beside `state`, if that is in a bucket. A local state's folder is what people copy, so there the trail lies above the output: at the top of its bucket, or on its disk,
-just outside the state's folder or else in the highest folder that the pool may write. Many pools may share such a place, and `up` is often deleted and made again, so each has its own folder there, named after its credentials.
-A local one [vouches only for what its folder holds](bugs/local-restart-doubts-job.md). A coordinator sweeps only those that it has used since it started, so a deleted pool's stay.
+Any other job keeps it beside `state`, if that is in a bucket. A local state's folder is what people copy, so there the trail lies above the output: as high in its bucket as the pool may write, or on its disk,
+just outside the state's folder or else in the highest folder that the pool may write. Many pools may share such a place, and `up` is often deleted and made again, so each has its own folder there, named after its [first credentials](bugs/restored-elsewhere-forgets-keys.md).
+A coordinator sweeps only those that it has used since it started, so a deleted pool's stay.
 
 ## Options that lost
 

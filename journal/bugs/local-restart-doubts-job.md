@@ -2,7 +2,7 @@
 
 - **Harm:** an unjust failure
 - **Found by:** the author of the fix
-- **Test:** `RestoredJobTest.alsoWithALocalStateAndNoWarehouse`. `TrailKnownIssuesTest.aJobThatNeverRanHasAKnownOutcomeThoughItsTrailIsOutOfReach` is expected to fail
+- **Test:** `RestoredJobTest.alsoWithALocalStateAndNoWarehouse`, `VouchingTest`. `TrailKnownIssuesTest.aJobThatNeverRanHasAKnownOutcomeThoughItsTrailIsOutOfReach` is expected to fail
 - **Open**
 
 ## How it showed
@@ -16,7 +16,7 @@ Its [trail](../trails.md) lay beside `state`, and so could have been put back wi
 ## Fix
 
 The trail lies above the output, and vouches for it. At first a local one vouched for any output. A tester put the folder above the pool's back, and a script overwrote a newer table elsewhere.
-So it vouches only for what its folder holds.
+So it vouches only for what its folder holds, and any other output gets a copy of the trail above it. A bucket whose top refuses is tried further down.
 
-**What is left** is a local output outside that folder, a bucket that refuses the trail, and a reader that deletes it. So is a cancellation while that whole store is out of reach. A machine that was restarted, and one whose image was put back after the job had published, hold the same bytes.
+**What is left** is a store that refuses the trail everywhere for 5 s at the submission, and a reader that deletes it. So is a cancellation while that whole store is out of reach. A machine that was restarted, and one whose image was put back after the job had published, hold the same bytes.
 Only a third store could tell them apart, and every commit would then [wait for that](trail-holds-up-job.md).

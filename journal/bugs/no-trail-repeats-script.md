@@ -2,7 +2,7 @@
 
 - **Harm:** lost data
 - **Found by:** the author of the fix
-- **Test:** `ScriptRunTest.aForgottenScriptThatHadNoTrailIsFoundInItsTable` and `anIdleDropWhoseAnnouncementWasLostDropsNoNewerTable`. `aForgottenScriptThatHadNoTrailDropsNoNewerTable` is expected to fail
+- **Test:** `ScriptRunTest.aForgottenScriptThatHadNoTrailIsFoundInItsTable`, `anIdleDropWhoseAnnouncementWasLostDropsNoNewerTable` and `norDoesOneWhoseAnnouncementWasRefused`. `aForgottenScriptThatHadNoTrailDropsNoNewerTable` is expected to fail
 - **Open**
 
 ## How it showed
@@ -19,8 +19,9 @@ Only the [trail](../trails.md) told of the first run. There is none under 0.4.0,
   `DROP TABLE u; CREATE TABLE u AS …` and `CREATE OR REPLACE TABLE t (…); INSERT …` lost three of four rows before, and none now. It costs one more look at each table.
 - Every turn is announced before the next move. A script's end, or a statement that cannot be bound, gets a turn of its own first, so no client hears of it before the trail has it.
   That costs a script that writes one more round through the log and the witness, and it waits while the trail's store is down. Holding back a logged end instead would have let a new leader take a reported success back.
+- Every job must end, so a script goes on after 20 s of refusals, and at once if it is cancelled. A turn whose announcement fails is therefore noted beside `state`, which every reading now lists too.
 
 **What is left** is a first run that has no trail, and whose tables keep no key of it: it wrote no rows to a table, or those tables are gone.
 Let 0.4.0 run such a script after a backup, under the key `monday` in one history and `sunday` in the other. After the restore no byte holds either key. A script under `monday` must stop in the first, and run in the second.
 
-A trail that refuses writes for 20 s counts as none from then on, as does one that is down for so long in a cancelled script, since every job must end. An idle `DROP` has then changed no byte outside `state`, just like one that never ran.
+If that note is refused too, or goes back with the state's folder, an idle `DROP` has left no byte, just like one that never ran.

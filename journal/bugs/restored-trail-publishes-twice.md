@@ -2,7 +2,7 @@
 
 - **Harm:** doubled rows
 - **Found by:** the author of the fix
-- **Test:** `RestoredJobTest.norIfTheWholeFolderOfTheStateWasPutBack`; `whole-folder-restore`, on real processes. `TrailKnownIssuesTest.anOutputIsNotPublishedAgainThoughItsTrailWasPutBack` is expected to fail
+- **Test:** `RestoredJobTest.norIfTheWholeFolderOfTheStateWasPutBack`, `VouchingTest`; `whole-folder-restore` and `sibling-warehouse-vouches-falsely`, on real processes. `TrailKnownIssuesTest.anOutputIsNotPublishedAgainThoughItsTrailWasPutBack` is expected to fail
 - **Open**
 
 ## How it showed
@@ -17,8 +17,13 @@ With no warehouse outside that folder, the [trails](../trails.md) lay in it.
 
 They lie above the output: in its bucket, or on its disk outside that folder.
 
-**What is left:**
+If the top of the bucket refuses, as with credentials for one prefix, up to four folders further down are tried, as a tester suggested.
 
-- A pool whose write there is refused, as with credentials for one prefix, or by a 403 that passes. A tester suggests folders further down the bucket, which was not tried.
-- A script that also changes a warehouse within the folder. With its trail outside, it reported a `CREATE TABLE` as done that the restore had undone, so its trail stays with the warehouse.
-- A copy of the folder above, which takes a local output's trail back too. A restart, and a restore after the output was published and taken, then leave the same bytes.
+A script that also changes a local warehouse keeps a copy in both places. With only the outer one, it reported a `CREATE TABLE` as done that the restore had undone. So a turn that only a copy has raises doubt, but proves no success.
+
+**What is left** is a copy that holds every place that took the trail: of the folder above, for a local output, or of the pool's if the output's store refuses all trails. Two histories then leave the same bytes in every store:
+
+1. The pool is stopped, and started.
+2. It is stopped, copied and started. The job publishes, a loader takes the output, and the copy is put back.
+
+The job must publish in the first, and must not in the second. A declared place for trails would be a new setting that does what a `state` in a bucket does.

@@ -2,7 +2,7 @@
 
 - **Harm:** lost data
 - **Found by:** an independent tester (a model), of the fixes of restores
-- **Test:** none yet
+- **Test:** `VouchingTest`; `sibling-warehouse-vouches-falsely`, on real processes
 
 ## How it showed
 
@@ -10,8 +10,10 @@ The pool was in `project/pool` and its warehouse in `project/warehouse`. A scrip
 
 ## Cause
 
-`TrailPlaces.inCatalog` trusts any local folder outside that of `state`. Only `TrailPlaces.above` knows that a wider copy may include it.
+`TrailPlaces.inCatalog` trusted any local folder outside that of `state`. Only `TrailPlaces.above` knew that a wider copy may include it.
 
 ## Fix
 
-**Open.** None has been tried.
+[One rule](../trails.md#which-place-vouches) judges every place. That alone would have let a restart fail such a script, so its trail now has a copy in the bucket.
+
+Each copy costs a write at the submission and at each announcement. The script is not accepted, and does not go on, while a copy's store is down.
