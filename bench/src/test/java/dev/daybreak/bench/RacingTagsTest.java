@@ -3,6 +3,7 @@ package dev.daybreak.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.daybreak.bench.faults.StoreProxy;
 import dev.daybreak.bench.faults.StoreRequest;
 import dev.daybreak.script.Bound;
@@ -21,7 +22,13 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.ExpireSnapshots;
+import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.UpdateRequirements;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.CatalogHandlers;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.util.JsonUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -342,15 +349,65 @@ class RacingTagsTest {
     assertThat(rig.files("t")).noneMatch(name -> name.startsWith("expiring-"));
   }
 
-  /** As Spark's procedure would, once no snapshot has the tag's rows. */
-  private void expireAsAnotherEngine(Path freed) {
+  /** As Spark's procedure does, it deletes the file if no snapshot that is left has it. */
+  private void expireAsAnotherEngine(Path file) {
     table.refresh();
     table
         .expireSnapshots()
         .expireOlderThan(Long.MAX_VALUE)
         .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
         .commit();
-    rig.stores.delete(freed.toString());
+    if (table.operations().refresh().snapshots().stream()
+        .map(
+            each ->
+                (Bound.Rows) rig.bind("SELECT * FROM lake.t VERSION AS OF " + each.snapshotId()))
+        .flatMap(read -> read.query().tables().values().stream())
+        .flatMap(pinned -> pinned.files().stream())
+        .noneMatch(each -> each.url().equals(file.toString()))) {
+      rig.stores.delete(file.toString());
+    }
+  }
+
+  @Test
+  void anExpiryAddsNoSnapshotThatAnotherEngineWouldTakeForTheNewest() throws Exception {
+    start(2);
+    var posts = new AtomicInteger();
+    List<String> newest = new CopyOnWriteArrayList<>();
+    follow(
+        request -> {
+          int n = request.method().equals("POST") ? posts.incrementAndGet() : 0;
+          byte[] reply = request.pass();
+          if (n == 1) {
+            long id = table.operations().refresh().snapshots().getLast().snapshotId();
+            newest.addAll(rig.run("SELECT * FROM lake.t VERSION AS OF " + id));
+          }
+          return reply;
+        });
+    rig.apply(expiry, "job", false);
+    assertThat(newest).containsExactly("4");
+  }
+
+  @Test
+  void anExpiryFailsNoAppendThatIsUnderWay() throws Exception {
+    start(2);
+    var before = table.operations().current();
+    var append =
+        JsonUtil.parse(SnapshotParser.toJson(before.currentSnapshot()), ObjectNode.class::cast)
+            .put("snapshot-id", 1)
+            .put("parent-snapshot-id", before.currentSnapshot().snapshotId())
+            .put("sequence-number", before.nextSequenceNumber());
+    var after =
+        TableMetadata.buildFrom(before)
+            .setBranchSnapshot(SnapshotParser.fromJson(append.toString()), "main")
+            .build();
+    follow(StoreRequest::pass);
+    rig.apply(expiry, "job", false);
+    var request =
+        new UpdateTableRequest(
+            UpdateRequirements.forUpdateTable(before, after.changes()), after.changes());
+    var reply =
+        CatalogHandlers.updateTable(rig.server.tables(), TableIdentifier.of("lake", "t"), request);
+    assertThat(reply.tableMetadata().snapshots()).hasSize(2);
   }
 
   @Test
