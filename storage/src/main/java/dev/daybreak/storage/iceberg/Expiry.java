@@ -127,8 +127,12 @@ public final class Expiry {
       home.stopEarlierTries(current);
     }
     if (!removable.isEmpty()) {
+      TableMetadata.Builder draft = TableMetadata.buildFrom(table);
+      if (home instanceof CatalogEntry) {
+        new RacingTags(io, root, table).hold(removable, draft, home.nowMillis());
+      }
       TableMetadata next =
-          TableMetadata.buildFrom(table)
+          draft
               .removeSnapshots(removable)
               .setProperties(Map.of(Receipts.KEY, Receipts.of(table).with(attempt.job())))
               .build();
@@ -207,6 +211,11 @@ public final class Expiry {
     if (tags.restored(home.nowMillis()) instanceof TableHome.Next restored) {
       attempt.confirm();
       var _ = home.commit(current, restored);
+      return false;
+    }
+    if (tags.released() instanceof TableHome.Next released) {
+      attempt.confirm();
+      var _ = home.commit(current, released);
       return false;
     }
     if (Collections.disjoint(unseen, DeadFiles.listsOf(gone))) {
