@@ -127,12 +127,8 @@ public final class Expiry {
       home.stopEarlierTries(current);
     }
     if (!removable.isEmpty()) {
-      TableMetadata.Builder draft = TableMetadata.buildFrom(table);
-      if (home instanceof CatalogEntry) {
-        new RacingTags(io, root, table).hold(removable, draft, home.nowMillis());
-      }
       TableMetadata next =
-          draft
+          TableMetadata.buildFrom(table)
               .removeSnapshots(removable)
               .setProperties(Map.of(Receipts.KEY, Receipts.of(table).with(attempt.job())))
               .build();
@@ -211,11 +207,6 @@ public final class Expiry {
     if (tags.restored(home.nowMillis()) instanceof TableHome.Next restored) {
       attempt.confirm();
       var _ = home.commit(current, restored);
-      return false;
-    }
-    if (tags.released() instanceof TableHome.Next released) {
-      attempt.confirm();
-      var _ = home.commit(current, released);
       return false;
     }
     if (Collections.disjoint(unseen, DeadFiles.listsOf(gone))) {

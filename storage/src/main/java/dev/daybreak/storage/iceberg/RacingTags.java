@@ -103,12 +103,7 @@ final class RacingTags {
     TableMetadata newer = table;
     var log = table.previousFiles().reversed().iterator();
     while (true) {
-      var refs = newer.refs();
-      sought.removeAll(
-          DeadFiles.listsOf(
-              newer.snapshots().stream()
-                  .filter(each -> !refs.containsKey(HOLD + each.snapshotId()))
-                  .toList()));
+      sought.removeAll(DeadFiles.listsOf(newer.snapshots()));
       if (sought.isEmpty()
           || !log.hasNext()
           || !(read(log.next().file(), known) instanceof TableMetadata older)) {
@@ -171,29 +166,6 @@ final class RacingTags {
         });
     TableMetadata whole = next.build();
     return added.isEmpty() ? null : new TableHome.Next(whole, whole.changes());
-  }
-
-  static final String HOLD = "daybreak_expiring_";
-
-  /** Keeps each one's files from other engines' expiries, under a tag, until a second commit. */
-  void hold(List<Snapshot> removed, TableMetadata.Builder next, long nowMillis) {
-    int place = 0;
-    for (Snapshot each : removed) {
-      long id =
-          NextVersion.uuidOf(HOLD + each.snapshotId()).getLeastSignificantBits() & Long.MAX_VALUE;
-      next.addSnapshot(successor(each, id, ++place, nowMillis));
-      next.setRef(HOLD + id, SnapshotRef.tagBuilder(id).build());
-    }
-  }
-
-  TableHome.@Nullable Next released() {
-    List<Long> held =
-        table.refs().entrySet().stream()
-            .filter(ref -> ref.getKey().startsWith(HOLD))
-            .map(ref -> ref.getValue().snapshotId())
-            .toList();
-    TableMetadata next = TableMetadata.buildFrom(table).removeSnapshots(held).build();
-    return held.isEmpty() ? null : new TableHome.Next(next, next.changes());
   }
 
   /** A catalog takes no snapshot with an old sequence number. So a child has the same manifests. */
