@@ -27,6 +27,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
@@ -328,6 +329,24 @@ class ScriptsInCatalogTest {
     succeeds(submit("INSERT INTO other.t VALUES (1)"));
     Waiting.until(() -> catalog.tables().listTables(Namespace.of("other")).size() == 1);
     assertThat(catalog.tables().tableExists(TableIdentifier.of("other", "t"))).isTrue();
+  }
+
+  @Test
+  void aJobWhoseCreationGotNoReplyKeepsSweeping() throws Exception {
+    List<StoreRequest> held = holdFirstCreation();
+    succeeds(submit("CREATE SCHEMA twin; CREATE TABLE twin.t AS SELECT 1 AS n"));
+    BooleanSupplier swept = () -> catalog.tables().listTables(Namespace.of("twin")).size() == 1;
+    succeeds(submit("INSERT INTO twin.t VALUES (2)"));
+    var _ = held.getFirst().pass();
+    Waiting.until(swept);
+
+    succeeds(submit("INSERT INTO twin.t VALUES (3)"));
+    cluster.kill(cluster.leader());
+    var _ = ScriptRig.passWithoutKey(held.getFirst());
+    assertThat(swept.getAsBoolean()).isFalse();
+    up();
+    Waiting.until(swept);
+    succeeds(submit("INSERT INTO twin.t SELECT sum(n) FROM twin.t"));
   }
 
   @Test

@@ -38,6 +38,9 @@ final class Cleanup {
   private int failures;
   private boolean commitUnanswered;
 
+  /** The request that makes a hidden table is no commit, so its lost reply shows only as this. */
+  private boolean commitRetried;
+
   /** A proxy's second copy of an answered creation can make the table's hidden name again. */
   private boolean creationMayRecur;
 
@@ -70,6 +73,8 @@ final class Cleanup {
   }
 
   void publishReturned(BlockingCall.Result result) {
+    commitRetried |=
+        result instanceof BlockingCall.Unsettled || result instanceof BlockingCall.Failed;
     commitUnanswered |=
         result instanceof BlockingCall.Unsettled unsettled && unsettled.call() == Doubt.LIVE;
   }
@@ -84,17 +89,18 @@ final class Cleanup {
 
   /** Takes the job's plan, if this leader had loaded it. */
   void begin(LoggedJob ended, @Nullable Staging plan) {
-    // Nothing in the store stops a late worker or an earlier leader from adding files to a table.
-    if (ended.action() instanceof Action.WriteTable
-        && !ended.steps().isEmpty()
-        && (inherited || commitUnanswered || ended.state() != JobState.SUCCEEDED)) {
-      doubtMicros = leader.now().micros();
-    }
     creationMayRecur =
         IcebergUrl.isInCatalog(ended.output())
             && plan != null
             && plan.query().output() instanceof TableOutput table
             && table.base() == null;
+    boolean unanswered = commitUnanswered || (creationMayRecur && commitRetried);
+    // Nothing in the store stops a late worker or an earlier leader from adding files to a table.
+    if (ended.action() instanceof Action.WriteTable
+        && !ended.steps().isEmpty()
+        && (inherited || unanswered || ended.state() != JobState.SUCCEEDED)) {
+      doubtMicros = leader.now().micros();
+    }
     sweepAfter(firstPauseMicros(ended, plan), call(ended));
   }
 
