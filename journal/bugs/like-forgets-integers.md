@@ -14,4 +14,6 @@
 
 ## Fix
 
-**Open.** None has been tried.
+`LIKE` takes each column's type as it was written, in either dialect. `DESCRIBE` still shows the decimal.
+
+The mark outlives a replacement by Spark that keeps the column's name and `decimal(38, 0)`, since Iceberg keeps properties and field ids. That was read from the code, and is left: the new definition equals the old one.

@@ -16,4 +16,4 @@ A table of 0.4.0 and a Parquet output have no such record, and equal those of a 
 
 Giving the scan that type was rejected: Spark's dialect takes a file's `HUGEINT` for an unsigned 64-bit integer.
 
-**Costs.** A filter on such a column tests a cast, and so may skip fewer files. `DESCRIBE` and `LIKE` still see the decimal.
+**Costs.** A filter on such a column tests a cast, and so may skip fewer files. `DESCRIBE` still sees the decimal.

@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.bench.faults.StoreRequest;
+import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +17,7 @@ import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
@@ -226,6 +230,47 @@ class ViewMeaningsTest {
   void anOldViewKeepsItsMeaning(String query) {
     oldView(query, "n").create();
     assertThat(rig.run("TABLE lake.v")).containsExactly("3");
+  }
+
+  private void giveJson(Path folder, String... strings) throws IOException {
+    Path file = folder.resolve("e.jsonl");
+    Files.write(file, Stream.of(strings).map("{\"d\": \"%s\"}"::formatted).toList());
+    rig.tables.put("e", TableSpec.of(file.toString()));
+  }
+
+  private void oldViewOfJson(String value) {
+    oldView("SELECT %s AS n FROM e".formatted(value), "n")
+        .withProperty("daybreak.setting.tables", "e")
+        .create();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2026-01-14, 2026-01-02, max(d + 1), 2026-01-15",
+    "2026-01-14, '', max(d + 1), 2026-01-15",
+    "2026-01-14, '', count(d), 1",
+    "1970-01-01T01:00:03+01:00, 1970-01-01T00:00:04Z, max(unix_timestamp(d)), 4",
+    "2026-01-14T08:00:00, 2026-01-14 09:00:00, hour(max(d)), 9"
+  })
+  void anOldViewKeepsTheDatesOfJson(
+      String first, String second, String value, String expected, @TempDir Path folder)
+      throws IOException {
+    giveJson(folder, first, second);
+    oldViewOfJson(value);
+    for (Language language : Language.values()) {
+      assertThat(rig.run(language, "TABLE lake.v")).containsExactly("n", expected);
+    }
+  }
+
+  @Test
+  void anOldViewKeepsTheNestedStringsOfJson(@TempDir Path folder) throws IOException {
+    Path file = Files.writeString(folder.resolve("e.jsonl"), "{\"p\": {\"d\": \"2026-01-14\"}}");
+    rig.tables.put("e", TableSpec.of(file.toString()));
+    oldViewOfJson("p.d <> ''");
+    KnownIssue.shows(
+        "old-view-gets-new-file-types",
+        "DATE",
+        () -> assertThat(rig.run(Language.DUCKDB, "TABLE lake.v")).containsExactly("n", "true"));
   }
 
   @Test

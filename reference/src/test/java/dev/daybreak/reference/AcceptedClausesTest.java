@@ -385,14 +385,23 @@ INSERT INTO u SELECT named_struct('f', 1234567.89D); SELECT s.f FROM w"""))
         .isEqualTo("half\n" + half + "\n");
   }
 
-  @Test
-  void aTableThatIsLikeAnotherHasItsIntegers() throws IOException {
-    String half =
-        run(
-            "CREATE TABLE t (n HUGEINT); CREATE TABLE u LIKE t; INSERT INTO u VALUES (3); SELECT n // 2 AS half FROM u",
-            Environment.at(Instant.EPOCH));
-    KnownIssue.shows(
-        "like-forgets-integers", "1\\.5", () -> assertThat(half).isEqualTo("half\n1\n"));
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "HUGEINT | 3 | n // 2 | 1",
+        "HUGEINT NOT NULL DEFAULT 3 | DEFAULT | n // 2 | 1",
+        "DECIMAL(38, 0) | 3 | n // 2 | 1.5",
+        "HUGEINT[] | [3] | n[1] // 2 | 1",
+        "MAP(INT, HUGEINT) | map([1], [3]) | n[1] // 2 | 1",
+        "STRUCT(d DECIMAL(38, 0), i HUGEINT) | {d: 3, i: 3} | n.d // 2 + n.i // 2 | 2.5"
+      })
+  void aTableThatIsLikeAnotherHasItsIntegers(String type, String value, String part, String half)
+      throws IOException {
+    String script =
+        "CREATE TABLE t (n %s); CREATE TABLE u LIKE t; INSERT INTO u VALUES (%s); SELECT %s AS half FROM u"
+            .formatted(type, value, part);
+    assertThat(run(script, Environment.at(Instant.EPOCH))).isEqualTo("half\n" + half + "\n");
   }
 
   @Test

@@ -43,7 +43,7 @@ record TableDefinitions(Binding binding) {
         && !CatalogNames.isTemporary(like, binding)
         && CatalogNames.forReading(binding.resources()).table(binding.tableName(like)).orElse(null)
             instanceof TableInfo model) {
-      columns.addAll(model.columns());
+      columns.addAll(model.columnsAsWritten());
       format = formats.of(create, model.declared());
       partitioning.addAll(create.partitioning().isEmpty() ? model.partitioning() : List.of());
     } else if (create.like() instanceof Name like) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.daybreak.plan.Field;
+import dev.daybreak.plan.Type;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param refusesOnlyEmpty whether it does so in a file that has no other rows
  * @param irregular the paths within inferred JSON values that take any value, as its text
  * @param mixed those of them to which DuckDB gives its type JSON, and not VARCHAR
+ * @param quotedTimes by name, the date or timestamp that 0.4.0 inferred for a column of JSON
+ *     strings that is now text
  * @param files how many of the table's files may be CSV, if there are several
  * @param zone in which an instant with no offset is written, unless that is UTC
  */
@@ -40,6 +43,7 @@ public record TextSchema(
         boolean refusesOnlyEmpty,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> irregular,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> mixed,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Type> quotedTimes,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) int files,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zone) {
   public static final TextSchema PLAIN =
@@ -55,6 +59,7 @@ public record TextSchema(
           false,
           List.of(),
           List.of(),
+          Map.of(),
           0,
           null);
 
@@ -64,6 +69,7 @@ public record TextSchema(
     assumed = Objects.requireNonNullElse(assumed, Assumptions.NONE);
     irregular = Objects.requireNonNullElse(irregular, List.of());
     mixed = Objects.requireNonNullElse(mixed, List.of());
+    quotedTimes = Objects.requireNonNullElse(quotedTimes, Map.of());
   }
 
   /** The path of a part of a nested column, as in {@code stops.element.hub}. */
@@ -89,6 +95,7 @@ public record TextSchema(
         refusesOnlyEmpty,
         irregular,
         mixed,
+        quotedTimes,
         files,
         zone);
   }
@@ -106,6 +113,7 @@ public record TextSchema(
         refusesOnlyEmpty,
         irregular,
         mixed,
+        quotedTimes,
         files,
         zone);
   }
@@ -123,6 +131,7 @@ public record TextSchema(
         false,
         irregular,
         mixed,
+        quotedTimes,
         files,
         zone);
   }
@@ -140,6 +149,7 @@ public record TextSchema(
         true,
         irregular,
         mixed,
+        quotedTimes,
         files,
         zone);
   }
@@ -157,6 +167,7 @@ public record TextSchema(
         refusesOnlyEmpty,
         irregular,
         mixed,
+        quotedTimes,
         files,
         other);
   }

@@ -247,6 +247,10 @@ final class FromBinder {
         Symbol instant = context.ids.symbol(column.name(), Type.TIMESTAMPTZ);
         computed.put(instant, context.cast(value, instant.type()));
         value = instant;
+      } else if (JsonTimes.of(column, schema, context) instanceof Expr time) {
+        Symbol times = context.ids.symbol(column.name(), time.type());
+        computed.put(times, time);
+        value = times;
       } else if (context.asWritten(column, schema) instanceof Call written) {
         Symbol integers = context.ids.symbol(column.name(), written.type());
         computed.put(integers, written);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Types;
 
@@ -27,6 +28,18 @@ final class IntegerFields {
   /** Another engine may have replaced the table, and kept the ids but not the types. */
   boolean has(Types.NestedField field) {
     return ids.contains(Integer.toString(field.fieldId())) && field.type().equals(KEPT_AS);
+  }
+
+  /** Takes the field's SQL type, and gives it HUGEINT wherever it was written so. */
+  Type writtenType(Types.NestedField field, Type type) {
+    if (!type.nested()) {
+      return has(field) ? Type.HUGEINT : type;
+    }
+    List<Types.NestedField> parts = field.type().asNestedType().fields();
+    return type.holding(
+        IntStream.range(0, parts.size())
+            .mapToObj(i -> writtenType(parts.get(i), type.child(i)))
+            .toList());
   }
 
   /** A table that has been made, or replaced, with these among its columns. */

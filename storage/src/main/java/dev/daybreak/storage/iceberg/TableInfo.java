@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param name as the catalog spells it
  * @param url by which jobs name it, with its folder
  * @param receipts the last jobs that have changed it, the newest first
+ * @param writtenTypes by name, the types of columns with any HUGEINT in place of its decimal
  * @param properties without Daybreak's own
  * @param snapshots the oldest first
  * @param requests as {@link KeyedRequests#of} gives them
@@ -34,6 +35,7 @@ public record TableInfo(
     String uuid,
     List<String> receipts,
     List<Column> columns,
+    Map<String, Type> writtenTypes,
     List<PartitionField> partitioning,
     Map<String, String> properties,
     int formatVersion,
@@ -90,6 +92,7 @@ public record TableInfo(
         String.valueOf(table.uuid()),
         Receipts.of(table).jobs(),
         columnsOf(table.schema()),
+        writtenTypesOf(table),
         table.spec().fields().stream()
             .filter(field -> !field.transform().isVoid())
             .map(
@@ -118,6 +121,31 @@ public record TableInfo(
             .toList(),
         DeclaredFormat.of(table.properties()),
         KeyedRequests.of(table));
+  }
+
+  private static Map<String, Type> writtenTypesOf(TableMetadata table) {
+    var integers = new IntegerFields(table);
+    Map<String, Type> types = new TreeMap<>();
+    for (var column : table.schema().columns()) {
+      if (IcebergTypes.sqlType(column) instanceof Type type) {
+        types.put(column.name(), integers.writtenType(column, type));
+      }
+    }
+    return types;
+  }
+
+  /** The columns of a table that is made like this one. */
+  public List<Column> columnsAsWritten() {
+    return columns.stream()
+        .map(
+            each ->
+                new Column(
+                    each.name,
+                    writtenTypes.get(each.name),
+                    each.required,
+                    each.comment,
+                    each.otherwise))
+        .toList();
   }
 
   static List<Column> columnsOf(Schema schema) {

@@ -123,6 +123,11 @@ final class ColumnEvidence {
     return (spark || text.sawBlankString()) && types.isEmpty() && text.areQuotedMoments();
   }
 
+  /** Null unless it has such strings, and a cast can read them. */
+  @Nullable Type quotedTimes() {
+    return isPlainString() && text.type().moment() && text.dateOrder() == null ? text.type() : null;
+  }
+
   /** Makes the column unusable, whatever its type. The first reason is kept. */
   void refuse(ErrorCode code, String reason) {
     refused = refused == null ? new Inferred.Refused(code, reason) : refused;

@@ -267,13 +267,23 @@ final class Survey {
     kinship.requireNoStranger(
         spec.columns().stream().map(column -> ScanRequest.keyOf(column.name())).toList());
     Map<Field, TextValues> values = new HashMap<>();
+    Map<String, Type> quotedTimes = new TreeMap<>();
     for (Field column : columns) {
       ColumnEvidence evidence = seen.get(ScanRequest.keyOf(column.name()));
       values.compute(column, (_, _) -> evidence == null ? null : evidence.text());
+      if (evidence != null && spec.columns().isEmpty()) {
+        quotedTimes.compute(column.name(), (_, _) -> evidence.quotedTimes());
+      }
     }
     boolean severalCsv = !onlyJson && files.size() > 1;
     return TextSchemas.of(
-        spec, textOptions, values, firstLines, sawEveryRow(), severalCsv ? files.size() : 0);
+        spec,
+        textOptions,
+        values,
+        quotedTimes,
+        firstLines,
+        sawEveryRow(),
+        severalCsv ? files.size() : 0);
   }
 
   /** Whether no file, and no part of one, was left out. */

@@ -27,6 +27,7 @@ public final class TextSchemas {
       TableSpec spec,
       TextOptions options,
       Map<Field, TextValues> columns,
+      Map<String, Type> quotedTimes,
       FirstLines firstLines,
       boolean whole,
       int files) {
@@ -102,6 +103,7 @@ public final class TextSchemas {
         false,
         irregular.stream().sorted().toList(),
         mixed.stream().sorted().toList(),
+        quotedTimes,
         files,
         null);
   }

@@ -1,0 +1,35 @@
+package dev.daybreak.sql.bind;
+
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.sql.scalar.Build;
+import dev.daybreak.sql.scalar.Coercion;
+import dev.daybreak.sql.scalar.Comparisons;
+import dev.daybreak.sql.scalar.Dialect;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A definition that 0.4.0 stored gets dates and timestamps of JSON strings that are now text. */
+final class JsonTimes {
+  private JsonTimes() {}
+
+  /** Null if the place that is being bound takes the column as it is. */
+  static @Nullable Expr of(Symbol column, TableSchema table, Context context) {
+    if (!context.origin.lenient()
+        || !(table.text().quotedTimes().get(column.name()) instanceof Type type)) {
+      return null;
+    }
+    Expr trimmed = Dialect.DUCKDB.call("trim", List.of(column));
+    Expr text = Dialect.DUCKDB.call("nullif", List.of(trimmed, Literal.of("")));
+    Expr exact = Coercion.to(Type.TIMESTAMPTZ_NS, text);
+    Expr value = Coercion.to(type, exact);
+    return Build.unless(
+        Build.not(Comparisons.equal(value, exact)),
+        "Column \"%s\" was inferred as %s, which would change a later value. Declare its type."
+            .formatted(column.name(), type),
+        value);
+  }
+}
