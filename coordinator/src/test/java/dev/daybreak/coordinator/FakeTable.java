@@ -91,6 +91,16 @@ public final class FakeTable {
         .publish(() -> files, TableCommit.Doubt.NONE);
   }
 
+  /** Writes the file of an overwrite of the table as it is now, and does not commit it. */
+  public static WrittenFiles overwriting(ObjectStore store, String url, String writer) {
+    return new WrittenFiles(
+        output(TableWrite.Mode.OVERWRITE, Targets.versionAt(store, Catalog.NONE, url, _ -> {})),
+        List.of(write(store, new Sink.Target(url, writer))),
+        null,
+        null,
+        null);
+  }
+
   /** The job of each file that a reader sees now, all of which are there. */
   public static List<String> jobsIn(ObjectStore store, String url) {
     try {

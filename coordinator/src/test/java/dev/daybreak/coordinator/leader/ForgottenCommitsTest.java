@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.coordinator.FakeTable;
 import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.TableOutput;
+import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.TableCommit;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
@@ -11,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.junit.jupiter.api.Test;
@@ -43,6 +46,23 @@ class ForgottenCommitsTest {
     assertThat(FakeTable.append(store, table, second, null))
         .isInstanceOf(commits ? TableCommit.Committed.class : TableCommit.Rejected.class);
     assertThat(FakeTable.jobsIn(store, table)).hasSize(commits ? 2 : 1);
+  }
+
+  @Test
+  void aLoserWhoseFilesWereSweptWaitsForNoLateRequest() {
+    String table = IcebergUrl.of(root + "/t");
+    FakeTable.append(store, table, "first");
+    var files = FakeTable.overwriting(store, table, "loser");
+    store.delete(TableOutput.dataFolder(table, "loser") + "/0.parquet");
+    Supplier<TableCommit.Outcome> inherit =
+        () ->
+            new TableCommit(store, Catalog.NONE, table, "loser", _ -> {})
+                .publish(() -> files, TableCommit.Doubt.LIVE);
+    assertThat(inherit.get()).isInstanceOf(TableCommit.Unsettled.class);
+
+    FakeTable.append(store, table, "winner");
+    assertThat(inherit.get()).isInstanceOf(TableCommit.Rejected.class);
+    assertThat(FakeTable.jobsIn(store, table)).containsExactlyInAnyOrder("first", "winner");
   }
 
   @Test

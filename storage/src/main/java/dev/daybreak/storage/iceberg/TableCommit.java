@@ -306,7 +306,10 @@ public final class TableCommit {
     }
     sent = sent.seen();
     // Of a table that the job has created, the loss of its files may be the only sign.
-    requireFiles(written);
+    // Otherwise a conflict is looked for first, since that needs no wait for a try under way.
+    if (!uncommitted || earlier != Doubt.LIVE) {
+      requireFiles(written);
+    }
     uncommitted = true;
     if (declined instanceof Decline(StoreException cause, String version)
         && version.equals(versionOf(table))
