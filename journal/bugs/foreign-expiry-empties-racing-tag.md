@@ -13,7 +13,7 @@ If a further engine's expiry comes between those two, it deletes files that the 
 A commit can require a reference only by its name, so none can say "no new tag". Another engine spares only what a snapshot names.
 
 ## The attempt
-The commit "Try holding expired snapshots under tags until a second commit" has it. The expiry's first commit added a copy of each snapshot that it removed, under a tag of its own. A last one removed those, once the racing tags were back.
+Commit 77466467 has it. The expiry's first commit added a copy of each snapshot that it removed, under a tag of its own. A last one removed those, once the racing tags were back.
 The test then passed. But two new ones failed, which each need one coincidence where the bug needs two:
 
 | Test | What happened |

@@ -16,6 +16,8 @@ By then the first had been answered, and its name freed. Only a job that had los
 Every creation, drop or rename that uses such a name gets a sweep 30 s after its job's end. The log keeps a script's first 100, for the next leader. That one cannot tell them from doubtful ones, and sweeps for 15 minutes.
 These sweeps delete no file, so they hold no list of other jobs, as [an earlier one](stray-version-stays.md) did. It costs one to five requests for each such statement, or each part of a cascade.
 
+Both seeds were run again. Every name that was left belonged to a `CREATE SCHEMA` that was [still waiting](lost-schema-request-is-unknown.md#the-wait).
+
 | Option | Why not |
 |---|---|
 | Sweep for 15 minutes, as after a lost reply | A new leader would inherit every such statement of that time, and list a namespace about ten times for each |

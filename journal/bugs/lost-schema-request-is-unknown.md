@@ -33,6 +33,7 @@ These were worked through, and not built:
 | Hide a schema until a second request confirms it | Two plain creations that race cannot tell each other from a late one, and both succeed |
 
 ## The wait
+An independent tester (a model), of the part "promise", stalled a `CREATE SCHEMA` with one 503 of a gateway. 0.4.0 succeeded at once there.
 The check of scripts has a gateway that strips keys, and met the wait in seeds 88201 and 91733. In one a script was unfinished. In the other a client cancelled it,
 which gives `OUTCOME_UNKNOWN` since the request may still land. These ways to shorten it were worked through, and not built:
 

@@ -28,6 +28,7 @@ is among the [assumptions of the store](../../docs/promises.md#what-they-assume-
 ## A late copy of a commit that succeeded
 Its version stayed too, since only failed jobs looked for strays. Now a job or a statement whose commit once got no reply sweeps for 15 minutes, and deletes a version whose number a drop has used up
 (`DroppedTablesTest.aLateCopyOfAJobsCommitIsSwept`). No job knows of a proxy's own copy of an answered commit, so that one stays.
+An independent tester (a model), of the part "promise", showed it on real processes with an `ALTER TABLE`. Seed 9106 of the check of scripts had the same symptom.
 A sweep after every drop was built (6b1d0edc) and undone. An independent tester (a model), of the part "catalogs", copied a dropped table back from a backup, and the sweep deleted its versions.
 Sparing a version whose manifests are there would not do: a copy that begins with a version puts the same bytes at the same key as the proxy does (`aSweepLeavesATableThatIsCopiedBack`).
 Each waiting sweep also held a list of recent jobs, so 1,024 drops took the leader's heap to 104 MiB.
