@@ -2,7 +2,7 @@
 
 - **Harm:** wrong answer
 - **Found by:** an independent tester (a model), of the fix for empty columns
-- **Test:** `EmptyNightTest.anEmptyColumnThatIsUsedAsANumberTakesFractionsLater`
+- **Test:** `InferredTypesInScriptsTest.noValueIsRoundedToTheTypeOfAnEmptyColumn`
 
 ## How it showed
 
@@ -14,4 +14,13 @@ The column cannot be text, since it is compared with a number. DuckDB refuses th
 
 ## Fix
 
-**Open.** No fix was written. A `DOUBLE` would print `coalesce(v, 0)` as `0.0` on an empty night, and would round large ids. The lead is to refuse only the creation of a table whose column's type is such a guess.
+A new table lists, in `daybreak.guessed`, each column whose exact type would differ if the empty column had fractions. An `INSERT`, `UPDATE` or `MERGE` that would round a value there fails, as a job does, and says why.
+
+These were weighed, and not built:
+
+| Way | Why not |
+|---|---|
+| Guess `DOUBLE` | It rounds large ids, and a job that appends integers is refused |
+| Refuse to create the table | A nightly `CREATE OR REPLACE` would fail on an empty night |
+
+**Cost:** a table property, and a field in a logged plan. The table must be made again to take fractions. A copy of it, a table that 0.4.0 made, and another engine know nothing of the guess.

@@ -1,16 +1,19 @@
 package dev.daybreak.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.sql.syntax.Language;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of the inferred types of text files in views and tables. */
@@ -60,5 +63,63 @@ class InferredTypesInScriptsTest {
     rig.run(Language.DUCKDB, "CREATE TABLE lake.t (id INT, d DATE, z TIMESTAMPTZ); " + script);
     assertThat(rig.run(Language.DUCKDB, "FROM lake.t"))
         .containsExactly("id,d,z", "1,2026-01-14,2026-01-15 04:00:00+00");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, v FROM f WHERE v IS NULL OR v > 0",
+        "SELECT id, coalesce(v, 0) v FROM f WHERE d - INTERVAL 1 DAY IS NULL",
+        "SELECT id, sum(v) v FROM f GROUP BY id",
+        "SELECT id, v * 1.5 + w v FROM f WHERE (w & 1) IS NULL"
+      })
+  void noValueIsRoundedToTheTypeOfAnEmptyColumn(String query) throws IOException {
+    give("a.csv", "id,v,w,d\n1,,,\n");
+    rig.run(Language.DUCKDB, "CREATE TABLE lake.t AS " + query);
+    rig.run(Language.DUCKDB, "INSERT INTO lake.t VALUES (2, 3.0), (3, NULL)");
+    for (String change :
+        List.of(
+            "INSERT INTO lake.t VALUES (4, 0.75)",
+            "INSERT INTO lake.t VALUES (4, '0.75')",
+            "UPDATE lake.t SET v = v / 4",
+            "MERGE INTO lake.t USING f ON false WHEN NOT MATCHED THEN INSERT VALUES (4, 0.75)",
+            "CREATE OR REPLACE TABLE lake.t AS %s; INSERT INTO lake.t VALUES (4, 0.75)"
+                .formatted(query),
+            "ALTER TABLE lake.t RENAME COLUMN v TO u; INSERT INTO lake.t VALUES (4, 0.75)")) {
+      assertThatThrownBy(() -> rig.run(Language.DUCKDB, change), "%s", change)
+          .hasMessageContaining("would be rounded");
+    }
+    rig.refuses("INSERT INTO lake.t VALUES (4, 0.75)", "would be rounded");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(v INT)",
+        "AS SELECT v::INT v FROM f WHERE v > 0",
+        "AS SELECT id v FROM f WHERE f.v > 0"
+      })
+  void aTypeThatWasNoGuessStillRounds(String definition) throws IOException {
+    give("a.csv", "id,v\n1,\n");
+    rig.run(Language.DUCKDB, "CREATE TABLE lake.t AS SELECT v FROM f WHERE v > 0");
+    rig.run(Language.DUCKDB, "CREATE OR REPLACE TABLE lake.t " + definition);
+    assertThat(rig.run(Language.DUCKDB, "INSERT INTO lake.t VALUES (0.75); FROM lake.t"))
+        .containsExactly("v", "1");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WAREHOUSE", "REST"})
+  void norIsOneWithinAListOrAStruct(ScriptRig.Kind kind) throws Exception {
+    rig.close();
+    rig = new ScriptRig(kind, Files.createDirectory(scratch.resolve("other")));
+    give("a.csv", "id,v\n1,\n");
+    rig.run(
+        Language.DUCKDB, "CREATE TABLE lake.t AS SELECT [v + 1] l, {a: v + 1, b: 'x'} s FROM f");
+    rig.run(Language.DUCKDB, "INSERT INTO lake.t VALUES ([2.0, NULL], {a: 2.0, b: 'y'})");
+    for (String change : List.of("l = [0.5]", "s = {a: 0.5, b: 'y'}")) {
+      assertThatThrownBy(() -> rig.run(Language.DUCKDB, "UPDATE lake.t SET " + change))
+          .hasMessageContaining("would be rounded");
+    }
+    rig.refuses("UPDATE lake.t SET s.a = 0.5", "would be rounded");
   }
 }

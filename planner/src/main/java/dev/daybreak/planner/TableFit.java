@@ -55,7 +55,8 @@ record TableFit(Select select, TableOutput output) {
             select.fields().stream()
                 .filter(
                     field -> table == null && !field.type().equals(TableCasts.storedType(field)))
-                .toList()));
+                .toList(),
+            List.of()));
   }
 
   /** A column that was left out by mistake would be null in every row, with no sign of it. */

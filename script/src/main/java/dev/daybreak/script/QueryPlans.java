@@ -11,6 +11,7 @@ import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.OrderedShapes;
 import dev.daybreak.sql.PartialStars;
 import dev.daybreak.sql.SqlCompiler;
+import dev.daybreak.sql.bind.ValuelessColumns;
 import dev.daybreak.sql.scalar.spark.VariantFunctions;
 import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.SparkSettings;
@@ -53,8 +54,24 @@ public final class QueryPlans {
     Map<String, PinnedTable> guarded = PartialStars.guard(script, pinned, environment);
     Query query = finish.apply(select, inZoneOf(script, OrderedShapes.guard(select, guarded)));
     return query.output() instanceof TableOutput output
-        ? new Query(query.select(), query.tables(), query.format(), output.having(listed.values()))
+        ? new Query(
+            query.select(),
+            query.tables(),
+            query.format(),
+            withGuesses(output, script, pinned, environment).having(listed.values()))
         : query;
+  }
+
+  /** Spark computes with an empty column as text, so in its dialect the types are its own. */
+  private static TableOutput withGuesses(
+      TableOutput output, Script script, Map<String, PinnedTable> tables, Environment environment) {
+    if (!output.definesTable()
+        || script.origin().spark() != null
+        || tables.values().stream().allMatch(table -> table.schema().valueless().isEmpty())) {
+      return output;
+    }
+    var now = environment.now().atZone(environment.zone());
+    return output.guessing(new ValuelessColumns(script, schemasOf(tables), now, _ -> 0).guessed());
   }
 
   /** Spark reads a text file's times on the session's clock. */

@@ -11,6 +11,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.DeclaredFormat;
+import dev.daybreak.plan.table.GuessedTypes;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
@@ -281,6 +282,7 @@ record RowChanges(Binding binding) {
   /** DuckDB's dialect has no setting for a dynamic overwrite, but a column with no value. */
   private WriteSettings settingsFor(Change change, Target target) {
     var format = DeclaredFormat.of(target.properties);
+    var guessed = GuessedTypes.of(target.properties);
     List<Change.PartitionValue> partition =
         change instanceof Change.Insert insert ? insert.partition() : List.of();
     long given = partition.stream().filter(each -> each.value() != null).count();
@@ -288,11 +290,12 @@ record RowChanges(Binding binding) {
     boolean named = format.liesInFolders() && given == target.table.partition().size();
     boolean declared = format.overwriteMode().equals("dynamic");
     if (binding.environment().language() != Language.SPARK) {
-      return new WriteSettings(given < partition.size() || (declared && !named), false, format);
+      return new WriteSettings(
+          given < partition.size() || (declared && !named), false, format, guessed);
     }
     WriteSettings session = WriteSettings.of(binding::setting);
     boolean dynamic = format.overwriteMode().isEmpty() ? session.dynamic() : declared;
-    return new WriteSettings(dynamic && !named, session.lenient(), format);
+    return new WriteSettings(dynamic && !named, session.lenient(), format, guessed);
   }
 
   /** Spark matches an INSERT's columns by name if the table has this property. */

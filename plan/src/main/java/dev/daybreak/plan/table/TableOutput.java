@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param hashedNames null unless the table asks for a hash before each file's name, so that a
  *     bucket can spread them
  * @param retyped the columns of a new table that it keeps in other types, with the query's types
+ * @param guessed the columns of a new table that have {@link GuessedTypes}
  */
 public record TableOutput(
     TableWrite.Mode mode,
@@ -39,7 +40,8 @@ public record TableOutput(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RowEdit edit,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TableRead> reads,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean hashedNames,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Field> retyped) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Field> retyped,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> guessed) {
   public static final String HASHED_NAMES_KEY = "write.object-storage.enabled";
 
   public TableOutput(
@@ -52,7 +54,8 @@ public record TableOutput(
       @Nullable RowEdit edit,
       @Nullable List<TableRead> reads,
       @Nullable Boolean hashedNames,
-      @Nullable List<Field> retyped) {
+      @Nullable List<Field> retyped,
+      @Nullable List<String> guessed) {
     this.mode = mode;
     this.base = base;
     this.columns = columns;
@@ -62,6 +65,7 @@ public record TableOutput(
     this.edit = edit;
     this.reads = Objects.requireNonNullElse(reads, List.of());
     this.retyped = Objects.requireNonNullElse(retyped, List.of());
+    this.guessed = Objects.requireNonNullElse(guessed, List.of());
     // A statement's own properties come before the table's.
     String asked =
         edit == null || edit.properties() == null ? null : edit.properties().get(HASHED_NAMES_KEY);
@@ -75,17 +79,39 @@ public record TableOutput(
       List<Column> columns,
       List<Integer> partition,
       List<Integer> keys) {
-    this(mode, base, columns, partition, keys, List.of(), null, List.of(), false, List.of());
+    this(
+        mode, base, columns, partition, keys, List.of(), null, List.of(), false, List.of(),
+        List.of());
   }
 
   public TableOutput with(RowEdit other) {
     return new TableOutput(
-        mode, base, columns, partition, keys, derived, other, reads, hashedNames, retyped);
+        mode, base, columns, partition, keys, derived, other, reads, hashedNames, retyped, guessed);
+  }
+
+  public TableOutput guessing(List<String> others) {
+    return new TableOutput(
+        mode, base, columns, partition, keys, derived, edit, reads, hashedNames, retyped, others);
+  }
+
+  /** Whether the table gets its columns from this job, by being created or replaced. */
+  public boolean definesTable() {
+    return base == null || (edit != null && edit.properties() != null);
   }
 
   public TableOutput keyedBy(List<Integer> others) {
     return new TableOutput(
-        mode, base, columns, partition, others, derived, edit, reads, hashedNames, retyped);
+        mode,
+        base,
+        columns,
+        partition,
+        others,
+        derived,
+        edit,
+        reads,
+        hashedNames,
+        retyped,
+        guessed);
   }
 
   /** The same files, committed on what another plan of the job saw of the table. */
@@ -100,7 +126,8 @@ public record TableOutput(
         edit,
         other.reads,
         hashedNames,
-        retyped);
+        retyped,
+        guessed);
   }
 
   /** Another writer may have come between the look at the table and the pinning of these. */
@@ -121,7 +148,7 @@ public record TableOutput(
       }
     }
     return new TableOutput(
-        mode, base, columns, partition, keys, derived, edit, others, hashedNames, retyped);
+        mode, base, columns, partition, keys, derived, edit, others, hashedNames, retyped, guessed);
   }
 
   /** Without those of {@link RowLineage}. */

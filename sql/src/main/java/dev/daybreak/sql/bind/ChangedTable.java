@@ -21,6 +21,7 @@ import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.DeclaredFormat;
+import dev.daybreak.plan.table.GuessedTypes;
 import dev.daybreak.plan.table.RowEdit;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.plan.table.Transform;
@@ -49,6 +50,7 @@ final class ChangedTable {
   private final TargetTable table;
   private final StoreAssignment store;
   private final DeclaredFormat format;
+  private final GuessedTypes guessed;
 
   /** Those that can be written, which the query gives in this order. */
   final List<TargetTable.Column> columns;
@@ -65,6 +67,7 @@ final class ChangedTable {
     name = changed.change().table();
     table = changed.table();
     format = changed.settings().format();
+    guessed = changed.settings().guessed();
     store = new StoreAssignment(context, changed.settings().lenient());
     columns = table.columns().stream().filter(column -> column.type() != null).toList();
   }
@@ -123,7 +126,7 @@ final class ChangedTable {
   }
 
   Expr assign(Expr value, TargetTable.Column column, boolean byName) {
-    Expr stored = store.assign(value, column.name(), typeOf(column), byName);
+    Expr stored = storedIn(column, value, column.name(), typeOf(column), byName);
     // Text that is too large for a narrow column is null, where a number wraps around.
     return declared(
         value.type().equals(Type.VARCHAR)
@@ -135,6 +138,14 @@ final class ChangedTable {
                 byName)
             : stored,
         column);
+  }
+
+  /** Takes the name and type of the column, or of a field within it. */
+  private Expr storedIn(
+      TargetTable.Column column, Expr value, String part, Type type, boolean byName) {
+    return guessed.has(column)
+        ? store.assignUnrounded(value, part, type, byName)
+        : store.assign(value, part, type, byName);
   }
 
   private Expr declared(Expr value, TargetTable.Column column) {
@@ -303,7 +314,7 @@ final class ChangedTable {
           && scope.matching(word).isEmpty()) {
         values.add(storedDefaultOf(column));
       } else {
-        Expr value = changed(valueOf(column, rows), given, 0, exprs);
+        Expr value = changed(column, valueOf(column, rows), given, 0, exprs);
         values.add(given.isEmpty() ? value : declared(value, column));
       }
     }
@@ -311,7 +322,8 @@ final class ChangedTable {
   }
 
   /** A struct that was null gets nulls in its other fields, as in Spark. */
-  private Expr changed(Expr old, List<Assigned> given, int depth, ExprBinder exprs) {
+  private Expr changed(
+      TargetTable.Column column, Expr old, List<Assigned> given, int depth, ExprBinder exprs) {
     if (given.isEmpty()) {
       return old;
     }
@@ -323,7 +335,8 @@ final class ChangedTable {
       return context.text.at(
           only.value,
           () ->
-              store.assign(
+              storedIn(
+                  column,
                   exprs.bindPerRow(only.value, "an assignment"),
                   only.name.toString(),
                   old.type(),
@@ -336,7 +349,7 @@ final class ChangedTable {
     for (String field : names) {
       List<Assigned> within =
           given.stream().filter(each -> NameCase.same(each.path.get(depth), field)).toList();
-      fields.add(changed(NestedExprs.field(old, fields.size()), within, depth + 1, exprs));
+      fields.add(changed(column, NestedExprs.field(old, fields.size()), within, depth + 1, exprs));
     }
     return NestedExprs.struct(names, fields);
   }

@@ -9,6 +9,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Type;
+import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Dialect;
 import dev.daybreak.sql.scalar.Literals;
@@ -47,6 +48,31 @@ record StoreAssignment(Context context, boolean lenient) {
               .formatted(column, SparkTypes.name(type), SparkTypes.name(value.type())));
     }
     return caster().cast(Function.CAST, aligned, type);
+  }
+
+  /**
+   * As {@link #assign}, for a type that was guessed. A number that it would round fails the job.
+   */
+  Expr assignUnrounded(Expr value, String column, Type type, boolean byName) {
+    Expr stored = assign(value, column, type, byName);
+    Type real = withReals(type);
+    if (value.type().equals(type) || value.type().integral() || real.equals(type)) {
+      return stored;
+    }
+    List<Expr> both = List.of(assign(value, column, real, byName), Coercion.to(real, stored));
+    return Build.unless(
+        Dialect.DUCKDB.call("is distinct from", both),
+        """
+        A value would be rounded in column "%s", which is %s only because the table was made from a \
+        column with no values. Make the table again with a CAST to the right type, or round the value."""
+            .formatted(column, type),
+        stored);
+  }
+
+  private static Type withReals(Type type) {
+    return type.nested()
+        ? type.holding(type.children().stream().map(child -> withReals(child.type())).toList())
+        : type.exact() ? Type.DOUBLE : type;
   }
 
   /**

@@ -10,6 +10,7 @@ import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.sql.syntax.Limits;
 import dev.daybreak.sql.syntax.Script;
 import java.time.ZonedDateTime;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -110,15 +111,46 @@ public final class ValuelessColumns {
     return copies;
   }
 
+  /**
+   * Binds the query, and gives the outputs whose exact numbers would not be so on another night.
+   */
+  public List<String> guessed() {
+    Attempt best = best();
+    BitSet guessed = new BitSet();
+    findGuessed(
+        best,
+        valueless().stream().filter(name -> !Type.VARCHAR.equals(best.types.get(name))).toList(),
+        guessed);
+    return guessed.stream().mapToObj(Objects.requireNonNull(best.select).names()::get).toList();
+  }
+
+  private void findGuessed(Attempt start, List<TableColumn> names, BitSet guessed) {
+    Map<TableColumn, Type> types = new HashMap<>(start.types);
+    names.forEach(name -> types.put(name, Type.DOUBLE));
+    Attempt real = attempt(types);
+    IntStream.range(0, real.outputs.size())
+        .filter(i -> !real.typeOf(i).equals(start.typeOf(i)))
+        .filter(i -> start.typeOf(i).exact() || start.typeOf(i).nested())
+        .forEach(guessed::set);
+    int half = names.size() / 2;
+    if (real.failure != null && half > 0 && work < 2 * MAX_WORK) {
+      findGuessed(start, names.subList(0, half), guessed);
+      findGuessed(start, names.subList(half, names.size()), guessed);
+    }
+  }
+
+  private List<TableColumn> valueless() {
+    return tables.keySet().stream()
+        .sorted()
+        .flatMap(
+            table ->
+                Objects.requireNonNull(tables.get(table)).valueless().stream()
+                    .map(column -> new TableColumn(table, column)))
+        .toList();
+  }
+
   private Attempt best() {
-    List<TableColumn> names =
-        tables.keySet().stream()
-            .sorted()
-            .flatMap(
-                table ->
-                    Objects.requireNonNull(tables.get(table)).valueless().stream()
-                        .map(column -> new TableColumn(table, column)))
-            .toList();
+    List<TableColumn> names = valueless();
     Attempt best = attempt(Map.of());
     for (int next = 0, inVain = 0; inVain < names.size() && !best.isFinal(); next++) {
       Attempt retyped = retyped(best, names.get(next % names.size()));

@@ -4,6 +4,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.table.DeclaredFormat;
+import dev.daybreak.plan.table.GuessedTypes;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -14,7 +15,8 @@ import java.util.function.Function;
  * @param lenient whether any value that can be cast may be stored, as null if that fails
  * @param format of the table
  */
-public record WriteSettings(boolean dynamic, boolean lenient, DeclaredFormat format) {
+public record WriteSettings(
+    boolean dynamic, boolean lenient, DeclaredFormat format, GuessedTypes guessed) {
   static final String OVERWRITE_MODE = "spark.sql.sources.partitionOverwriteMode";
   static final String ASSIGNMENT = "spark.sql.storeAssignmentPolicy";
 
@@ -23,7 +25,8 @@ public record WriteSettings(boolean dynamic, boolean lenient, DeclaredFormat for
     return new WriteSettings(
         isSecond(OVERWRITE_MODE, settings, "static", "dynamic"),
         isSecond(ASSIGNMENT, settings, "ANSI", "LEGACY"),
-        DeclaredFormat.ICEBERG);
+        DeclaredFormat.ICEBERG,
+        GuessedTypes.NONE);
   }
 
   private static boolean isSecond(

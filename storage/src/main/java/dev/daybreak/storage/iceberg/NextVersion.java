@@ -299,7 +299,11 @@ final class NextVersion {
     if (!next.schema().sameSchema(schema)) {
       throw changed("its columns");
     }
-    return IntegerFields.defined(next, output.retyped());
+    return withNotesOfTypes(next);
+  }
+
+  private TableMetadata withNotesOfTypes(TableMetadata table) {
+    return GuessedFields.defined(IntegerFields.defined(table, output.retyped()), output.guessed());
   }
 
   static Schema schemaOf(TableOutput output) {
@@ -404,9 +408,8 @@ final class NextVersion {
     all.putIfAbsent(TableProperties.FORMAT_VERSION, FORMAT_VERSION);
     all.put(CREATOR_KEY, job);
     TableMetadata table =
-        IntegerFields.defined(
-            TableMetadata.newTableMetadata(schema, specOf(schema), IcebergUrl.location(url), all),
-            output.retyped());
+        withNotesOfTypes(
+            TableMetadata.newTableMetadata(schema, specOf(schema), IcebergUrl.location(url), all));
     // By this UUID the job knows the mark of its table, once that has been dropped.
     return IcebergUrl.isInCatalog(url)
         ? table

@@ -126,6 +126,7 @@ public final class ReplacedTable {
         created.edit(),
         List.of(),
         FilePlaces.hashesNames(table),
-        created.retyped());
+        created.retyped(),
+        created.guessed());
   }
 }

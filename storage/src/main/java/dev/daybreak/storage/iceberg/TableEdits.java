@@ -80,7 +80,7 @@ final class TableEdits {
                             made.sortOrder(),
                             replaced.location(),
                             properties));
-    return IntegerFields.defined(table, editor.typed);
+    return GuessedFields.defined(IntegerFields.defined(table, editor.typed), List.of());
   }
 
   private TableMetadata apply(List<TableEdit> edits) {

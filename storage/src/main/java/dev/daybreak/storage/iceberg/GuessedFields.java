@@ -1,0 +1,24 @@
+package dev.daybreak.storage.iceberg;
+
+import dev.daybreak.plan.table.GuessedTypes;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.apache.iceberg.TableMetadata;
+
+/** Records a table's {@link GuessedTypes}. */
+final class GuessedFields {
+  private GuessedFields() {}
+
+  /** A table that has been made, or replaced, with guessed types for just these columns. */
+  static TableMetadata defined(TableMetadata table, List<String> columns) {
+    String list =
+        table.schema().columns().stream()
+            .filter(column -> columns.contains(column.name()))
+            .map(column -> Integer.toString(column.fieldId()))
+            .collect(Collectors.joining(","));
+    return list.equals(table.property(GuessedTypes.KEY, ""))
+        ? table
+        : TableMetadata.buildFrom(table).setProperties(Map.of(GuessedTypes.KEY, list)).build();
+  }
+}
