@@ -155,23 +155,56 @@ def test_a_scripts_own_alterations_hide_no_others_changes(request: pytest.Fixtur
             assert changes_after(cluster, before, f"{read}; {own}", other) == ["input"]
 
 
+@pytest.mark.parametrize("kind", ["cluster", "warehouse"])
+def test_a_scripts_own_write_hides_no_later_change_of_columns(request: pytest.FixtureRequest, kind: str) -> None:
+    cluster: Cluster = request.getfixturevalue(kind)
+    before = "CREATE SCHEMA IF NOT EXISTS lake; CREATE OR REPLACE TABLE lake.grown AS SELECT 1 AS n"
+    write = "INSERT INTO lake.grown SELECT n + 1 FROM lake.grown"
+    expire = "CALL system.expire_snapshots('lake.grown', TIMESTAMP '2999-01-01 00:00:00')"
+    assert changes_after(cluster, before, write, "ALTER TABLE lake.grown RENAME COLUMN n TO m") == ["input"]
+    assert changes_after(cluster, before, write, expire) == []
+    for own in expire, "ALTER TABLE lake.grown ADD COLUMN z INT", "REPLACE TABLE lake.grown AS SELECT 'a' AS s":
+        assert changes_after(cluster, before, f"{write}; {own}", "SELECT 1") == []
+
+
+@pytest.mark.parametrize("kind", ["cluster", "warehouse"])
+def test_a_script_that_drops_its_own_schema_is_unchanged(request: pytest.FixtureRequest, kind: str) -> None:
+    script = """
+        CREATE SCHEMA scratch; CREATE TABLE scratch.a AS SELECT 1 AS n; CREATE VIEW scratch.v AS FROM scratch.a;
+        CREATE TABLE lake.of_scratch AS FROM scratch.v; DROP SCHEMA scratch CASCADE"""
+    assert changes_after(request.getfixturevalue(kind), "CREATE SCHEMA IF NOT EXISTS lake", script, "SELECT 1") == []
+
+
+@pytest.mark.parametrize("aside", ["DROP TABLE t", "ALTER TABLE t RENAME TO old; DROP TABLE old"])
+def test_a_table_that_a_script_renames_is_compared_under_its_new_name(cluster: Cluster, aside: str) -> None:
+    before = "CREATE SCHEMA IF NOT EXISTS staged; CREATE OR REPLACE TABLE staged.t AS SELECT 1 AS n"
+    script = f"USE staged; CREATE TABLE stage AS FROM t; {aside}; ALTER TABLE Stage RENAME TO t"
+    assert changes_after(cluster, before, script, "SELECT 1") == []
+    assert changes_after(cluster, before, script, "DELETE FROM staged.t") == ["input", "output"]
+
+
 def test_a_script_that_alters_a_table_it_has_read_is_unchanged(cluster: Cluster) -> None:
     script = "CREATE TABLE lake.of_narrow AS FROM lake.narrow; ALTER TABLE lake.narrow ADD COLUMN z INT"
     assert changes_after(cluster, "CREATE TABLE lake.narrow AS SELECT 1 AS n", script, "SELECT 1") == []
 
 
-def test_a_scripts_own_alteration_hides_no_earlier_one_of_others(warehouse: Cluster) -> None:
+SWAP = ";".join(f"ALTER TABLE lake.swapped RENAME COLUMN {each}" for each in ("net TO x", "gross TO net", "x TO gross"))
+WIDEN = "ALTER TABLE lake.swapped ADD COLUMN z INT"
+INSERT = "INSERT INTO lake.swapped VALUES (3, 4)"
+
+
+@pytest.mark.parametrize(("own", "other"), [(WIDEN, SWAP), (f"{INSERT}; {WIDEN}", SWAP), (INSERT, SWAP)])
+def test_a_scripts_own_alteration_hides_no_earlier_one_of_others(warehouse: Cluster, own: str, other: str) -> None:
     client = warehouse.client
     run(warehouse, "CREATE SCHEMA lake; CREATE TABLE lake.swapped AS SELECT 1 AS net, 2 AS gross", dialect="spark")
     workers = [node["name"] for node in warehouse.description["nodes"] if node["name"].startswith("worker")]
     for worker in workers:
         warehouse.command("drain", worker, "--wait")
-    script = "CREATE TABLE lake.of_swapped AS SELECT net FROM lake.swapped; ALTER TABLE lake.swapped ADD COLUMN z INT"
+    script = f"CREATE TABLE lake.of_swapped AS SELECT net FROM lake.swapped; {own}"
     job = client.submit(script, dialect="spark").id
     # A statement has its job only once its input is pinned.
     until(lambda: client._leader.send("GET", f"/v1/jobs?script={job}")["jobs"])
-    for old, new in ("net", "x"), ("gross", "net"), ("x", "gross"):
-        run(warehouse, f"ALTER TABLE lake.swapped RENAME COLUMN {old} TO {new}", dialect="spark")
+    run(warehouse, other, dialect="spark")
     for worker in workers:
         warehouse.command("drain", worker, "--undo")
     client.wait(job).check()

@@ -26,6 +26,7 @@ import dev.daybreak.storage.iceberg.Targets;
 import dev.daybreak.storage.store.StoreException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,6 +34,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -172,10 +174,50 @@ public final class ScriptTraces {
   }
 
   private boolean hasRemoved(String url, Stream<Use> among) {
+    String table = url.substring(Math.max(url.lastIndexOf('/'), url.lastIndexOf('.')) + 1);
     return among
+        .map(
+            use ->
+                use.effect == Effect.CASCADES && use.name != null
+                    ? new Use(use.statement, Kind.TABLE, use.name + "." + table, Effect.REMOVES)
+                    : use)
         .filter(use -> use.kind == Kind.TABLE && use.effect == Effect.REMOVES)
         .anyMatch(
             use -> use.name != null && isNameOf(use.name, url) && historyOf(use).uuid() == null);
+  }
+
+  /** A table's URL after the renames among the statements in this half-open range, from 0. */
+  public String renamed(String url, int from, int to) {
+    Map<Integer, List<Use>> byStatement =
+        uses.values().stream()
+            .flatMap(List::stream)
+            .filter(use -> use.kind == Kind.TABLE && use.name != null)
+            .collect(Collectors.groupingBy(Use::statement));
+    String now = url;
+    for (int n = from; n < to; n++) {
+      Map<Effect, String> names = new EnumMap<>(Effect.class);
+      byStatement
+          .getOrDefault(n, List.of())
+          .forEach(use -> names.put(use.effect, requireNonNull(use.name)));
+      if (names.get(Effect.REMOVES) instanceof String old && isNameOf(old, now)) {
+        if (!(names.get(Effect.CREATES) instanceof String name)) {
+          break;
+        }
+        now = IcebergUrl.inCatalog(name, IcebergUrl.location(url));
+      }
+    }
+    return now;
+  }
+
+  /** Whether the script drops the schema of this name, with all that is in it. */
+  public boolean dropsSchemaOf(String name) {
+    return uses.values().stream()
+        .flatMap(List::stream)
+        .anyMatch(
+            use ->
+                use.effect == Effect.CASCADES
+                    && use.name != null
+                    && NameCase.fold(name).startsWith(NameCase.fold(use.name + ".")));
   }
 
   /** A warehouse's table goes by its folder, which spells its name. */

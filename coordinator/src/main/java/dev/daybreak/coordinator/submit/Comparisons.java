@@ -52,8 +52,12 @@ record Comparisons(
   }
 
   CommittedRows published(LoggedJob job, @Nullable Grants grants) {
-    String url = job.output();
-    var _ = places.writable(url, grants);
+    return published(job, job.output(), grants);
+  }
+
+  /** The same, where its table has since got this URL. */
+  CommittedRows published(LoggedJob job, String url, @Nullable Grants grants) {
+    var _ = places.writable(job.output(), grants);
     if (IcebergUrl.is(url)) {
       return CommittedRows.of(
           job.id(),

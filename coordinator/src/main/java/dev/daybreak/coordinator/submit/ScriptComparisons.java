@@ -24,8 +24,10 @@ import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.script.ScriptTraces;
 import dev.daybreak.storage.iceberg.CatalogLookup;
 import dev.daybreak.storage.iceberg.CommittedRows;
+import dev.daybreak.storage.iceberg.StatementId;
 import dev.daybreak.storage.iceberg.StoredSql;
 import dev.daybreak.storage.store.HeapBudget;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,11 +40,19 @@ import org.jspecify.annotations.Nullable;
  * Tells whether others have changed what a script has read or written so far.
  *
  * <p>Invariant: what cannot be compared has changed. A table that the script writes itself is
- * unchanged if the script's commit is its latest, or the script has dropped it. So is one that it
- * was the last to alter, if no others have changed its rows.
+ * unchanged if the script's commit is its latest and no others have changed its rows or columns
+ * since it was read, or if the script has dropped it. So is one that it was the last to alter, if
+ * no others have changed its rows.
  */
 record ScriptComparisons(SqlScripts scripts, Comparisons queries) {
   private static final Comparison UNKNOWN = new Comparison(false, true, true);
+
+  /** A statement's job, and its output under the name that the script has since given it. */
+  private record Write(LoggedJob job, String url) {
+    boolean succeeded() {
+      return job.state() == JobState.SUCCEEDED;
+    }
+  }
 
   Comparison compare(Leadership leader, Sender sender, LoggedJob script, Submission request) {
     Submission asked = script.submission();
@@ -93,13 +103,19 @@ record ScriptComparisons(SqlScripts scripts, Comparisons queries) {
             job,
             scripts.statements(job),
             ScriptCalls.unpack(start == null ? null : start.session(), job.submission().dialect()));
-    // By table, its last writer that may have committed, and the last that has.
-    Map<String, LoggedJob> writing = new HashMap<>();
-    Map<String, LoggedJob> written = new HashMap<>();
+    int done = script.cursor() instanceof Cursor cursor ? cursor.done() : 0;
+    List<Write> writes = new ArrayList<>();
     for (LoggedJob each : jobs) {
       if (!(each.action() instanceof Action.ReturnRows)) {
-        (each.state() == JobState.SUCCEEDED ? written : writing).put(keyOf(each.output()), each);
+        int next = StatementId.of(each.id()).map(StatementId::statement).orElse(done);
+        writes.add(new Write(each, traces.renamed(each.output(), next, done)));
       }
+    }
+    // By table, its last writer that may have committed, and the last that has.
+    Map<String, Write> writing = new HashMap<>();
+    Map<String, Write> written = new HashMap<>();
+    for (Write each : writes) {
+      (each.succeeded() ? written : writing).put(keyOf(each.url), each);
     }
     boolean inputChanged =
         jobs.stream()
@@ -110,26 +126,25 @@ record ScriptComparisons(SqlScripts scripts, Comparisons queries) {
                 table ->
                     table.kindOfDefinition().orElse(null) instanceof StoredSql.Kind kind
                         ? isRedefined(kind, table, script.id(), job, traces)
-                        : !isLatest(written.get(keyOf(table.url())), job)
+                        : !isLastToChange(written.get(keyOf(table.url())), table, script.id(), job)
                             && !traces.hasRemoved(table.url())
                             && !isAsListed(table, job)
                             && !isAltered(table, script.id(), job)
-                            && !isLatest(writing.get(keyOf(table.url())), job));
+                            && !isLastToChange(
+                                writing.get(keyOf(table.url())), table, script.id(), job));
     Set<String> touchedSince =
-        Maps.filterValues(
-                written, last -> !traces.endsWithout(last.output()) && !isLatest(last, job))
+        Maps.filterValues(written, last -> !traces.endsWithout(last.url) && !isLatest(last, job))
             .keySet();
     boolean outputChanged =
         script.state() == JobState.SUCCEEDED
-            && jobs.stream()
-                .filter(each -> each.state() == JobState.SUCCEEDED)
-                .filter(each -> touchedSince.contains(keyOf(each.output())))
+            && writes.stream()
+                .filter(each -> each.succeeded() && touchedSince.contains(keyOf(each.url)))
                 .anyMatch(
                     each ->
                         !Comparisons.stands(
-                            queries.published(each, job.grants()),
-                            each,
-                            each.submission().write()));
+                            queries.published(each.job, each.url, job.grants()),
+                            each.job,
+                            each.job.submission().write()));
     return new Comparison(false, inputChanged, outputChanged);
   }
 
@@ -147,11 +162,26 @@ record ScriptComparisons(SqlScripts scripts, Comparisons queries) {
             instanceof CatalogLookup.Stored now
         ? !TableDigest.of(kind, now).equals(then)
             && !String.valueOf(now.receipt()).startsWith(script + "-")
-        : !traces.pin().byName().containsKey(kind + " " + NameCase.fold(then.name()));
+        : !traces.pin().byName().containsKey(kind + " " + NameCase.fold(then.name()))
+            && !traces.dropsSchemaOf(then.name());
   }
 
-  private boolean isLatest(@Nullable LoggedJob writer, ScriptPlanning.Job job) {
-    return writer != null && queries.published(writer, job.grants()) == CommittedRows.LATEST;
+  private boolean isLastToChange(
+      @Nullable Write writer, TableDigest table, String script, ScriptPlanning.Job job) {
+    TeamResources resources = scripts.resourcesOf(job, "");
+    return isLatest(writer, job)
+        && !(table.read() instanceof TableRead read
+            && CommittedRows.isAlsoChangedByOthers(
+                id -> id.startsWith(script + "-"),
+                read,
+                resources.store(),
+                resources.catalog(),
+                resources::checkRead));
+  }
+
+  private boolean isLatest(@Nullable Write writer, ScriptPlanning.Job job) {
+    return writer != null
+        && queries.published(writer.job, writer.url, job.grants()) == CommittedRows.LATEST;
   }
 
   private boolean isAltered(TableDigest table, String script, ScriptPlanning.Job job) {

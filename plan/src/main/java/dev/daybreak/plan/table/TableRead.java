@@ -20,10 +20,13 @@ public record TableRead(
         boolean otherColumns,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Revision revision) {
   /**
-   * The version of the table's metadata, which an ALTER changes too: its newest receipt and its
-   * time.
+   * The version of the table's metadata, which an ALTER changes too: its newest receipt, its time
+   * and the id of its schema.
    */
-  public record Revision(@Nullable String receipt, long millis) {}
+  public record Revision(
+      @Nullable String receipt,
+      long millis,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer schema) {}
 
   public TableRead(String url, String uuid, @Nullable Long snapshot, boolean otherColumns) {
     this(url, uuid, snapshot, otherColumns, null);

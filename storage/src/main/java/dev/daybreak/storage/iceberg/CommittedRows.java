@@ -66,17 +66,10 @@ public enum CommittedRows {
 
   private static boolean isOnlyChangedBy(
       Predicate<String> isOwn, TableRead read, TableMetadata table) {
-    Predicate<Snapshot> ofOthers =
-        each -> !(NextVersion.jobOf(each) instanceof String job && isOwn.test(job));
+    Predicate<Snapshot> ofOthers = ofOthers(isOwn);
     // A rollback shows only among the ancestors, and what a replacement has cut off only among all.
     Optional<Snapshot> lastOfOthers =
-        Stream.ofNullable(table.currentSnapshot())
-            .flatMap(
-                current ->
-                    StreamSupport.stream(
-                        SnapshotUtil.ancestorsOf(current.snapshotId(), table::snapshot)
-                            .spliterator(),
-                        false))
+        ancestorsOf(table)
             .filter(ofOthers.or(each -> Objects.equals(read.snapshot(), each.snapshotId())))
             .findFirst()
             .or(
@@ -90,6 +83,50 @@ public enum CommittedRows {
         && read.revision() instanceof TableRead.Revision then
         && hasOnlyOwnVersions(isOwn, then, table)
         && Objects.equals(read.snapshot(), lastOfOthers.map(Snapshot::snapshotId).orElse(null));
+  }
+
+  /**
+   * Whether a table shows that others than these jobs may have changed its rows or columns since it
+   * was read.
+   */
+  public static boolean isAlsoChangedByOthers(
+      Predicate<String> isOwn,
+      TableRead read,
+      ObjectStore store,
+      Catalog catalog,
+      Consumer<String> check) {
+    return look(
+            read.url(),
+            store,
+            catalog,
+            check,
+            (table, _) -> isAlsoChangedByOthers(isOwn, read, table))
+        .orElse(false);
+  }
+
+  private static boolean isAlsoChangedByOthers(
+      Predicate<String> isOwn, TableRead read, TableMetadata table) {
+    return read.uuid().equals(String.valueOf(table.uuid()))
+        && read.revision() instanceof TableRead.Revision then
+        && !hasOnlyOwnVersions(isOwn, then, table)
+        && (!Objects.equals(then.schema(), table.currentSchemaId())
+            || ancestorsOf(table)
+                .takeWhile(each -> !Objects.equals(read.snapshot(), each.snapshotId()))
+                .anyMatch(ofOthers(isOwn)));
+  }
+
+  private static Predicate<Snapshot> ofOthers(Predicate<String> isOwn) {
+    return each -> !(NextVersion.jobOf(each) instanceof String job && isOwn.test(job));
+  }
+
+  /** From the current snapshot back. */
+  private static Stream<Snapshot> ancestorsOf(TableMetadata table) {
+    return Stream.ofNullable(table.currentSnapshot())
+        .flatMap(
+            current ->
+                StreamSupport.stream(
+                    SnapshotUtil.ancestorsOf(current.snapshotId(), table::snapshot).spliterator(),
+                    false));
   }
 
   /** Another engine's change leaves a version, but no receipt. */

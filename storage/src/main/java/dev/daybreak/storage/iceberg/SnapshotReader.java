@@ -224,7 +224,8 @@ public final class SnapshotReader {
                 version.uuid(),
                 version.snapshot(),
                 false,
-                new TableRead.Revision(version.receipt(), table.lastUpdatedMillis()))
+                new TableRead.Revision(
+                    version.receipt(), table.lastUpdatedMillis(), table.currentSchemaId()))
             : null);
   }
 
