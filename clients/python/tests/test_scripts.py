@@ -177,3 +177,5 @@ def test_a_write_has_a_later_clock_than_the_declaration_before_it(cluster: Clust
     sql = """CREATE TABLE lake.clocked AS SELECT 1 id, now() ts; DECLARE started = now();
         INSERT INTO lake.clocked SELECT 2, now(); SELECT id FROM lake.clocked WHERE ts <= started"""
     assert list(cluster.client.query(sql, dialect="spark")) == [(1,)]
+    whole = "USE lake; DECLARE started = now(); SELECT now() > started, unix_micros(now()) % 1000"
+    assert list(cluster.client.query(whole, dialect="spark")) == [(True, 0)]

@@ -3,6 +3,7 @@ package dev.daybreak.coordinator.leader;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.daybreak.api.Grants;
 import dev.daybreak.api.Rows;
 import dev.daybreak.api.Submission;
@@ -39,6 +40,7 @@ import dev.daybreak.sql.syntax.LenientText;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.storage.iceberg.Attempt;
 import dev.daybreak.storage.store.HeapBudget;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -110,11 +112,12 @@ public final class ScriptCalls {
       ScriptPlanning.Job job, List<StatementText> statements, int from, SessionState start) {
     SessionState session = CachedViews.settled(start, from, job.at());
     long counted = start.characters();
+    ScriptPlanning.Job later = job;
     for (int n = from; n < statements.size(); n++) {
       boolean wanted = n == statements.size() - 1 && !job.submission().output().isEmpty();
       try {
         StatementText statement = statements.get(n);
-        ScriptPlanning.Job turn = job.after(n - from);
+        ScriptPlanning.Job turn = later;
         SessionState before = planning.before(turn, statement, session);
         Bound bound =
             plans
@@ -125,6 +128,13 @@ public final class ScriptCalls {
             HeapBudget.current()
                 .take(HEAP_PER_CHARACTER * Math.max(0, next.characters() - counted));
             counted = Math.max(counted, next.characters());
+            if (!next.variables().equals(session.variables())
+                || !next.definitions().equals(session.definitions())) {
+              // The session may now hold this statement's clock. The next one's must be later, but
+              // not ahead of the real one, and in whole milliseconds, as Parquet's intervals are.
+              Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+              later = turn.after(1);
+            }
             session = next;
           }
           case Bound.Writes _, Bound.Export _, Bound.CatalogChange _ -> {

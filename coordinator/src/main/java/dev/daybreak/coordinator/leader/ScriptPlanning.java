@@ -21,7 +21,6 @@ import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.storage.iceberg.Attempt;
 import dev.daybreak.storage.iceberg.TableNeeds;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -63,9 +62,8 @@ public interface ScriptPlanning {
     }
 
     /** For a later statement of the same turn, whose clock must be later too. */
-    Job after(int statements) {
-      return new Job(
-          submission, at.plus(statements, ChronoUnit.MICROS), namedTables, grants, listed, begun);
+    Job after(long millis) {
+      return new Job(submission, at.plusMillis(millis), namedTables, grants, listed, begun);
     }
 
     public String team() {
