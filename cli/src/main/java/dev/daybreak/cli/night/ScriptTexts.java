@@ -4,10 +4,12 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.script.StatementBinder;
 import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.StatementText;
+import dev.daybreak.sql.syntax.SyntaxTrees;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -58,7 +60,23 @@ final class ScriptTexts {
             .map(text -> text.parse(language, reading.parameters()))
             .filter(statement -> !onlySetsUp(statement))
             .toList();
-    return acts.size() == 1 && acts.getFirst() instanceof Query;
+    return acts.size() == 1 && acts.getFirst() instanceof Query query && !onlyChecks(query);
+  }
+
+  /** Each column is there to fail the job, so the query does its work with no output too. */
+  private static boolean onlyChecks(Query query) {
+    return switch (query) {
+      case Query.Block block ->
+          block.items().stream()
+              .allMatch(
+                  item ->
+                      SyntaxTrees.find(item, Invocation.class)
+                          .anyMatch(call -> call.name().matches("assert_true|raise_error")));
+      case Query.With with -> onlyChecks(with.body());
+      case Query.Ordered ordered -> onlyChecks(ordered.query());
+      case Query.SetOperation both -> onlyChecks(both.left()) && onlyChecks(both.right());
+      default -> false;
+    };
   }
 
   private static boolean onlySetsUp(Statement statement) {

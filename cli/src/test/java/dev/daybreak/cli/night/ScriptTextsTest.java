@@ -20,6 +20,10 @@ class ScriptTextsTest {
           false | spark  | DECLARE a INT; SET VAR (a) = (SELECT 1); SELECT a; UNCACHE TABLE v
           true  | spark  | SELECT assert_true(true); SELECT assert_true(true)
           true  | spark  | USE shop; INSERT INTO t VALUES (1); SELECT * FROM t
+          false | spark  | SELECT assert_true(count(*) > 0) FROM shop.t
+          true  | spark  | USE shop; SELECT ASSERT_TRUE(count(*) > 0) FROM t
+          true  |        | USE shop; SELECT if(n < 0, raise_error('a'), 1) AS ok FROM t
+          false | spark  | USE shop; SELECT n, assert_true(n > 0) FROM t
           true  | duckdb | DELETE FROM shop.t
           """)
   void oneQueryIsNoScriptWhateverSetsItUp(boolean script, String dialect, String sql) {
