@@ -42,6 +42,11 @@ record TableFormats(Binding binding) {
           "(?is)(compression|maxRecordsPerFile|mergeSchema|(parquet|orc|avro)\\..*)=.*"
               + "|fileFormat=(parquet|orc|avro)|serialization\\.format=1");
 
+  /** These matter only to text, or to a DataFrame's writer. As {@code format name}. */
+  private static final Pattern PASSED_OVER =
+      Pattern.compile(
+          "(?i)(parquet|orc|avro) (header|inferSchema|sep|delimiter|quote|escape|multiLine|encoding|overwriteSchema)");
+
   /** With no format of its own, a table has that of the one that it is LIKE. */
   DeclaredFormat of(CreateTable create, DeclaredFormat model) {
     String name = create.format().name();
@@ -56,7 +61,8 @@ record TableFormats(Binding binding) {
     for (var option : create.format().options().entrySet()) {
       if (NameCase.same(option.getKey(), MODE) && option.getValue().matches("(?i)static|dynamic")) {
         mode = NameCase.fold(option.getValue());
-      } else if (!ONLY_TUNE.matcher(option.getKey() + "=" + option.getValue()).matches()) {
+      } else if (!ONLY_TUNE.matcher(option.getKey() + "=" + option.getValue()).matches()
+          && !PASSED_OVER.matcher(name + " " + option.getKey()).matches()) {
         throw binding.text().unsupported(create, "The table's option " + option);
       }
     }
