@@ -170,12 +170,15 @@ def test_a_task_that_is_cleared_after_its_machine_died_keeps_no_stale_job(
     assert [job.state for job in jobs_of(cluster, "sales.clean")] == [State.SUCCEEDED] * 2
 
 
-def test_a_task_that_is_marked_failed_after_its_machine_died_loses_its_job(cluster: Cluster, airflow: Airflow) -> None:
+@pytest.mark.parametrize("marked", ["clean", None], ids=["task", "run"])
+def test_a_task_that_is_marked_failed_after_its_machine_died_loses_its_job(
+    cluster: Cluster, airflow: Airflow, marked: str | None
+) -> None:
     cluster.hold_work()
     airflow.run("dags", "trigger", "sales")
     [job] = until(lambda: jobs_of(cluster, "sales"))
     airflow.lose_machine_of("clean")
-    airflow.mark_failed("sales", "clean")
+    airflow.mark_failed("sales", marked)
     cluster.release_work()
     assert cluster.client.wait(job.id).state is State.CANCELLED
 

@@ -1,6 +1,7 @@
 """An Airflow 3 operator that runs one Daybreak job."""
 
 import asyncio
+import os
 from collections.abc import AsyncIterator, Mapping, Sequence
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
@@ -50,7 +51,7 @@ class DaybreakOperator(BaseOperator):
         partition_by: Sequence[str] = (),
         dialect: Dialect | None = None,
         repeatable: bool = False,
-        cluster_file: str | None = None,
+        cluster_file: str | os.PathLike[str] | None = None,
         deferrable: bool = False,
         **kwargs: Any,
     ) -> None:
@@ -67,7 +68,7 @@ class DaybreakOperator(BaseOperator):
         self.partition_by = partition_by
         self.dialect = dialect
         self.repeatable = repeatable
-        self.cluster_file = cluster_file
+        self.cluster_file = None if cluster_file is None else os.fspath(cluster_file)
         self.deferrable = deferrable
         self._tries: Tries | None = None
         self._key: str | None = None

@@ -5,6 +5,7 @@ from typing import Any
 
 from airflow.listeners import hookimpl
 from airflow.plugins_manager import AirflowPlugin
+from sqlalchemy.orm import object_session
 
 from .client import Client
 
@@ -22,16 +23,23 @@ class DaybreakPlugin(AirflowPlugin):
 def on_task_instance_failed(previous_state: Any, task_instance: Any) -> None:
     _cancel_if_abandoned(task_instance)
     # Only a task that is marked failed has no previous state. Its process may have died.
-    if previous_state is None and (
-        job := task_instance.xcom_pull(task_instance.task_id, key=JOB_XCOM, map_indexes=task_instance.map_index)
-    ):
-        _cancel(job)
+    if previous_state is None:
+        _cancel_noted_job(task_instance)
 
 
 @hookimpl
-def on_dag_run_failed(dag_run: Any) -> None:
+def on_dag_run_failed(dag_run: Any, msg: str) -> None:
     for task_instance in dag_run.task_instances:
         _cancel_if_abandoned(task_instance)
+        # Only a run that is marked failed has no message. That skips a task which awaits its retry.
+        if not msg and task_instance.try_number and task_instance.state in ("failed", "skipped"):
+            # With no session, Airflow would close the one that its request is still using.
+            _cancel_noted_job(task_instance, session=object_session(task_instance))
+
+
+def _cancel_noted_job(task: Any, **options: Any) -> None:
+    if job := task.xcom_pull(task.task_id, key=JOB_XCOM, map_indexes=task.map_index, **options):
+        _cancel(job)
 
 
 def _cancel_if_abandoned(task_instance: Any) -> None:
