@@ -32,3 +32,5 @@ Three coordinators ran on a busy machine, with `tbf` at 600 kbit/s before their 
 
 The first run before the fix had TCP's BBR, and all others CUBIC. So the burst was shown, but the tester's fall during a catch-up was not, and its script was no longer at hand.
 The cost is at most 16 KiB to each follower in a round trip: 16 MB/s at 1 ms, and 0.5 MB/s at 30 ms.
+
+A snapshot does not time out behind that window: Ratis 3.3 multiplies a chunk's timeout by the eight that may be under way. One of 384 KiB crossed a relay of 32 KiB/s.
