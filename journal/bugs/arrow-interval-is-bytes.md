@@ -2,8 +2,7 @@
 
 - **Harm:** wrong answer
 - **Found by:** an independent tester (a model), testing the clients
-- **Test:** `test_rows.py`, `test_arrow_gets_intervals_as_durations`
-- **Open** as `arrow-refuses-interval`: one that is negative or has microseconds (`test_arrow_gets_any_duration`, expected to fail)
+- **Test:** `test_rows.py`, `test_arrow_gets_intervals_as_durations` and the three after it
 
 ## How it showed
 
@@ -15,5 +14,7 @@ pyarrow does not read Parquet's INTERVAL.
 
 ## Fix
 
-The client makes durations of them, at any depth. One that Parquet cannot hold still fails its job, with the cause.
-A later tester (a model) met that with a difference of timestamps. The value could travel as a struct with its microseconds, but under a new kind of output, since other readers of `rows:parquet` expect an INTERVAL. That was not tried.
+The client makes durations of them, at any depth.
+
+A later tester (a model) found that one that is negative or has microseconds still failed its job. The client now asks for `rows:arrow`, in which a duration is a struct of its microseconds.
+`rows:parquet` stays as it was, since its other readers expect an INTERVAL. The client asks for that if it is refused, as by 0.4.0 or under an older client's key. So a wrong query is sent twice.

@@ -57,11 +57,26 @@ def test_arrow_gets_intervals_as_durations(cluster: Cluster) -> None:
     assert cluster.client.query_arrow(sql).to_pylist() == [row]
 
 
-@pytest.mark.xfail(strict=True, raises=JobFailed, reason="Known issue: arrow-refuses-interval")
 @pytest.mark.parametrize("microseconds", [-300_000_000, 1])
 def test_arrow_gets_any_duration(cluster: Cluster, microseconds: int) -> None:
     table = cluster.client.query_arrow(f"SELECT to_microseconds({microseconds}) AS d")
     assert table.to_pylist() == [{"d": timedelta(microseconds=microseconds)}]
+
+
+def test_arrow_gets_any_duration_at_any_depth_in_order(cluster: Cluster) -> None:
+    sql = """DECLARE unused = (SELECT count(*) FROM range(2));
+        SELECT d, d AS again, [{'d': d}, NULL] AS l, MAP {coalesce(d, INTERVAL 0 SECOND): [d]} AS m
+        FROM (SELECT to_microseconds(n) AS d FROM (VALUES (1), (NULL), (-1)) t(n))"""
+    assert cluster.client.query_arrow(sql).to_pylist() == [
+        {"d": d, "again": d, "l": [{"d": d}, None], "m": [(d or timedelta(0), [d])]}
+        for d in (timedelta(microseconds=-1), timedelta(microseconds=1), None)
+    ]
+
+
+def test_arrow_finds_the_job_of_a_key_that_an_older_client_used(cluster: Cluster) -> None:
+    sql = "SELECT INTERVAL 90 SECOND AS d"
+    cluster.client.submit(sql, output="rows:parquet", key="old")
+    assert cluster.client.query_arrow(sql, key="old").to_pylist() == [{"d": timedelta(seconds=90)}]
 
 
 def test_pages_go_on_under_the_next_leader(cluster: Cluster) -> None:

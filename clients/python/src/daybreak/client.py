@@ -18,7 +18,7 @@ from urllib.parse import quote, urlencode
 
 from .arrow import with_durations
 from .connection import LeaderConnection, read_cluster_file
-from .model import Job, Pool, State, Statement, Table, Unreachable
+from .model import Job, Pool, Refused, State, Statement, Table, Unreachable
 from .pager import Pager
 from .rows import Rows
 
@@ -29,6 +29,7 @@ WriteMode = Literal["create", "append", "overwrite_partitions", "overwrite"]
 
 ROWS = "rows:"
 PARQUET_ROWS = "rows:parquet"
+ARROW_ROWS = "rows:arrow"
 SPARK_ROWS = "rows:spark"
 POLL_S = 10.0
 MAX_WAIT_S = 30.0
@@ -104,7 +105,7 @@ class Client:
     def query_arrow(self, sql: str, **options: Any) -> Any:
         """The same as a `pyarrow.Table`, which needs that package."""
         pa, pq = import_module("pyarrow"), import_module("pyarrow.parquet")
-        job = self._run(sql, PARQUET_ROWS, options)
+        job = self._run(sql, ARROW_ROWS, options)
         if not self._has_rows(job):
             return pa.table({})
         pieces = Pager(self._pages(job.id, "file"), lambda piece: [piece["data"]])
@@ -123,15 +124,22 @@ class Client:
     def _run(self, sql: str, output: str, options: Mapping[str, Any]) -> Job:
         key = str(uuid.uuid4()) if options.get("key") is None else options["key"]
         try:
-            job = self.submit(sql, output=output, **{**options, "key": key})
+            job = self._submit_for_rows(sql, output, {**options, "key": key})
             return self.wait(job.id).check()
         except KeyboardInterrupt:
             self._cancel_key(key, options.get("team"))
             raise
 
+    def _submit_for_rows(self, sql: str, output: str, options: Mapping[str, Any]) -> Job:
+        if output == ARROW_ROWS:
+            with suppress(Refused):  # The pool, or the client that first used the key, may be 0.4.0.
+                return self.submit(sql, output=output, **options)
+            output = PARQUET_ROWS
+        return self.submit(sql, output=output, **options)
+
     def _has_rows(self, job: Job) -> bool:
         """A script keeps the output that it was given, and a query gets its result's place."""
-        is_script = job.output in (ROWS, PARQUET_ROWS)
+        is_script = job.output in (ROWS, PARQUET_ROWS, ARROW_ROWS)
         return not is_script or self._leader.send("GET", f"{_route(job.id)}/outcome")["rows"] is not None
 
     def _cancel_key(self, key: str, team: str | None) -> None:
@@ -252,7 +260,7 @@ def _text(name: str, value: Parameter) -> str:
 
 
 def _is_no_path(output: Location) -> bool:
-    return output in (ROWS, PARQUET_ROWS, SPARK_ROWS) or _names_table(output)
+    return output in (ROWS, PARQUET_ROWS, ARROW_ROWS, SPARK_ROWS) or _names_table(output)
 
 
 def _names_table(output: Location) -> bool:

@@ -17,6 +17,9 @@ public record Rows(List<Column> columns, List<List<@Nullable String>> rows, @Nul
   /** The output of a job whose result is fetched as a Parquet file. */
   public static final String PARQUET_OUTPUT = "rows:parquet";
 
+  /** As {@link #PARQUET_OUTPUT}, with each duration as a struct of its microseconds. */
+  public static final String ARROW_OUTPUT = "rows:arrow";
+
   /**
    * As {@link #OUTPUT}, with the text that Spark's clients expect: nested values in JSON, bytes in
    * Base64, and times in the session's zone.

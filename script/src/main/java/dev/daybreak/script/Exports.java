@@ -109,7 +109,7 @@ public record Exports(Binding binding, Statement.Export export) {
                 Map.of(line, lineOf(select.names(), List.copyOf(select.columns()), options))),
             List.of(line),
             List.of(header ? headerOf(select.names(), options) : ""),
-            SparkText.wholeOrderOf(select),
+            ResultColumns.wholeOrderOf(select),
             ids.next()),
         rows.tables(),
         OutputFormat.LINES);

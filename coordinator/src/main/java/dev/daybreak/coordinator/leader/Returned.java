@@ -4,6 +4,7 @@ import dev.daybreak.api.Rows;
 import dev.daybreak.api.Submission;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Query;
+import dev.daybreak.script.ArrowDurations;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.script.SparkText;
 import dev.daybreak.sql.Environment;
@@ -22,7 +23,11 @@ public record Returned(Query query, List<Rows.Column> columns) {
         new Environment(
             Instant.EPOCH, ZoneOffset.UTC, job.parameters(), Language.named(job.dialect()));
     Query printed =
-        job.output().equals(Rows.SPARK_OUTPUT) ? SparkText.of(query, session, environment) : query;
+        switch (job.output()) {
+          case Rows.SPARK_OUTPUT -> SparkText.of(query, session, environment);
+          case Rows.ARROW_OUTPUT -> ArrowDurations.of(query);
+          default -> query;
+        };
     return new Returned(
         query.format() == OutputFormat.CSV
             ? new Query(printed.select(), printed.tables(), OutputFormat.ROWS)

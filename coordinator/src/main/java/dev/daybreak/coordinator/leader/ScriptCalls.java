@@ -408,7 +408,9 @@ public final class ScriptCalls {
 
   /** The format in which a submission's rows are returned. */
   public static OutputFormat formatOf(Submission job) {
-    return job.output().equals(Rows.PARQUET_OUTPUT) ? OutputFormat.PARQUET : OutputFormat.CSV;
+    return List.of(Rows.PARQUET_OUTPUT, Rows.ARROW_OUTPUT).contains(job.output())
+        ? OutputFormat.PARQUET
+        : OutputFormat.CSV;
   }
 
   BlockingCall.OfScript change(BlockingCall.ChangeCatalog call, BooleanSupplier stillLeads) {

@@ -44,7 +44,12 @@ final class Requests {
 
   /** Whether it is a script's, which has no output or returns rows. */
   static boolean isOfStatements(Submission request) {
-    return List.of(Submission.NO_OUTPUT, Rows.OUTPUT, Rows.PARQUET_OUTPUT, Rows.SPARK_OUTPUT)
+    return List.of(
+            Submission.NO_OUTPUT,
+            Rows.OUTPUT,
+            Rows.PARQUET_OUTPUT,
+            Rows.ARROW_OUTPUT,
+            Rows.SPARK_OUTPUT)
         .contains(request.output());
   }
 
