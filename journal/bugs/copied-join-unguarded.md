@@ -22,3 +22,6 @@ The first try changed nothing: the copy's filters were made lenient, and its mar
 
 Rows that break ties, and that a correlation guards, are now copied instead of stored, up to 500 operators. A chain of five items with a `LIMIT` then answers, and one of six still fails.
 Beyond that size copies multiply. Stored rows would have to give their faults as data, which was not built.
+
+With [the attempt for derived tables](derived-cast-unguarded.md), chains of 6, 8 and 12 items answered, and failed once the bad row was asked for. Both runs together took 3, 10 and 30 s on a loaded machine.
+Why it helps was not traced, and it was not kept.
