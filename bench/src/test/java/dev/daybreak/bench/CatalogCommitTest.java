@@ -326,6 +326,27 @@ class CatalogCommitTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"302, 400", "303, 403", "307, 405"})
+  void aPageThatARedirectLeadsToRefusesNothing(int redirect, int status) throws Exception {
+    var next =
+        new AtomicReference<StoreProxy.Rule>(
+            request -> request.reply(redirect, "", "Location: /maintenance"));
+    others =
+        request -> {
+          if (new String(request.body(), UTF_8).contains("stage-create")
+              && next.getAndSet(null) instanceof StoreProxy.Rule rule) {
+            return rule.answer(request);
+          }
+          return request.target().equals("/maintenance")
+              ? request.reply(status, "")
+              : request.pass();
+        };
+    append(1);
+    assertThat(next.get()).isNull();
+    assertThat(rows(name)).containsExactly("1");
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aCommitWaitsWhileTheGatewayHasNoRoute(boolean lands) throws Exception {
     append(1);

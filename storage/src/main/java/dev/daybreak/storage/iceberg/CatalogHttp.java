@@ -22,6 +22,7 @@ import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.client5.http.protocol.HttpClientContext;
 import org.apache.hc.client5.http.utils.DateUtils;
 import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.Header;
@@ -144,7 +145,8 @@ final class CatalogHttp extends BaseHTTPClient {
       Consumer<ErrorResponse> onError,
       Consumer<Map<String, String>> onHeaders) {
     try {
-      Reply reply = send(request);
+      var exchange = HttpClientContext.create();
+      Reply reply = send(request, exchange);
       if (type == NoContent.class
           && (reply.status == HttpStatus.SC_NO_CONTENT
               || (reply.status == HttpStatus.SC_OK
@@ -153,7 +155,12 @@ final class CatalogHttp extends BaseHTTPClient {
       }
       if (reply.status != HttpStatus.SC_OK) {
         String body = new String(reply.body, UTF_8);
-        onError.accept(((ErrorHandler) onError).parseResponse(reply.status, body));
+        ErrorResponse error = ((ErrorHandler) onError).parseResponse(reply.status, body);
+        // A gateway may redirect to a page of its own, whose status is not the catalog's.
+        if (error.type() == null && exchange.getRedirectLocations().size() > 0) {
+          throw new IOException("a redirect led to a page with status " + reply.status);
+        }
+        onError.accept(error);
         throw new IOException("status " + reply.status);
       }
       HeapBudget.current().take(JsonSize.of(new ByteArrayInputStream(reply.body)));
@@ -165,7 +172,7 @@ final class CatalogHttp extends BaseHTTPClient {
     }
   }
 
-  private Reply send(HTTPRequest request) throws IOException {
+  private Reply send(HTTPRequest request, HttpClientContext exchange) throws IOException {
     var sent = new HttpUriRequestBase(request.method().name(), request.requestUri());
     request.headers().entries().forEach(header -> sent.addHeader(header.name(), header.value()));
     if (request.encodedBody() instanceof String body) {
@@ -173,6 +180,7 @@ final class CatalogHttp extends BaseHTTPClient {
     }
     return http.execute(
         sent,
+        exchange,
         reply -> {
           if (DateUtils.parseStandardDate(reply, HttpHeaders.DATE) instanceof Instant now) {
             aheadMillis = now.toEpochMilli() - System.currentTimeMillis();
