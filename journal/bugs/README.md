@@ -91,7 +91,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`"mode": 3` and `"overwrite": 2` replaced a table's rows](number-as-mode-overwrites.md)
 - [A parameter with no type lost its offset or its time of day](old-clients-datetime-loses-offset.md)
 - [One coordinator of an older version erased grants, limits and tables' options](old-coordinator-strips-state.md)
-- [A REST catalog's passing 500 leaves a job with a weaker trail](one-500-costs-trail.md) (open)
+- [A REST catalog's passing 500 leaves a job with a weaker trail](one-500-costs-trail.md)
 - [A URL with one slash was written to a local folder](one-slash-url-is-local.md)
 - [One failed look at a local folder made it empty](one-stat-error-empties-input.md)
 - [Reading and writing lake.Totals meant two tables](output-case-forks.md)
@@ -131,7 +131,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A second expiry deleted the files of a racing tag](second-expiry-empties-racing-tag.md) (open)
 - [An insert into several tables failed half done](several-inserts-half-done.md)
 - [A manifest or a list that was cut short read as empty, and an append dropped every earlier row](short-manifest-drops-rows.md)
-- [A local warehouse's trail vouches for a table in a bucket](sibling-warehouse-vouches-falsely.md) (open)
+- [A local warehouse's trail vouches for a table in a bucket](sibling-warehouse-vouches-falsely.md)
 - [A slow statement undid another's USE](slow-statement-undoes-use.md)
 - [An output was published again after a SlowDown](slowdown-publishes-twice.md)
 - [A drop's sweep deleted the data files of a table that was copied back](spared-sweep-empties-restored-table.md)
@@ -163,6 +163,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A worker that woke after a restore overwrote a committed data file](woken-worker-overwrites-restored-file.md)
 - [A new worker deleted strangers' files that were named like its own](worker-deletes-strangers-runs.md)
 - [A worker without the shared mount wrote a table's files to its own disk, and the commit succeeded](worker-without-mount.md)
+- [Another engine's expiry deletes the files of a racing tag](foreign-expiry-empties-racing-tag.md) (open)
 
 ## Wrong answers
 
@@ -179,7 +180,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An amount lost its hundredths when it was ordered beside a FLOAT](amount-ordered-as-float.md)
 - [A table that takes columns by name took them by position](any-schema-ignored.md)
 - [ARRAY of a subquery was a list of one item](array-of-subquery-has-one-item.md)
-- [query_arrow gave an interval as raw bytes](arrow-interval-is-bytes.md) (open)
+- [query_arrow gave an interval as raw bytes](arrow-interval-is-bytes.md)
 - [`BETWEEN` dropped the offset of a text](between-drops-offset.md)
 - [An overwrite kept a day's other buckets in a Parquet table](bucket-keeps-old-rows.md)
 - [EXCEPT ALL BY NAME was a union](by-name.md)
@@ -196,7 +197,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`CREATE TABLE AS` lost the length of a `VARCHAR(n)`](copy-loses-varchar-length.md)
 - [Two uses of a correlated WITH kept different rows](correlated-with.md)
 - [A disk that a later mount hid was not missed](covered-mount-drops-rows.md)
-- [In Spark's dialect, a small number of a CSV file is hashed as a `BIGINT`](csv-int-hashes-as-bigint.md) (open)
+- [In Spark's dialect, a small number of a CSV file is hashed as a `BIGINT`](csv-int-hashes-as-bigint.md)
 - [A file that Databricks replaced is read if it is named alone](databricks-file-named-alone.md)
 - [strptime took day 366 of a common year](day-366.md)
 - [dbt's retry was missed if its comment came last](dbt-appended-comment-doubles-rows.md)
@@ -222,7 +223,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Arrow's durations lose their unit](durations-lose-their-unit.md)
 - [pandas' durations and Oracle's timestamps were ordered as text](durations-ordered-as-text.md)
 - [An empty folder with brackets in its name was read as a glob](empty-folder-taken-for-glob.md)
-- [An empty column that is used as a number is an integer in a new table](empty-number-becomes-integer.md) (open)
+- [An empty column that is used as a number is an integer in a new table](empty-number-becomes-integer.md)
 - [An empty .parquet.gzip part was skipped](empty-part.md)
 - [A spreadsheet's empty rows at the end counted as rows](empty-rows.md)
 - [Two guarded inserts both committed](empty-target-under-second-name.md)
@@ -272,7 +273,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`array_to_string` of an emptied list was null](joined-empty-list-is-null.md)
 - [Spark's JSON functions dropped or changed some values](json-functions-differ-from-spark.md)
 - [One use of a JSON array as text made it text for the whole query](json-list-read-as-text.md)
-- [A JSON column's time with an offset has the day of UTC](json-offset-moves-day.md) (open)
+- [A JSON column's time with an offset has the day of UTC](json-offset-moves-day.md)
 - [`->>` parsed a string that lay among objects](json-string-read-as-object.md)
 - [JSON strings got other types than the dialect's engine gives](json-strings-inferred-unlike-the-engines.md)
 - [A null hid a key that came twice](json.md)
@@ -290,7 +291,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Five of Spark's functions gave other values on less common arguments](lesser-spark-functions.md)
 - [`levenshtein` counted bytes](levenshtein-counts-bytes.md)
 - [LIKE ANY dropped its ESCAPE](like-any-drops-escape.md)
-- [`CREATE TABLE … LIKE` forgets which decimals are integers](like-forgets-integers.md) (open)
+- [`CREATE TABLE … LIKE` forgets which decimals are integers](like-forgets-integers.md)
 - [(?m)^ missed the last, empty line](line-after-the-last-line-feed.md)
 - [A link to a bare mount point was read as an empty folder](link-to-bare-mount-point-drops-rows.md)
 - [A parameter of digits was compared as text within a list](list-hides-parameter.md)
@@ -347,7 +348,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A number parameter missed 09 in an optional filter, and two were ordered as text](parameter-misses-09-still.md)
 - [A number parameter missed 09 in a declared column](parameter-misses-declared-09.md)
 - [A number parameter missed month=09 in set operations and ASOF joins](parameter-misses-month-in-joins-and-sets.md)
-- [A parameter such as `16:9` moves an unrelated variable's time](parameter-moves-unrelated-variable.md) (open)
+- [A parameter such as `16:9` moves an unrelated variable's time](parameter-moves-unrelated-variable.md)
 - [A number parameter still missed month=09 one step away](parameter-still-misses-month.md)
 - [Spark's dialect took INT96 for a time on a clock, and gave an unsigned long 38 digits](parquet-types-that-spark-lacks.md)
 - [Paths into JSON missed values in Trino's and Spark's functions](path-into-json.md)
@@ -478,6 +479,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A cast to a date dropped a zone after AM or PM](zone-after-half-day.md)
 - [The pattern `z` printed `Z` for `UTC`](zone-loses-its-name.md)
 - [An answer depended on each worker's time zone rules](zone-rules-differ-by-worker.md)
+- [A nested JSON time is spelt anew when it is cast to text](nested-json-time-is-respelt.md) (open)
+- [A view of 0.4.0 gets the types that are now inferred for its files](old-view-gets-new-file-types.md) (open)
 
 ## The pool stops, or a closed right stays open
 
@@ -588,7 +591,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A worker without the shared mount called an upload gone](bare-mount-point-loses-upload.md)
 - [A disk that was away for a moment failed its readers](brief-unmount-fails-jobs.md)
 - [After a change of leader, disks that were full for a moment failed a job](briefly-full.md)
-- [Many changes of one name gave `OUTCOME_UNKNOWN`, with no fault](busy-name-is-unknown.md) (open)
+- [Many changes of one name gave `OUTCOME_UNKNOWN`, with no fault](busy-name-is-unknown.md)
 - [A job that only waited was blamed for three crashes](bystander-blamed-for-crashes.md) (open)
 - [A cached view fails once the files of its rows are gone](cached-rows-need-their-files.md) (open)
 - [After a restart, a cancel of an older job waited without limit for a look at its output](cancel-after-restart-waits-for-output.md)
@@ -830,6 +833,19 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A job failed at once if only the leader had its disk](workers-without-disk-fail-job.md)
 - [Most tables of a year's clean CSV files were refused](year-of-clean-csv-refused.md)
 - [Text from `zstd --long` took a worker far past `--memory`](zstd-window-passes-memory.md)
+- [A run that was marked failed left its dead task's job running](airflow-run-failed-after-death-publishes.md)
+- [A catalog gateway's redirect to a page refused a job as `ACCESS_DENIED`](catalog-redirect-refuses-job.md)
+- [A statement's clock had microseconds, which Parquet's interval lacks](clock-microsecond-fails-age.md)
+- [`compare` lost a table that its script had renamed](compare-loses-renamed-table.md)
+- [A proxy's second copy of a creation left a hidden name in a REST catalog](late-copy-leaves-hidden-name.md) (open)
+- [A late creation outlived the job that wrote its rows](late-creation-leaves-twin-table.md)
+- [An expiry that takes over five minutes can forget a job's plan](long-expiry-forgets-plans.md) (open)
+- [A night refused a check that followed `USE`](night-refuses-check-script.md) (open)
+- [A Parquet table refused options that Parquet ignores](parquet-table-refuses-harmless-option.md)
+- [A restored statement that had lost its race stood still](restored-loser-hangs.md)
+- [`compare` refused a script that had dropped its own schema](retry-refused-after-own-cascade.md)
+- [`DROP SCHEMA` made a racing creation end as `OUTCOME_UNKNOWN`](schema-drop-doubts-creation.md)
+- [An upgrade from 0.4.0 ended scripts as `OUTCOME_UNKNOWN`](upgrade-doubts-scripts.md) (open)
 
 ## False statements
 
@@ -895,7 +911,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`DROP SCHEMA` succeeded while its request was on its way](overtaken-schema-drop-lands-late.md) (open)
 - [An overwrite left a sound table that was then refused](overwrite-makes-table-unreadable.md)
 - [A script's own ALTER hid another job's](own-alter-hides-others-alter.md)
-- [A script's own write hides another job's `ALTER` from `compare`](own-write-hides-others-alter.md) (open)
+- [A script's own write hides another job's `ALTER` from `compare`](own-write-hides-others-alter.md)
 - [A pool of three spoke of "a majority of the 1 coordinators"](pool-of-one-between-generations.md)
 - [Progress fell to nothing at a failover, and no worker was said to be up](progress-jumps-at-failover.md)
 - [Python's query raised Refused after it had acted](python-query-refused-after-acting.md)
