@@ -52,3 +52,19 @@ The same was run with seed 80309. Every answer was right.
 | | `509b825c` | 18.0, 16.2, 15.3 | 315, 281, 268 | 5.0, 4.4, 4.3 |
 
 The makespans differ by less than the runs do. The small jobs' p95 was higher in all six pairs, by 0.6 to 1.6 s; the cause was not looked for. Scripts were not timed.
+
+## All the fixes of 0.5.0
+
+The same was run with seed 80409. Every answer was right. The host was busy during the second run of `d8678bc1`.
+
+| The night | Commit | Makespan, s | CPU, s | Small jobs' p95, s |
+|---|---|---|---|---|
+| Clean | `ea6dbdd6` | 12.6, 13.4, 11.8 | 215, 241, 213 | 3.1, 3.5, 3.5 |
+| | `d8678bc1` | 12.8, 15.8, 12.7 | 227, 262, 225 | 4.0, 5.4, 4.3 |
+| With three losses | `ea6dbdd6` | 15.7, 16.5, 15.6 | 273, 282, 268 | 3.4, 4.0, 4.4 |
+| | `d8678bc1` | 17.1, 18.0, 15.1 | 288, 306, 261 | 4.4, 4.4, 4.2 |
+
+The median makespan is 2% higher clean, and 9% with losses. The median CPU time is 5 to 6% higher.
+
+After each night, a new pool of two workers ran one script, which creates, fills, updates, deletes from, checks and drops 20 tables of three rows in a local warehouse.
+It took 19.3, 20.4 and 18.5 s at `ea6dbdd6`, and 22.8, 22.6 and 21.7 s at `d8678bc1`. That is 18% more, or 28 ms for each of its 121 statements.

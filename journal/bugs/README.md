@@ -480,6 +480,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The pattern `z` printed `Z` for `UTC`](zone-loses-its-name.md)
 - [An answer depended on each worker's time zone rules](zone-rules-differ-by-worker.md)
 - [A nested JSON time is spelt anew when it is cast to text](nested-json-time-is-respelt.md) (open)
+- [Two `PIVOT` views of 0.4.0 broke in the upgrade](old-pivot-view-breaks.md) (open)
 - [A view of 0.4.0 gets the types that are now inferred for its files](old-view-gets-new-file-types.md) (open)
 
 ## The pool stops, or a closed right stays open
@@ -846,6 +847,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`compare` refused a script that had dropped its own schema](retry-refused-after-own-cascade.md)
 - [`DROP SCHEMA` made a racing creation end as `OUTCOME_UNKNOWN`](schema-drop-doubts-creation.md)
 - [An upgrade from 0.4.0 ended scripts as `OUTCOME_UNKNOWN`](upgrade-doubts-scripts.md) (open)
+- [An empty date column is taken for an interval](empty-date-taken-for-interval.md) (open)
 
 ## False statements
 
