@@ -105,6 +105,7 @@ class JoiningTest {
   @Test
   void aStateOfAnEarlierGenerationErasesNoDisk() throws IOException {
     cluster.submit("early");
+    cluster.awaitMark(0);
     backUpState();
     cluster.stopAll();
     wipe(0);
@@ -132,6 +133,7 @@ class JoiningTest {
   @Test
   void aGenerationThatBeginsFromAnOlderStateErasesNoDisk() throws IOException {
     cluster.submit("early");
+    cluster.awaitMark(0);
     backUpState();
     String late = cluster.submit("late");
     long version = cluster.witnessed();
@@ -158,6 +160,27 @@ class JoiningTest {
     cluster.start(0);
     cluster.stop(1);
     assertThat(cluster.submit("late")).isEqualTo(late);
+  }
+
+  @Test
+  void anEmptyDiskThatTheOlderStateNeverSawCatchesUpFromTheOthers() throws IOException {
+    cluster.stopAll();
+    FileUtils.deleteFully(cluster.state());
+    for (int node = 0; node < 3; node++) {
+      wipe(node);
+    }
+    cluster.start(1);
+    cluster.start(2);
+    cluster.submit("early");
+    backUpState();
+    cluster.stop(0);
+    String late = cluster.submit("late");
+    restoreState();
+    wipe(0);
+    cluster.startAll();
+
+    assertThat(cluster.submit("late")).isEqualTo(late);
+    assertThat(cluster.generation().number()).isOne();
   }
 
   @Test

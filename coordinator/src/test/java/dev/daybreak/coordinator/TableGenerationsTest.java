@@ -151,6 +151,7 @@ class TableGenerationsTest {
 
   @Test
   void aRestoreIsSeenThoughTheFirstToStartWasAwayAtTheBackup() throws IOException {
+    cluster.awaitMark(1);
     cluster.stop(2);
     int before = cluster.generation().number();
     cluster.stop(1);

@@ -13,6 +13,7 @@ import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.coordinator.raft.DiskNote;
 import dev.daybreak.coordinator.witness.Generation;
 import dev.daybreak.coordinator.witness.Member;
+import dev.daybreak.coordinator.witness.Testimony;
 import dev.daybreak.coordinator.witness.Witness;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
@@ -124,12 +125,28 @@ final class TestCluster implements AutoCloseable {
     return root.resolve("state");
   }
 
+  private Testimony testimony() {
+    return new Witness(store, state().toString()).latest().orElseThrow();
+  }
+
   Generation generation() {
-    return new Witness(store, state().toString()).latest().orElseThrow().generation();
+    return testimony().generation();
   }
 
   long witnessed() {
-    return new Witness(store, state().toString()).latest().orElseThrow().position().version();
+    return testimony().position().version();
+  }
+
+  /**
+   * Logs changes until the witness knows that this node has a log. A job is confirmed without the
+   * slowest node, whose empty disk would then begin no generation.
+   */
+  void awaitMark(int node) {
+    await(
+        () -> {
+          var _ = client().createToken("marking");
+          return testimony().marks().containsKey(members.get(node).name());
+        });
   }
 
   static DiskNote noteIn(Path dir) {
