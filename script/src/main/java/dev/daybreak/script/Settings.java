@@ -3,25 +3,18 @@ package dev.daybreak.script;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.syntax.DuckDbSetup;
 import dev.daybreak.sql.syntax.Identifiers;
 import dev.daybreak.sql.syntax.Language;
-import dev.daybreak.sql.syntax.SparkHint;
 import dev.daybreak.sql.syntax.SparkSettings;
 import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.sql.syntax.Substitution;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** What SET does to a session, and what follows from it. None of it needs a table. */
 final class Settings {
-  /** DuckDB's settings that can change no answer. */
-  private static final Pattern ONLY_TUNE_DUCKDB =
-      Pattern.compile(
-          "(?i)threads|worker_threads|memory_limit|max_memory|temp_directory|max_temp_directory_size"
-              + "|preserve_insertion_order|enable_progress_bar|enable_object_cache");
-
   private static final String TEAM = "daybreak.team";
 
   private Settings() {}
@@ -40,11 +33,8 @@ final class Settings {
   static SessionState with(
       String written, String value, SessionState session, Environment environment) {
     String name = Substitution.nameOf(written);
-    if (environment.language() == Language.DUCKDB && !ONLY_TUNE_DUCKDB.matcher(name).matches()) {
-      throw new JobException(
-          ErrorCode.NOT_SUPPORTED,
-          "The setting %s may change an answer, and is not supported.".formatted(name)
-              + (name.startsWith("spark.") ? " " + SparkHint.TEXT : ""));
+    if (environment.language() == Language.DUCKDB) {
+      var _ = DuckDbSetup.harmless(name);
     }
     SessionState next = session.withSetting(name, value);
     var _ = spark(next, environment);

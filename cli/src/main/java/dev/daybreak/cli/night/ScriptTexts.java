@@ -36,7 +36,8 @@ final class ScriptTexts {
     return readings.stream()
             .noneMatch(
                 reading ->
-                    holds(() -> reading.parse(sql) != null)
+                    // After USE a check stays a script, as in 0.4.0.
+                    holds(() -> reading.parse(sql).origin().namespace() == null)
                         || holds(() -> isOneQuery(sql, reading)))
         && readings.stream()
             .anyMatch(

@@ -1,5 +1,7 @@
 package dev.daybreak.sql.syntax;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NameCase;
@@ -49,7 +51,7 @@ public record Script(
     return defined.stream().map(Definition::statement).toList();
   }
 
-  private static SqlException needsScript(SqlText text, Statement statement, String what) {
+  static SqlException needsScript(SqlText text, Statement statement, String what) {
     return text.error(ErrorCode.NOT_SUPPORTED, statement, what + NEEDS_SCRIPT);
   }
 
@@ -57,7 +59,9 @@ public record Script(
   public static Script parse(
       String sql, Language language, ZoneId zone, Map<String, String> parameters) {
     SqlText written = new SqlText(sql);
-    if (language == Language.DUCKDB) {
+    boolean spark = language == Language.SPARK;
+    if (!spark
+        && !SparkHint.reading(written, language, parameters, () -> DuckDbSetup.begins(written))) {
       return new Script(
           new Origin(written, null, null),
           List.of(),
@@ -65,11 +69,16 @@ public record Script(
           SparkHint.reading(
               written, language, parameters, () -> Parser.parse(written, parameters)));
     }
-    SqlText text = Substitution.fill(written, Map.of(), parameters);
+    SqlText text = spark ? Substitution.fill(written, Map.of(), parameters) : written;
     SparkSettings settings = new SparkSettings(true, zone);
     List<Statement.Temporary> definitions = new ArrayList<>();
     Query query = null;
-    for (Statement statement : Parser.script(text, language, Map.of())) {
+    String namespace = null;
+    Map<String, String> values = spark ? Map.of() : parameters;
+    for (Statement statement :
+        SparkHint.reading(text, language, values, () -> Parser.script(text, language, values))) {
+      // After USE, as in DuckDB's scripts, a bare name may be that of something in the catalog.
+      boolean bareIsOwn = spark && namespace == null;
       if (query != null
           && !(statement instanceof Statement.Tuning
               || statement instanceof Statement.DropView
@@ -85,7 +94,7 @@ public record Script(
               definitions.stream()
                   .anyMatch(
                       each -> each instanceof Statement.View && NameCase.same(each.name(), name));
-          if (defined ? query == null : !ifExists) {
+          if (defined ? query == null : !(ifExists && bareIsOwn)) {
             throw text.unsupported(
                 statement,
                 defined ? "DROP VIEW before the job's query" : "DROP VIEW of a stored view");
@@ -93,19 +102,31 @@ public record Script(
         }
         case Statement.Tuning _ -> {}
         // Plain files are listed for each job, and a table of the catalog has a name in two parts.
-        case Statement.Repair repair when repair.table().isSimple() -> {}
+        case Statement.Repair repair when repair.table().isSimple() && bareIsOwn -> {}
+        case Statement.Use(var _, var name) -> {
+          if (!definitions.isEmpty()) {
+            throw text.unsupported(statement, "USE after a view, a variable or a function");
+          }
+          String schema = TableNames.schema(name);
+          namespace =
+              NameCase.same(schema, TableNames.CATALOG)
+                  ? requireNonNullElse(namespace, "default")
+                  : schema;
+        }
         case Statement.Reset _,
             Statement.ShowSettings _,
             Statement.Explain _,
             Statement.Export _,
             Statement.SetVariables _,
-            Statement.Use _,
             Statement.Repair _,
             Statement.DropTemporary _ ->
             throw needsScript(text, statement, "This statement");
         case RowChange _ -> throw needsScript(text, statement, "A change of a table's rows");
         case CatalogStatement _ -> throw needsScript(text, statement, "A change of the catalog");
         case Statement.Command command -> throw text.unsupported(command, command.name());
+        case Statement.Setting setting when !spark -> {
+          var _ = text.at(setting, () -> DuckDbSetup.harmless(Substitution.nameOf(setting.name())));
+        }
         case Statement.Setting(var _, var name, var value) -> {
           SparkSettings before = settings;
           settings =
@@ -125,7 +146,10 @@ public record Script(
     if (query == null) {
       throw text.malformed(new Position(0), "A job must end in a query.");
     }
-    var origin = new Origin(text, settings, null);
+    if (!spark) {
+      DuckDbSetup.requireViewsWithNewNames(definitions, text);
+    }
+    var origin = new Origin(text, spark ? settings : null, namespace);
     return new Script(
         origin,
         definitions.stream().map(each -> new Definition(origin, each)).toList(),
