@@ -3,7 +3,6 @@
 - **Harm:** unjust failure
 - **Found by:** an independent tester (a model), of plain use
 - **Test:** `ScriptTextsTest`
-- **Open** as `night-refuses-query-after-setup`: a query that is no check (`QueriesAfterSetupTest`, expected to fail)
 
 ## How it showed
 
@@ -16,4 +15,4 @@ Since [an earlier fix](night-query-writes-nothing.md), any one query gets an out
 ## Fix
 
 If it cannot have an output and each of its columns is a check, it is a script.
-Any other such query is still refused, as after `USE`, or in DuckDB's dialect after a setting or a view: as a script it would succeed and write nothing. Giving it its output was not tried.
+Any other such query [gets its output](night-refuses-query-after-setup.md), or is refused: as a script it would succeed and write nothing.
