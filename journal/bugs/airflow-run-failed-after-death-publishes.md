@@ -15,3 +15,5 @@ A task lost its process, and its run was marked failed. Its job inserted all the
 ## Fix
 
 When a run is marked failed, the plugin cancels the noted job of each failed or skipped task that has had a try. The operator keeps `cluster_file` as text.
+
+With the fix undone, the test's case `run` fails: the job succeeds.

@@ -16,3 +16,5 @@ After a `USE`, writing `now() - ts` to Parquet always failed. No release had it.
 
 The clock moves by a millisecond, and only after a statement that changed a variable or a definition, which alone can keep it.
 Binding waits that millisecond, so that no statement's clock is ahead of the next turn's. That costs a second at most in a script.
+
+With the fix undone, the test fails: the clock has 2 microseconds.

@@ -15,3 +15,5 @@ A write was looked for under the name that its table had then.
 ## Fix
 
 It is looked for under the name that the script's finished renames have given it.
+
+With the fix undone, both cases of the test fail: the input counts as changed at once.

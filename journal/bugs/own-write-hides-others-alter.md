@@ -16,3 +16,5 @@ A script read, wrote and altered a table, and another job swapped two of its col
 
 A statement records the id of the schema that it read. The script's write excuses a table unless others have made a version since, and it has another schema or a snapshot of theirs.
 Counting every version of others would fail an Airflow retry after a mere expiry. It costs a number in the log for each table that a statement reads.
+
+With the fix undone, the first test fails in a warehouse but passes in a REST catalog. The last fails in its two cases that insert.

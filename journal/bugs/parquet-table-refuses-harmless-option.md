@@ -15,3 +15,5 @@ Since [formats are followed](declared-format-ignored.md), every option is refuse
 ## Fix
 
 Parquet, ORC and Avro tables pass over CSV's common options, and `overwriteSchema`.
+
+With the fix undone, `anOptionThatParquetIgnoresIsAccepted` fails.

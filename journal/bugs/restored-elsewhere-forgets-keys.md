@@ -22,3 +22,5 @@ A digest of the credentials' name lost: it would miss what 0.4.0 wrote, and chan
 
 **What is left** is a backup that does not name the path where the job ran: one that 0.4.0 took, or one that was restored twice, under two new paths, with trails beside the first of those.
 A table's digest is then like that of another pool with the same key, whose job must not stop this one. Trails beside a former state that is out of reach are missed too.
+
+With digests made from the present URL again, `MovedStateTest.aTableKnowsAKeyThatWasCommittedBeforeThereWasANote` fails. Its other test fails if the note is not read.

@@ -15,3 +15,5 @@ Only a table or view that the script dropped by name was known as its own remova
 ## Fix
 
 `CASCADE` counts as a drop of each name in its schema.
+
+With the fix undone, the test fails in a warehouse and in a REST catalog.
