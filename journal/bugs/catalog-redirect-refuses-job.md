@@ -21,3 +21,9 @@ Following only redirects that keep the path was not chosen, since a token's endp
 It costs this: if a redirect always leads to such a page, jobs wait as for a catalog that is down, where they failed.
 
 The first test redirected a commit, and passed without the fix. It now redirects the staging of a new table.
+
+## What the fix broke
+
+An independent tester (a model), with the promises, found that a bare 401 behind a redirect was taken for a lost reply too, so a
+token that had been replaced was never read again, and jobs waited for good. A 401 or 419 refuses no job, and now always leads to a
+new sign-in. `CatalogRepliesTest.aTokenThatIsReplacedIsReadAgain` shows it.

@@ -2,6 +2,7 @@ package dev.daybreak.storage.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.HeapBudget;
@@ -40,7 +41,13 @@ import org.apache.iceberg.rest.RESTClient;
 import org.apache.iceberg.rest.RESTResponse;
 import org.apache.iceberg.rest.RESTUtil;
 import org.apache.iceberg.rest.auth.AuthSession;
+import org.apache.iceberg.rest.responses.ConfigResponse;
+import org.apache.iceberg.rest.responses.CreateNamespaceResponse;
 import org.apache.iceberg.rest.responses.ErrorResponse;
+import org.apache.iceberg.rest.responses.GetNamespaceResponse;
+import org.apache.iceberg.rest.responses.ListNamespacesResponse;
+import org.apache.iceberg.rest.responses.ListTablesResponse;
+import org.apache.iceberg.rest.responses.UpdateNamespacePropertiesResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +65,19 @@ final class CatalogHttp extends BaseHTTPClient {
   /** How AWS refuses a request with no signature, or with a bearer token in its place. */
   private static final Pattern UNSIGNED =
       Pattern.compile("MissingAuthenticationToken|IncompleteSignature");
+
+  /** Whoever gives one of these, the request has done nothing, and wants another token. */
+  static final Set<Integer> TOKEN_REFUSED = Set.of(401, 419);
+
+  /** The fields of the replies that the library would make of any JSON object. */
+  private static final Map<Class<?>, Set<String>> OWN_FIELDS =
+      Map.of(
+          ConfigResponse.class, Set.of("defaults", "overrides", "endpoints"),
+          ListNamespacesResponse.class, Set.of("namespaces", "next-page-token"),
+          ListTablesResponse.class, Set.of("identifiers", "next-page-token"),
+          GetNamespaceResponse.class, Set.of("namespace", "properties"),
+          CreateNamespaceResponse.class, Set.of("namespace", "properties"),
+          UpdateNamespacePropertiesResponse.class, Set.of("updated", "removed", "missing"));
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Reply(int status, byte[] body) {}
@@ -157,18 +177,30 @@ final class CatalogHttp extends BaseHTTPClient {
         String body = new String(reply.body, UTF_8);
         ErrorResponse error = ((ErrorHandler) onError).parseResponse(reply.status, body);
         // A gateway may redirect to a page of its own, whose status is not the catalog's.
-        if (error.type() == null && exchange.getRedirectLocations().size() > 0) {
+        if (error.type() == null
+            && exchange.getRedirectLocations().size() > 0
+            && !TOKEN_REFUSED.contains(reply.status)) {
           throw new IOException("a redirect led to a page with status " + reply.status);
         }
         onError.accept(error);
         throw new IOException("status " + reply.status);
       }
       HeapBudget.current().take(JsonSize.of(new ByteArrayInputStream(reply.body)));
+      if (OWN_FIELDS.get(type) instanceof Set<String> own) {
+        requireResult(request.mapper().readTree(reply.body), own);
+      }
       return type == LoadedTable.class
           ? type.cast(LoadedTable.of(request.mapper().readTree(reply.body)))
           : request.mapper().readValue(reply.body, type);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A catalog may leave out all that is empty. A gateway's page has only other fields. */
+  private static void requireResult(JsonNode reply, Set<String> own) throws IOException {
+    if (!reply.isObject() || !(reply.isEmpty() || own.stream().anyMatch(reply::has))) {
+      throw new IOException("its reply is a page, and not the result");
     }
   }
 
