@@ -1,21 +1,17 @@
-# A JSON column's time with an offset had the day of UTC
+# A JSON column's time with an offset has the day of UTC
 
 - **Harm:** wrong answer
 - **Found by:** an independent tester (a model), of users' answers
-- **Test:** `JsonOffsetsTest`, `InferredTypesInScriptsTest.aJsonTimeWithAnOffsetIsStoredWithItsOwnDay`
+- **Test:** `FileMeaningsTest.aColumnsTimeWithAnOffsetHasItsOwnDayAsInDuckDb`, expected to fail
+- **Open**
 
-## Cause
-
-DuckDB 1.5 keeps `"2026-01-14T23:00:00-05:00"` as text, whose cast to `DATE` is the 14th. Daybreak infers `TIMESTAMPTZ`, and gave the 15th. 0.4.0 has this too.
+DuckDB 1.5 keeps `"2026-01-14T23:00:00-05:00"` as text, whose cast to `DATE` is the 14th. Daybreak infers `TIMESTAMPTZ`, as its manual says, and gives the 15th. 0.4.0 has this too.
 
 Reading it as text, as a nested one is, would order such times by their letters, which `TimesTest.anOffsetInAFileCounts` forbids.
 
-## Fix
+## What was tried
 
-The column stays an instant. The file's text travels beside it, as it does beside a nested value, and a cast or an `INSERT` takes that text in each row that has an offset.
-So no sample decides it, and a time with `Z` is as before. `JsonOffsets` does this.
+4e722f84 carried the file's text beside the instant, and gave it to each cast and `INSERT`. Filters and joins still saw the instant, so
+[a row no longer equalled its stored copy](json-offset-merge-doubles-rows.md), and that was undone.
 
-The text does not follow into a list or a struct. If such an instant is cast later, a row whose offset is not zero fails the job, and the message names both meanings.
-The first attempt lost sight of the column within `list()`, which collects bytes, and gave the 15th there.
-
-**Cost:** a query that casts such a column matches each value against a pattern, and parses it again. A list of such times that is cast later needs a cast before it.
+A value can have one meaning only. As text it agrees with DuckDB, but is ordered wrongly across offsets, and changes the answers of 0.4.0. As an instant it has the day of UTC.

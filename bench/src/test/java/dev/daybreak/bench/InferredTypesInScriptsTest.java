@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -53,16 +54,33 @@ class InferredTypesInScriptsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "CREATE VIEW lake.v AS FROM f; INSERT INTO lake.t SELECT id, v::DATE, v FROM lake.v",
-        "INSERT INTO lake.t SELECT id, v, v FROM f",
-        "INSERT INTO lake.t (id) VALUES (1); UPDATE lake.t SET d = v::DATE, z = v FROM f WHERE f.id = t.id",
-        "INSERT INTO lake.t (id) VALUES (1); MERGE INTO lake.t USING f ON f.id = t.id WHEN MATCHED THEN UPDATE SET d = v, z = v WHEN NOT MATCHED THEN INSERT VALUES (f.id, v, v)"
+        "MERGE INTO lake.t USING f ON t.v = f.v WHEN NOT MATCHED THEN INSERT VALUES (f.id, f.v)",
+        "INSERT INTO lake.t FROM f WHERE v > (SELECT max(v) FROM lake.t)"
       })
-  void aJsonTimeWithAnOffsetIsStoredWithItsOwnDay(String script) throws IOException {
-    give("a.json", "{\"id\": 1, \"v\": \"2026-01-14T23:00:00-05:00\"}\n");
-    rig.run(Language.DUCKDB, "CREATE TABLE lake.t (id INT, d DATE, z TIMESTAMPTZ); " + script);
-    assertThat(rig.run(Language.DUCKDB, "FROM lake.t"))
-        .containsExactly("id,d,z", "1,2026-01-14,2026-01-15 04:00:00+00");
+  void aJsonTimeWithAnOffsetEqualsItsStoredCopy(String load) throws IOException {
+    give(
+        "a.json",
+        """
+        {"id": 1, "v": "2026-01-14T11:00:00+02:00"}
+        {"id": 2, "v": "2026-01-14T12:00:00+02:00"}
+        """);
+    String script =
+        """
+        CREATE TABLE lake.t (id INT, v TIMESTAMP); INSERT INTO lake.t FROM f WHERE id = 1;
+        %1$s; %1$s; SELECT id FROM lake.t ORDER BY id""";
+    assertThat(rig.run(Language.DUCKDB, script.formatted(load))).containsExactly("id", "1", "2");
+  }
+
+  @Test
+  void aDaysFilterOfSuchTimesKeepsOneDay() throws IOException {
+    give(
+        "a.json",
+        """
+        {"v": "2026-01-13T23:00:00-05:00"}
+        {"v": "2026-01-14T12:00:00-05:00"}
+        """);
+    String days = "SELECT DISTINCT v::DATE d FROM f WHERE v >= '2026-01-14' AND v < '2026-01-15'";
+    assertThat(rig.run(Language.DUCKDB, days)).containsExactly("d", "2026-01-14");
   }
 
   @ParameterizedTest

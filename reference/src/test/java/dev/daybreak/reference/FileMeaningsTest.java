@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -363,6 +365,15 @@ class FileMeaningsTest extends TextTableTests {
   void toSparkAnEmptyStringMakesItsArrayNull(String value, String fact) throws IOException {
     write("a.json", "{\"v\": %s}\n".formatted(value));
     assertThat(run(Language.SPARK, "SELECT %s AS holds FROM t".formatted(fact))).isEqualTo("true");
+  }
+
+  @Test
+  void aColumnsTimeWithAnOffsetHasItsOwnDayAsInDuckDb() throws IOException {
+    Path file = write("a.json", "{\"v\": \"2026-01-14T23:00:00-05:00\"}\n");
+    KnownIssue.shows(
+        "json-offset-moves-day",
+        "2026-01-15",
+        () -> assertAsInDuckDb(file, "SELECT v::DATE FROM t"));
   }
 
   @Test

@@ -7,7 +7,6 @@ import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.sql.bind.IrregularJson;
 import dev.daybreak.sql.bind.JsonColumns;
-import dev.daybreak.sql.bind.JsonOffsets;
 import dev.daybreak.sql.bind.JsonTexts;
 import dev.daybreak.sql.bind.ValuelessColumns;
 import dev.daybreak.sql.scalar.Coercion;
@@ -116,9 +115,7 @@ public final class SqlCompiler {
       DoubtfulHeaders.check(script, tables);
       MixedUnits.check(select, tables);
       return IrregularJson.admit(
-          JsonOffsets.supply(
-              JsonTexts.supply(DoubtfulColumns.check(select, tables), tables), tables),
-          tables);
+          JsonTexts.supply(DoubtfulColumns.check(select, tables), tables), tables);
     } catch (SqlException e) {
       UnusableColumns.blame(e, script, tables.values());
       throw e;

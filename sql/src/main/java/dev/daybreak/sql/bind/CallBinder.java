@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 final class CallBinder {
   private static final Set<String> SPECIAL_FUNCTIONS = Set.of("grouping", "grouping_id");
 
-  private static final Set<String> CASTS_TO_DATE = Set.of("date", "to_date");
   private static final Set<String> COMPARE_ROWS =
       Set.of("=", "<>", "<", "<=", ">", ">=", "<=>", "is distinct from", "is not distinct from");
 
@@ -188,10 +187,6 @@ final class CallBinder {
         context,
         nested.arguments(call, Functions.takesMonths(name) ? exprs::bindOperand : exprs::bind),
         values -> {
-          if (CASTS_TO_DATE.contains(name) && values.size() == 1) {
-            return JsonOffsets.cast(
-                values.getFirst(), value -> Functions.callWritten(name, List.of(value)), context);
-          }
           Optional<Expr> item = new Lists(exprs).subscript(call, values);
           return item.isPresent() ? item.get() : Functions.callWritten(name, values);
         });

@@ -401,14 +401,10 @@ final class ExprBinder {
               bind(cast.value()),
               context.dialect.type(cast.type()));
       case Cast cast ->
-          JsonOffsets.cast(
+          Coercion.written(
+              cast.lenient() ? Function.TRY_CAST : Function.CAST,
               bindOperand(cast.value()),
-              value ->
-                  Coercion.written(
-                      cast.lenient() ? Function.TRY_CAST : Function.CAST,
-                      value,
-                      cast.type().toString()),
-              context);
+              cast.type().toString());
       case Case choice ->
           context.dialect.choose(
               tests.conditions(choice),

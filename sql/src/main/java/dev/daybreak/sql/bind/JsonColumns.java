@@ -2,7 +2,6 @@ package dev.daybreak.sql.bind;
 
 import com.google.common.collect.Sets;
 import dev.daybreak.plan.Call;
-import dev.daybreak.plan.ColumnPruning;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Field;
@@ -25,7 +24,6 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 
 /**
@@ -75,24 +73,7 @@ public final class JsonColumns {
       Set<Column> fewer = Sets.difference(text, Set.of(column)).immutableCopy();
       text = obstacleTo(fewer).isEmpty() ? fewer : text;
     }
-    return withOffsets(all.isEmpty() ? tables : withDoubts(prepared(text), text));
-  }
-
-  /** Adds the texts of instants, if {@link JsonOffsets} would use any. */
-  private Map<String, TableSchema> withOffsets(Map<String, TableSchema> used) {
-    Map<String, TableSchema> trial = withHiddenTexts(used, Type::zoned);
-    if (trial.equals(used)) {
-      return used;
-    }
-    Node root = compiler.compile(trial).root();
-    for (Node.Scan scan : Nodes.find(ColumnPruning.apply(root, root.outputs()), Node.Scan.class)) {
-      Set<Field> known = Set.copyOf(Objects.requireNonNull(used.get(scan.table())).columns());
-      if (scan.columns().stream()
-          .anyMatch(column -> !known.contains(new Field(column.name(), column.type())))) {
-        return trial;
-      }
-    }
-    return used;
+    return all.isEmpty() ? tables : withDoubts(prepared(text), text);
   }
 
   /** Columns as whose text the query runs. A choice is followed up if it meets a new obstacle. */
@@ -144,7 +125,7 @@ public final class JsonColumns {
       return Nodes.find(compiler.compile(used).root(), Node.class).stream()
               .flatMap(node -> Trees.exprs(node).stream())
               .anyMatch(JsonColumns::prints)
-          ? withHiddenTexts(used, Type::nested)
+          ? withHiddenTexts(used)
           : used;
     } catch (SqlException _) {
       return used;
@@ -157,9 +138,8 @@ public final class JsonColumns {
             || call.args().stream().anyMatch(JsonColumns::prints));
   }
 
-  /** For a query that prints values of some types. */
-  private Map<String, TableSchema> withHiddenTexts(
-      Map<String, TableSchema> used, Predicate<Type> printed) {
+  /** For a query that prints a nested value. */
+  private Map<String, TableSchema> withHiddenTexts(Map<String, TableSchema> used) {
     Map<String, TableSchema> changed = new TreeMap<>(used);
     for (String name : inferredFromJson) {
       changed.computeIfPresent(
@@ -169,8 +149,7 @@ public final class JsonColumns {
             columns.addAll(
                 columns.size() - table.partitionColumnCount(),
                 table.columns().stream()
-                    .filter(
-                        column -> printed.test(column.type()) && !table.isPartition(column.name()))
+                    .filter(column -> column.type().nested())
                     .map(column -> JsonTextColumn.of(column.name()))
                     .toList());
             return table.withColumns(columns);

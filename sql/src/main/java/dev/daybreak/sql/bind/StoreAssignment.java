@@ -38,7 +38,7 @@ record StoreAssignment(Context context, boolean lenient) {
       return value;
     }
     if (!context.spark) {
-      return JsonOffsets.cast(value, each -> context.cast(each, type), context);
+      return context.cast(value, type);
     }
     Expr aligned = byName ? inOrderOf(type, value, column) : value;
     if (!lenient && !isSafe(aligned.type(), type)) {
