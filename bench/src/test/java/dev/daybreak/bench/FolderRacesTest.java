@@ -18,6 +18,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A warehouse's table changes between two calls that one statement makes of the store. */
 class FolderRacesTest {
@@ -110,6 +112,24 @@ class FolderRacesTest {
         "put .*\\.parquet",
         after(rig, "DROP TABLE lake.t"));
     assertThat(rig.run("SELECT * FROM lake.t")).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ALTER COLUMN n AFTER m,m n",
+    "RENAME COLUMN n TO k,k m",
+    "ADD COLUMN k INT,n m k",
+    "DROP COLUMN m,n"
+  })
+  void aReplacementThatReadsItsTableUndoesNoAlter(String change, String columns) throws Exception {
+    start("ALTER TABLE lake.t ADD COLUMN m INT");
+    Interrupted.run(
+        rig,
+        "CREATE OR REPLACE TABLE lake.t AS SELECT * FROM lake.t",
+        "put .*\\.parquet",
+        after(rig, "ALTER TABLE lake.t " + change));
+    assertThat(rig.run("SHOW COLUMNS IN lake.t")).containsExactly(columns.split(" "));
+    assertThat(rig.run("SELECT count(*) FROM lake.t")).containsExactly("1");
   }
 
   @Test

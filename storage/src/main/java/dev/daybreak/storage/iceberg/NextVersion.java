@@ -134,6 +134,9 @@ final class NextVersion {
         requireFit(Targets.describe(wider, root, mode, io), current.metadata());
       } else if (output.base() == null) {
         throw changed("whether it exists");
+      } else if (isRedefined(current.metadata().currentSchemaId())) {
+        // The replacement may have copied the old ones, and would undo that change.
+        throw changed("its columns");
       }
     }
     var standIn =
@@ -369,13 +372,7 @@ final class NextVersion {
         throw changed("column \"%s\"".formatted(column.name()));
       }
     }
-    // A statement also depends on the order of the columns, and on their defaults.
-    boolean redefined =
-        output.edit() != null
-            && base != null
-            && base.schema() instanceof Integer bound
-            && !bound.equals(table.version().schema());
-    if (redefined
+    if (isRedefined(table.version().schema())
         || !unmatched.isEmpty()
         || output.reads().stream().anyMatch(read -> read.otherColumns() && isOfTarget(read))) {
       throw changed("its columns");
@@ -383,6 +380,14 @@ final class NextVersion {
     if (!output.partitionFields().equals(table.partition()) && specOfAppend(metadata).isEmpty()) {
       throw changed("how it is partitioned");
     }
+  }
+
+  /** A statement depends on all of the columns, even on their order and their defaults. */
+  private boolean isRedefined(@Nullable Integer schema) {
+    return output.edit() != null
+        && output.base() instanceof TargetTable.Version base
+        && base.schema() instanceof Integer bound
+        && !bound.equals(schema);
   }
 
   private JobException changed(String what) {

@@ -1,0 +1,15 @@
+# A replacement that read its own table undid a racing `ALTER`
+
+- **Harm:** a lost change of columns
+- **Found by:** an independent tester (a model), of the part "promise"
+- **Test:** `FolderRacesTest.aReplacementThatReadsItsTableUndoesNoAlter`
+
+## How it showed
+`CREATE OR REPLACE TABLE t AS SELECT * FROM t` was writing its files when `ALTER COLUMN id AFTER p` succeeded. The table then had its old order, which neither serial order gives. An added column was lost likewise.
+
+## Cause
+Every other statement's commit required the schema that it was planned on. A replacement's required only that its columns would still get the ids which its files have.
+A dropped or a renamed column changes those, so the tester's first script, with `DROP COLUMN`, passed.
+
+## Fix
+A replacement requires that schema too, as the manual says, and is otherwise run again. That costs a second run also to one that does not read its table.
