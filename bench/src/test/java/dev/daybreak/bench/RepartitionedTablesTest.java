@@ -36,6 +36,7 @@ class RepartitionedTablesTest {
 "" | ADD PARTITION FIELD p; INSERT INTO lake.t VALUES (5, 0, 'a'), (6, 1, 'a') | VALUES (9, 0, 'a') | 2 4 6 9
 PARTITIONED BY (q) | ADD PARTITION FIELD p | PARTITION (q = 'a', p) VALUES (9, 0) | 2 3 4 9
 PARTITIONED BY (q, p) | DROP PARTITION FIELD q | VALUES (9, 0, 'a') | 2 4 9
+PARTITIONED BY (p, bucket(4, k)) | DROP PARTITION FIELD bucket(4, k) | VALUES (9, 0, 'a') | 2 4 9
 PARTITIONED BY (q) | DROP PARTITION FIELD q | VALUES (9, 0, 'a') | 9
 PARTITIONED BY (q) TBLPROPERTIES ('format-version' = '1') | REPLACE PARTITION FIELD q WITH p | VALUES (9, 0, 'a') | 2 4 9
 PARTITIONED BY (q) TBLPROPERTIES ('format-version' = '1') | DROP PARTITION FIELD q; INSERT INTO lake.t VALUES (5, 0, 'a') | VALUES (9, 0, 'a') | 9
