@@ -12,6 +12,7 @@ import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.storage.store.StoreException.Kind;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,6 +30,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.apache.hc.core5.http.NoHttpResponseException;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
@@ -66,8 +68,10 @@ final class CatalogClient {
   private static final int NOT_FOUND = 404;
   private static final int CONFLICT = 409;
   private static final int THROTTLED = 429;
-  private static final Set<Integer> TOKEN_REFUSED = Set.of(401, 419);
   private static final Set<Integer> REFUSED = Set.of(400, 403, 405, 406, 413, 422, 501);
+
+  /** Failures other than a timeout, after which nothing still waits for the request. */
+  private static final Set<Integer> BROKEN_OFF = Set.of(500, 502, 503);
 
   /** The types of error, such as NoSuchTableException, by which catalogs say what they lack. */
   private static final Pattern LACKS = Pattern.compile("(?i).*(table|view|namespace|entity).*");
@@ -121,7 +125,7 @@ final class CatalogClient {
         return Kind.GIVEN_UP;
       }
       // The pool's own secret is no job's fault, and may be about to be replaced.
-      if (TOKEN_REFUSED.contains(status)) {
+      if (CatalogHttp.TOKEN_REFUSED.contains(status)) {
         return Kind.TRY_AGAIN;
       }
       return saysAbsent() || REFUSED.contains(status) ? Kind.REFUSED : unanswered;
@@ -318,8 +322,8 @@ final class CatalogClient {
   /** A catalog that heeds keys carries out only one of the requests that have this one. */
   <T extends RESTResponse> T post(
       Function<ResourcePaths, String> path, RESTRequest request, Class<T> reply, UUID key) {
-    return call(
-        Kind.DOUBTFUL,
+    return callWith(
+        key,
         own -> http.post(path.apply(own.paths), request, reply, own.headersWith(key), BY_STATUS));
   }
 
@@ -350,7 +354,25 @@ final class CatalogClient {
 
   /** Like a commit, it is sent once. Only a look can tell whether it has worked. */
   void delete(Function<ResourcePaths, String> path, Map<String, String> query, UUID key) {
-    var _ = call(Kind.DOUBTFUL, deleting(path, query, key));
+    var _ = callWith(key, deleting(path, query, key));
+  }
+
+  private <T> T callWith(UUID key, Function<Session, T> request) {
+    return call(
+        Kind.DOUBTFUL,
+        own -> {
+          try {
+            return request.apply(own);
+          } catch (RuntimeException e) {
+            if (e instanceof Failure reply
+                ? BROKEN_OFF.contains(reply.status)
+                : e.getCause() instanceof NoHttpResponseException
+                    || e.getCause() instanceof SocketException) {
+              lateRequests.brokeOff(key.toString());
+            }
+            throw e;
+          }
+        });
   }
 
   /**
@@ -434,7 +456,7 @@ final class CatalogClient {
         try {
           return request.apply(earlier);
         } catch (Failure e) {
-          if (!TOKEN_REFUSED.contains(e.status)) {
+          if (!CatalogHttp.TOKEN_REFUSED.contains(e.status)) {
             throw e;
           }
         }
