@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.script.ScriptTraces;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.sql.Environment;
@@ -161,6 +162,71 @@ class ForgottenStatementsTest {
     assertThat(makers.getFirst().lastShown(1)).isEqualTo(4);
     other.isInDoubt(0);
     assertThat(harmless.lastShown(0)).isZero();
+  }
+
+  @Test
+  void whatItsOwnCascadeHasDroppedIsNotMissed() {
+    rig.run(MAKE);
+    var script = new Submitted("DROP SCHEMA s CASCADE;" + MAKE);
+    for (int done = 1; done <= 4; done++) {
+      script.run(done, done);
+      assertThat(script.lastShown(done)).isLessThanOrEqualTo(done);
+    }
+  }
+
+  @Test
+  void butWhatItMayHaveMadeAgainSinceIs() {
+    rig.run(MAKE);
+    var script = new Submitted("DROP SCHEMA s CASCADE;" + MAKE);
+    script.run(1, 3);
+    rig.run("DROP TABLE s.t");
+    if (kind == ScriptRig.Kind.REST) {
+      assertThat(script.lastShown(2)).isEqualTo(3);
+    } else {
+      script.isInDoubt(2);
+    }
+  }
+
+  @Test
+  void aSchemaOfItsOwnThatIsIntactHasNotBeenDropped() {
+    var script = new Submitted(MAKE + "DROP SCHEMA s CASCADE");
+    for (int done = 1; done <= 4; done++) {
+      script.run(done, done);
+      assertThat(script.lastShown(done)).isLessThanOrEqualTo(done);
+    }
+    // As a CASCADE does that stops half way.
+    rig.run("DROP TABLE s.t");
+    script.isInDoubt(4);
+  }
+
+  @Test
+  void oneThatSomeoneHasMadeAgainIsNotItsOwn() {
+    var script = new Submitted("CREATE SCHEMA s; DROP SCHEMA IF EXISTS s CASCADE");
+    script.run(1, 1);
+    rig.run("DROP SCHEMA s; CREATE SCHEMA s");
+    script.isInDoubt(1);
+  }
+
+  @Test
+  void aTableThatAnEarlierJobHasMadeIsAsGoodUnderThatNameAlone() {
+    String make = "CREATE TABLE lake.t (a INT)";
+    var ofScript = new Submitted("DROP TABLE lake.t");
+    var ofJob = new Submitted("DROP TABLE lake.t");
+    var renamed = new Submitted("DROP TABLE IF EXISTS lake.u");
+    var creation = (CatalogIntent.CreateTable) rig.intent(make);
+    rig.apply(creation, "first-1", false);
+    ofScript.isInDoubt(0);
+    ofScript.traces.follow("first", new Submitted(make).traces);
+    assertThat(ofScript.lastShown(0)).isZero();
+    ofJob.traces.follow("first-1", creation.url());
+    assertThat(ofJob.lastShown(0)).isZero();
+
+    if (kind == ScriptRig.Kind.REST) {
+      rig.run("ALTER TABLE lake.t RENAME TO u");
+      renamed.traces.follow("first", new Submitted(make).traces);
+      renamed.traces.follow("first-1", creation.url());
+      renamed.isInDoubt(0);
+    }
   }
 
   @Test

@@ -227,6 +227,7 @@ public sealed interface BlockingCall {
    * @param begun null unless some of the statement's inserts have committed
    * @param look whether only to look for statements that a restore has forgotten
    * @param cleared whether the script's trail is whole, and has nothing that the log lacks
+   * @param upstream for a look, all that the script begins after, also through other jobs
    * @param mayBeRestored whether jobs that a restore has forgotten may have had the plain ids
    */
   record Bind(
@@ -240,6 +241,7 @@ public sealed interface BlockingCall {
       @Nullable Inserts begun,
       boolean look,
       boolean cleared,
+      List<Change.Submitted> upstream,
       boolean mayBeRestored,
       Instant now)
       implements BlockingCall {

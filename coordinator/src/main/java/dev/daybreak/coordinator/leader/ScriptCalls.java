@@ -215,7 +215,7 @@ public final class ScriptCalls {
           0,
           new BlockingCall.Failed(
               ErrorCode.OUTCOME_UNKNOWN,
-              "A job which the pool has forgotten, as in a restore, has run some or all of this script under the same key. This one has changed nothing. Look at its tables, and submit what is left under a new key."));
+              "A job which the pool has forgotten, as in a restore, has run some or all of this script under the same key. This one has changed nothing. Look at its tables, and submit what is left under a new key. If the job ran in a copy of this pool, or in its original, write a new name to pool-origin in the copy's state, as docs/operating.md says."));
     }
     return HeapBudget.OF_PROCESS.keeping(
         job.team(),
@@ -328,7 +328,8 @@ public final class ScriptCalls {
               start.pins() instanceof Blob pins
                   ? pins.decode(ScriptTraces.Pins.class)
                   : ScriptTraces.Pins.NONE,
-              call.cleared() ? call.script().trail() : null);
+              call.cleared() ? call.script().trail() : null,
+              call.upstream());
     } catch (JobException e) {
       if (e.codeAtLeader().fault() == ErrorCode.Fault.ENVIRONMENT) {
         throw e;

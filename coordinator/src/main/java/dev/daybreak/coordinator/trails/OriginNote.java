@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Suppliers;
 import dev.daybreak.coordinator.disks.StateFolder;
+import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectStore;
 import java.util.ArrayList;
@@ -12,7 +13,8 @@ import java.util.function.Supplier;
 
 /**
  * Keeps a pool's {@link Origin} in its state, so that a backup has it. The object has a line for
- * the name, and one for each URL.
+ * the name, and one for each URL. An operator parts a copy from its original by leaving only a new
+ * name in it.
  */
 public final class OriginNote {
   private OriginNote() {}
@@ -38,6 +40,9 @@ public final class OriginNote {
       // Coordinators that race here write the same bytes.
       var _ = store.put(url, (String.join("\n", lines) + "\n").getBytes(UTF_8), Condition.ALWAYS);
     }
-    return new Origin(lines.getFirst(), List.copyOf(lines.subList(1, lines.size())));
+    String name = lines.getFirst();
+    // It must do for the name of one folder.
+    String folder = name.matches("[\\w-]{1,64}") ? name : Stored.digest(name);
+    return new Origin(folder, List.copyOf(lines.subList(1, lines.size())));
   }
 }

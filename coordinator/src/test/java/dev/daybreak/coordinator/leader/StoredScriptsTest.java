@@ -188,7 +188,19 @@ class StoredScriptsTest {
     var ofThree = (Change.Submitted) changes().getFirst();
     var call =
         new BlockingCall.Bind(
-            ofThree, Map.of(), null, null, 1, 1, null, null, false, false, false, Instant.EPOCH);
+            ofThree,
+            Map.of(),
+            null,
+            null,
+            1,
+            1,
+            null,
+            null,
+            false,
+            false,
+            List.of(),
+            false,
+            Instant.EPOCH);
     assertThat(new ScriptCalls(planning, null, null, null).bind(call, _ -> null))
         .isInstanceOfSatisfying(
             BlockingCall.Unbound.class,

@@ -61,10 +61,21 @@ public record RealScripts(SqlScripts scripts, BlockingCalls calls) {
   }
 
   /** As 0.4.0 logged it. */
-  public Change.Submitted withoutTrail(String id, String sql, String key) {
+  public Change.Submitted withoutTrail(String id, String sql, String key, String... after) {
     var script =
         new Submission(
-            sql, Map.of(), Map.of(), "", false, "a", null, key, null, List.of(), null, "spark");
+            sql,
+            Map.of(),
+            Map.of(),
+            "",
+            false,
+            "a",
+            null,
+            key,
+            null,
+            List.of(after),
+            null,
+            "spark");
     var job = new ScriptPlanning.Job(script, Instant.EPOCH, Map.of(), null);
     var statements = scripts.statements(job);
     Blob pins = Blob.of(scripts.tracesOf(job, statements, SessionState.INITIAL).pin());

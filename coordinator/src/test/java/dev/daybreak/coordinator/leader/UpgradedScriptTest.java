@@ -1,0 +1,100 @@
+package dev.daybreak.coordinator.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.coordinator.log.Snapshot;
+import dev.daybreak.coordinator.submit.RealScripts;
+import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.testkit.KnownIssue;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Scripts that 0.4.0 has left unfinished have no trail, and an upgrade may be a restore. */
+class UpgradedScriptTest {
+  private static final String ALTER = "ALTER TABLE t ADD COLUMN m INT";
+
+  private RealScripts real;
+  private World world;
+
+  @BeforeEach
+  void start(@TempDir Path root) throws IOException {
+    real = RealScripts.in(root);
+    world = new World(real.calls(), ObjectStores.fromEnvironment());
+    run("old", "CREATE TABLE old (n INT); CREATE SCHEMA a");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CREATE TABLE t (n INT), ALTER TABLE t ADD COLUMN m INT",
+    "CREATE TABLE t (n INT), DROP TABLE t",
+    "DROP TABLE old; CREATE TABLE old (n INT), ALTER TABLE old ADD COLUMN m INT",
+    "USE a; CREATE TABLE T (n INT), ALTER TABLE a.t ADD COLUMN m INT"
+  })
+  void oneThatWaitedGoesOnWithATableThatTheScriptBeforeItHasMade(String first, String then) {
+    world.restore(backUpWaiting(first, then));
+    assertThat(endOf("last")).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DROP TABLE t; CREATE TABLE t (n INT)", "CREATE SCHEMA unrelated"})
+  void butNotIfItHasRunSinceABackup(String later) {
+    world.hangs = call -> call.job().equals("last");
+    submitInRow("CREATE TABLE t (n INT)", ALTER);
+    assertThat(endOf("between")).isNull();
+    Snapshot backup = world.backUp();
+    world.hangs = _ -> false;
+    world.crash(false);
+    assertThat(endOf("last")).isNull();
+    run("later", later);
+
+    world.reported.clear();
+    world.restore(backup);
+    assertThat(endOf("last")).isEqualTo("OUTCOME_UNKNOWN");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DROP TABLE old, CREATE TABLE old (n INT)", "CREATE SCHEMA b, DROP SCHEMA a CASCADE"})
+  void anyOtherThatWaitedGoesOn(String first, String then) {
+    world.restore(backUpWaiting(first, then));
+    String code = endOf("last");
+    KnownIssue.shows("upgrade-doubts-scripts", "OUTCOME_UNKNOWN", () -> assertThat(code).isNull());
+  }
+
+  @Test
+  void aTableOfAScriptThatItDoesNotWaitForProvesNothing() {
+    world.hangs = call -> call.job().equals("last");
+    world.propose(real.withoutTrail("last", ALTER, null));
+    run("other", "CREATE TABLE t (n INT)");
+    world.hangs = _ -> false;
+    world.crash(true);
+    assertThat(endOf("last")).isEqualTo("OUTCOME_UNKNOWN");
+  }
+
+  private Snapshot backUpWaiting(String first, String then) {
+    world.hangs = _ -> true;
+    submitInRow(first, then);
+    world.hangs = _ -> false;
+    return world.backUp();
+  }
+
+  private void submitInRow(String first, String then) {
+    world.propose(real.withoutTrail("first", first, null));
+    world.propose(real.withoutTrail("between", "SET x = 1", null, "first"));
+    world.propose(real.withoutTrail("last", then, null, "between"));
+  }
+
+  private void run(String id, String sql) {
+    world.propose(real.withoutTrail(id, sql, null));
+    assertThat(endOf(id)).isNull();
+  }
+
+  private String endOf(String id) {
+    world.runUntil(() -> world.status(id).state().ended());
+    return world.status(id).errorCode();
+  }
+}
