@@ -1,8 +1,9 @@
-# In Spark's dialect, a small number of a CSV file was hashed as a `BIGINT`
+# In Spark's dialect, a small number of a CSV file is hashed as a `BIGINT`
 
 - **Harm:** wrong answer
 - **Found by:** an independent tester (a model), of users' answers
-- **Test:** `CsvHashesTest`, `InferredTypesInScriptsTest.sparkHashesASmallNumberOfCsvAsAnInt`
+- **Test:** `CsvHashesTest.aColumnOfSmallNumbersIsHashedAsInts`, expected to fail
+- **Open**
 
 ## Cause
 
@@ -10,18 +11,15 @@ With `inferSchema`, Spark reads every row, and takes `INT` if all fit. `hash` an
 
 Two tables with the same sample, of which one ends in 3000000000, have different hashes of `1` in Spark. So no rule of the sample is right for both.
 
-## Fix
+## The fix that was undone
 
-The column stays a `BIGINT`. A job that hashes it also computes its least and greatest value, over the whole table, and the hash takes its width from those.
-`HashedWidths` finds which widths depend on which columns by binding the query again with `INT` columns. So `hash(id + 1)` follows the column, and `hash(id + 1L)` does not.
+In 86f8d0a4 the column stayed a `BIGINT`. A job that hashed it also computed its least and greatest value, over the whole table, and the hash took its width from those.
+That gave Spark's hashes in 19 shapes of query, for one more read of the table. But a stored copy of the column was still a `BIGINT`, so [a row's hash differed from its copy's](csv-hash-differs-from-its-copy.md), which lost rows.
 
-These were weighed, and not built:
+So the type itself would have to change. These were weighed, and not built:
 
 | Way | Why not |
 |---|---|
 | `INT` if the sample fits | A late large id fails a job that works today |
 | `INT` if the sample is the whole table | Every hash changes on the day that the table outgrows the sample |
-| Read the table before planning | The leader would read all of every input |
-
-**Cost:** such a job reads its CSV table once more for each place that hashes it, with the partitions that it filters out. Its query is bound a few more times.
-A table that is created from the column has a `BIGINT`, which takes later large ids, and is hashed as Spark hashes that table.
+| Read the table before planning | The leader would read all of every input. A table that 0.4.0 made from it would keep its `BIGINT`, and so disagree with its source |

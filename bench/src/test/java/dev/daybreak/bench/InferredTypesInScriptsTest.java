@@ -39,21 +39,6 @@ class InferredTypesInScriptsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "CREATE VIEW lake.v AS SELECT id FROM f; SELECT hash(id) FROM lake.v",
-        "CACHE TABLE c AS SELECT id FROM f; SELECT hash(id) FROM c",
-        "CREATE TABLE lake.t AS SELECT id, hash(id) h FROM f; INSERT INTO lake.t VALUES (3000000000, 0); SELECT sum(h) FROM lake.t",
-        "CREATE TABLE lake.t (h INT); MERGE INTO lake.t USING f ON h = hash(id) WHEN NOT MATCHED THEN INSERT (h) VALUES (hash(id)); SELECT h FROM lake.t",
-        "CREATE TABLE lake.t AS SELECT hash(1) h, 0 n; MERGE INTO lake.t USING f ON h = hash(id) WHEN MATCHED THEN UPDATE SET n = hash(id); SELECT n FROM lake.t",
-        "DECLARE h INT; SET VAR h = (SELECT hash(id) FROM f); SELECT h"
-      })
-  void sparkHashesASmallNumberOfCsvAsAnInt(String script) throws IOException {
-    give("a.csv", "id,name\n1,x\n");
-    assertThat(rig.run(script)).containsExactly("-559580957");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
         "MERGE INTO lake.t USING f ON t.v = f.v WHEN NOT MATCHED THEN INSERT VALUES (f.id, f.v)",
         "INSERT INTO lake.t FROM f WHERE v > (SELECT max(v) FROM lake.t)"
       })

@@ -18,7 +18,6 @@ import dev.daybreak.sql.syntax.SparkSettings;
 import dev.daybreak.storage.source.FileKind;
 import java.time.ZoneOffset;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.ToIntFunction;
@@ -47,9 +46,7 @@ public final class QueryPlans {
       Environment environment) {
     Map<String, PinnedTable> pinned =
         SqlCompiler.withJsonAsUsed(script, listed, FileKind::areAllJson, environment, misfits);
-    Set<String> csv = Maps.filterValues(pinned, FileKind::isInferredFromCsv).keySet();
-    Select select =
-        SqlCompiler.compile(script, schemasOf(pinned), Set.copyOf(csv), environment, misfits);
+    Select select = SqlCompiler.compile(script, schemasOf(pinned), environment, misfits);
     VariantFunctions.requireNone(select.fields());
     Map<String, PinnedTable> guarded = PartialStars.guard(script, pinned, environment);
     Query query = finish.apply(select, inZoneOf(script, OrderedShapes.guard(select, guarded)));

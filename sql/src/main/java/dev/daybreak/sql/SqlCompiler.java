@@ -95,23 +95,11 @@ public final class SqlCompiler {
       Map<String, TableSchema> tables,
       Environment environment,
       ToIntFunction<Select> misfits) {
-    return compile(script, tables, Set.of(), environment, misfits);
-  }
-
-  /**
-   * The same, to be run. Spark's hashes depend on which tables had their types inferred from CSV.
-   */
-  public static Select compile(
-      Script script,
-      Map<String, TableSchema> tables,
-      Set<String> inferredFromCsv,
-      Environment environment,
-      ToIntFunction<Select> misfits) {
     try {
       Select select =
           new ValuelessColumns(
                   script, tables, environment.now().atZone(environment.zone()), misfits)
-              .bind(inferredFromCsv);
+              .bind();
       DoubtfulHeaders.check(script, tables);
       MixedUnits.check(select, tables);
       return IrregularJson.admit(

@@ -2,7 +2,6 @@ package dev.daybreak.engine.spark;
 
 import dev.daybreak.engine.column.Bytes;
 import dev.daybreak.engine.nested.NestedReader;
-import dev.daybreak.plan.NarrowLeaves;
 import dev.daybreak.plan.Type;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -13,7 +12,7 @@ import net.jpountz.xxhash.XXHashFactory;
 
 /**
  * Spark's hash and xxhash64 of a struct. The hash of each leaf is the seed of the next, and nulls
- * count for nothing. A second argument gives {@link NarrowLeaves}.
+ * count for nothing.
  */
 final class Hashes implements SparkKernels.Body {
   private static final long SEED = 42;
@@ -29,45 +28,36 @@ final class Hashes implements SparkKernels.Body {
 
   @Override
   public Long apply(Args args) {
-    Type type = args.type(0);
-    Type hashedAs =
-        args.size() == 1 ? type : args.compiled(1, letters -> NarrowLeaves.applied(type, letters));
-    return hash(type, hashedAs, args.nested(0), SEED);
+    return hash(args.type(0), args.nested(0), SEED);
   }
 
-  private long hash(Type type, Type hashedAs, NestedReader reader, long seed) {
+  private long hash(Type type, NestedReader reader, long seed) {
     if (reader.skipNull()) {
       return seed;
     }
     if (!type.nested()) {
-      return ofLeaf(
-          type, hashedAs, values.readLeaf(type.string() ? Type.BINARY : type, reader), seed);
+      return ofLeaf(type, values.readLeaf(type.string() ? Type.BINARY : type, reader), seed);
     }
     long hash = seed;
     reader.enter();
     for (int i = 0; reader.hasNext(); i++) {
-      hash =
-          type.kind() == Type.Kind.STRUCT
-              ? hash(type.child(i), hashedAs.child(i), reader, hash)
-              : hash(type.element(), hashedAs.element(), reader, hash);
+      hash = hash(type.kind() == Type.Kind.STRUCT ? type.child(i) : type.element(), reader, hash);
     }
     reader.leave();
     return hash;
   }
 
-  private long ofLeaf(Type type, Type hashedAs, Object value, long seed) {
+  private long ofLeaf(Type type, Object value, long seed) {
     return switch (type.kind()) {
       case BOOLEAN -> ofNumber((boolean) value ? 1 : 0, Integer.BYTES, seed);
       case TINYINT, SMALLINT, INTEGER, DATE -> ofNumber((long) value, Integer.BYTES, seed);
-      case BIGINT ->
-          ofNumber((long) value, hashedAs.equals(type) ? Long.BYTES : Integer.BYTES, seed);
       case FLOAT -> ofNumber(Float.floatToIntBits((float) value + 0f), Integer.BYTES, seed);
       case DOUBLE -> ofNumber(Double.doubleToLongBits((double) value + 0.0), Long.BYTES, seed);
       case VARCHAR, BINARY -> ofBytes((byte[]) value, ((byte[]) value).length, seed);
       case DECIMAL, HUGEINT -> {
         BigInteger digits = ((BigDecimal) value).unscaledValue();
         byte[] bytes = digits.toByteArray();
-        yield hashedAs.wide()
+        yield type.wide()
             ? ofBytes(bytes, bytes.length, seed)
             : ofNumber(digits.longValue(), Long.BYTES, seed);
       }

@@ -1,6 +1,5 @@
 package dev.daybreak.sql.bind;
 
-import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Literal;
@@ -178,10 +177,7 @@ final class CallBinder {
       return clock.get();
     }
     if (context.spark) {
-      Expr result = context.dialect.call(name, nested.arguments(call, this::sparksArgument));
-      return HashedWidths.FUNCTIONS.contains(name) && result instanceof Call hash
-          ? context.hashes.bound(call, hash)
-          : result;
+      return context.dialect.call(name, nested.arguments(call, this::sparksArgument));
     }
     return DigitColumns.call(
         context,

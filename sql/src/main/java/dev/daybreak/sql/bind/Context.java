@@ -89,11 +89,6 @@ final class Context {
   /** The parameters whose values are written as numbers are, by identity. */
   final Set<Expr> numberParameters = Sets.newIdentityHashSet();
 
-  HashedWidths.Hook hashes = (_, call) -> call;
-
-  /** Whether only the types that Spark would infer are asked for. See {@link HashedWidths}. */
-  boolean triesWidths;
-
   Session session = Session.EMPTY;
   int definitionDepth;
 

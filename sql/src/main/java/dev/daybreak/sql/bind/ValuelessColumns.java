@@ -68,7 +68,6 @@ public final class ValuelessColumns {
   private final ToIntFunction<Select> misfits;
   private final SetMultimap<String, String> namesPassedOn = HashMultimap.create();
   private long work;
-  private boolean hashes;
 
   public ValuelessColumns(
       Script script,
@@ -84,20 +83,6 @@ public final class ValuelessColumns {
   /** Binds the query, or throws the failure of the attempt that went furthest. */
   public Select bind() {
     return Objects.requireNonNull(best().select);
-  }
-
-  /** The same, with {@linkplain HashedWidths Spark's hashes} of the numbers of these tables. */
-  public Select bind(Set<String> inferredFromCsv) {
-    Attempt best = best();
-    HashedWidths.Binder again =
-        (retyped, trial, hook) -> {
-          var context = new Context(script, retyped, now, best.types);
-          context.triesWidths = trial;
-          context.hashes = hook;
-          return QueryBinder.bindStatement(script, context);
-        };
-    Select select = Objects.requireNonNull(best.select);
-    return hashes ? new HashedWidths(tables, again).apply(select, inferredFromCsv) : select;
   }
 
   /** Binds the query, and gives by their names the outputs that only pass a table's column on. */
@@ -214,11 +199,6 @@ public final class ValuelessColumns {
 
   private Attempt attempt(Map<TableColumn, Type> types) {
     Context context = new Context(script, tables, now, types);
-    context.hashes =
-        (_, call) -> {
-          hashes = true;
-          return call;
-        };
     try {
       Select select = QueryBinder.bindStatement(script, context);
       return new Attempt(

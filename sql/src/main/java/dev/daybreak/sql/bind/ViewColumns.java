@@ -7,7 +7,6 @@ import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
-import dev.daybreak.plan.NarrowLeaves;
 import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.spark.SparkDialect;
@@ -73,7 +72,6 @@ record ViewColumns(Context context, Statement.View view, Shape shape) {
                       && isKeptAs(own.child(i), kept.child(i)));
     }
     return own.equals(kept)
-        || (context.triesWidths && NarrowLeaves.narrows(kept, own))
         || own.equals(Type.UNTYPED)
         || kept.equals(Type.UNTYPED)
         || (kept.equals(Type.INTEGER) && List.of(Type.TINYINT, Type.SMALLINT).contains(own));

@@ -4,7 +4,6 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableFormat;
-import dev.daybreak.plan.table.TableSchema;
 import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -27,16 +26,8 @@ public record FileKind(TableFormat format, Compression compression, boolean tabs
   }
 
   public static boolean areAllJson(PinnedTable table) {
-    return areAll(table, TableFormat.JSONL);
-  }
-
-  public static boolean isInferredFromCsv(PinnedTable table) {
-    return table.schema().origin() != TableSchema.Origin.DECLARED && areAll(table, TableFormat.CSV);
-  }
-
-  private static boolean areAll(PinnedTable table, TableFormat format) {
     return table.files().stream()
-        .allMatch(file -> of(file.url(), table.schema().format()).format == format);
+        .allMatch(file -> of(file.url(), table.schema().format()).format == TableFormat.JSONL);
   }
 
   /** The declared format, or else the one that the file's extension gives. */
