@@ -3,7 +3,7 @@
 - **Harm:** an unjust failure, and a false statement
 - **Found by:** an independent tester (a model), of the manual
 - **Test:** `CatalogRacesTest.aSchemasRequestThatIsSentAgainActsOnce`, `soDoesItsCreation`, and `LateSchemaRequestsTest`
-- **Open:** for a creation in a catalog that ignores keys and forbids hidden namespaces, as `late-request-revives-schema`. And the wait after a timeout or a change of leader, as `lost-schema-request-waits`
+- **Open:** for a creation in a catalog that ignores keys and forbids hidden namespaces, as `late-request-revives-schema`. And the wait itself, as `lost-schema-request-waits`
 
 ## How it showed
 In a REST catalog, `ALTER SCHEMA` and `DROP SCHEMA` failed after one lost request. `CREATE SCHEMA` sent another, and the first could land after a drop.
@@ -35,18 +35,24 @@ These were worked through, and not built:
 ## The wait
 An independent tester (a model), of the part "promise", stalled a `CREATE SCHEMA` with one 503 of a gateway. 0.4.0 succeeded at once there.
 The check of scripts has a gateway that strips keys, and met the wait in seeds 88201 and 91733. In one a script was unfinished. In the other a client cancelled it,
-which gives `OUTCOME_UNKNOWN` since the request may still land. 
-Now a request that has broken off, with 500, 502, 503 or a closed connection, is sent again after 30 s (`oneThatHasBrokenOffIsSentAgainSoon`). The time is for a catalog that had begun it, and for a replica to show that.
-A timeout says that something still holds the request, and a new leader knows nothing of it, so both still wait for 15 minutes.
-It costs an assumption, which the manual states: nothing delivers a request over 30 s after it has reported such a failure. One that does can revive a schema, drop a new and empty one, or undo a property,
-as a proxy's second copy of an answered request always could. The tester's 503, and a lost `DROP` and `ALTER` with 502, now succeed on real processes.
-
-These ways to shorten the rest were worked through, and not built:
+which gives `OUTCOME_UNKNOWN` since the request may still land. These ways to shorten it were worked through, and not built:
 
 | Way | Why not |
 |---|---|
-| Take a 504 for the request's end too | The gateway has only stopped waiting. The check's delivers such requests later |
+| Take a 5xx or a closed connection for the request's end | A gateway answers alike whether it has dropped a request or still holds it. The check's does both |
 | Count from the time in the note, through changes of leader | A paused leader can send its request long after its note. Only its replacement starts the 15 minutes, and nodes' clocks may differ |
-| Send it again at once, and hold up the schema's next statement | That moves the wait to a statement with no fault, and other engines do not wait. And a late request that the schema refuses leaves no sign, so the drop would wait where today nothing does |
+| Send it again at once, and hold up the schema's next statement | That moves the wait to a statement with no fault, and other engines do not wait. And a late request that the schema refuses leaves no sign, so a drop would wait where today nothing does |
 
 With no note, a new leader sees the same log and catalog whether the old one's creation was never sent or is still held. So `late-request-revives-schema` could go only if every change of leader or outage during a creation cost 15 minutes.
+
+## A shorter wait, built and undone
+Commit 42ab0a0e sent a request again 30 s after a 500, 502, 503 or closed connection, and kept the 15 minutes for a timeout or a change of leader.
+On real processes, the tester's 503 and a lost `DROP` and `ALTER` with 502 then succeeded within a minute.
+But it had to assume that nothing delivers a request over 30 s after such a failure, where the manual allows 15 minutes. A gateway that did could again revive a schema, drop a new one or undo a property.
+That is a weaker promise, so it was undone. By the two histories above, any shorter wait is one.
+
+## Two breaches in the check of scripts
+Seed 91901 reported two hidden namespaces as left behind. By their digests they are the claim of a spelling and the note of one `CREATE SCHEMA g8`, which was still in this wait.
+
+Seed 91903 reported a script of five statements as stalled for 113 s. That is no bug. By the nodes' logs, all three coordinators were killed twice and paused once meanwhile, which left no working leader for about 63 s.
+The script went on within 8 s of each election.

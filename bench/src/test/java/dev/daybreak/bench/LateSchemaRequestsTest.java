@@ -15,7 +15,6 @@ import dev.daybreak.storage.iceberg.CatalogSettings;
 import dev.daybreak.storage.iceberg.LateRequests;
 import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,7 +29,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LateSchemaRequestsTest {
   private final AtomicLong nanos = new AtomicLong();
   private final List<StoreRequest> held = new CopyOnWriteArrayList<>();
-  private volatile int status = 504;
   private ScriptRig rig;
   private Resources leader;
   private CatalogIntent change;
@@ -52,7 +50,7 @@ class LateSchemaRequestsTest {
         held.isEmpty()
                 && (request.head() + new String(request.body(), UTF_8)).contains(text)
                 && held.add(request)
-            ? (status == 0 ? new byte[0] : request.reply(status, "Late"))
+            ? request.reply(504, "Late")
             : ScriptRig.passWithoutKey(request);
   }
 
@@ -68,12 +66,8 @@ class LateSchemaRequestsTest {
   }
 
   private void waitsUntilItCannotArrive() {
-    waitsFor(LateRequests.LONGEST);
-  }
-
-  private void waitsFor(Duration time) {
     assertThatThrownBy(this::tryAgain).hasMessageContaining("is sent again");
-    nanos.addAndGet(time.toNanos() - 1);
+    nanos.addAndGet(LateRequests.LONGEST.toNanos() - 1);
     assertThatThrownBy(this::tryAgain).hasMessageContaining("is sent again");
     nanos.incrementAndGet();
   }
@@ -107,35 +101,6 @@ class LateSchemaRequestsTest {
     var _ = ScriptRig.passWithoutKey(held.getFirst());
     tryAgain();
     assertThat(namespaces()).isEqualTo(left);
-  }
-
-  /** Status 0 stands for a connection that is closed with no reply. */
-  @ParameterizedTest
-  @CsvSource({
-    "503,CREATE SCHEMA s,[\"s\"],'[lake, s]'",
-    "0,CREATE SCHEMA s,[\"s\"],'[lake, s]'",
-    "502,DROP SCHEMA lake,DELETE,[]",
-    "0,DROP SCHEMA lake,DELETE,[]",
-    "500,ALTER SCHEMA lake SET DBPROPERTIES (a = 'pricing'),pricing,[lake]"
-  })
-  void oneThatHasBrokenOffIsSentAgainSoon(int failure, String statement, String text, String left) {
-    status = failure;
-    change = rig.intent(statement);
-    rig.proxy.follow(holding(text));
-    assertThatThrownBy(this::tryAgain).hasMessageContaining("failed");
-    waitsFor(Duration.ofSeconds(30));
-    tryAgain();
-    assertThat(namespaces()).isEqualTo(left);
-  }
-
-  @Test
-  void aCopyThatBreaksOffSaysNothingOfTheFirst() {
-    hold("DROP SCHEMA lake", "DELETE");
-    rig.proxy.follow(
-        request -> request.method().equals("DELETE") ? request.reply(503, "Away") : request.pass());
-    assertThatThrownBy(this::tryAgain).hasMessageContaining("503");
-    rig.proxy.follow(ScriptRig::passWithoutKey);
-    waitsUntilItCannotArrive();
   }
 
   @Test

@@ -12,7 +12,6 @@ import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.storage.store.StoreException.Kind;
 import java.io.IOException;
 import java.net.ConnectException;
-import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,7 +29,6 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import org.apache.hc.core5.http.NoHttpResponseException;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
@@ -69,9 +67,6 @@ final class CatalogClient {
   private static final int CONFLICT = 409;
   private static final int THROTTLED = 429;
   private static final Set<Integer> REFUSED = Set.of(400, 403, 405, 406, 413, 422, 501);
-
-  /** Failures other than a timeout, after which nothing still waits for the request. */
-  private static final Set<Integer> BROKEN_OFF = Set.of(500, 502, 503);
 
   /** The types of error, such as NoSuchTableException, by which catalogs say what they lack. */
   private static final Pattern LACKS = Pattern.compile("(?i).*(table|view|namespace|entity).*");
@@ -322,8 +317,8 @@ final class CatalogClient {
   /** A catalog that heeds keys carries out only one of the requests that have this one. */
   <T extends RESTResponse> T post(
       Function<ResourcePaths, String> path, RESTRequest request, Class<T> reply, UUID key) {
-    return callWith(
-        key,
+    return call(
+        Kind.DOUBTFUL,
         own -> http.post(path.apply(own.paths), request, reply, own.headersWith(key), BY_STATUS));
   }
 
@@ -354,25 +349,7 @@ final class CatalogClient {
 
   /** Like a commit, it is sent once. Only a look can tell whether it has worked. */
   void delete(Function<ResourcePaths, String> path, Map<String, String> query, UUID key) {
-    var _ = callWith(key, deleting(path, query, key));
-  }
-
-  private <T> T callWith(UUID key, Function<Session, T> request) {
-    return call(
-        Kind.DOUBTFUL,
-        own -> {
-          try {
-            return request.apply(own);
-          } catch (RuntimeException e) {
-            if (e instanceof Failure reply
-                ? BROKEN_OFF.contains(reply.status)
-                : e.getCause() instanceof NoHttpResponseException
-                    || e.getCause() instanceof SocketException) {
-              lateRequests.brokeOff(key.toString());
-            }
-            throw e;
-          }
-        });
+    var _ = call(Kind.DOUBTFUL, deleting(path, query, key));
   }
 
   /**

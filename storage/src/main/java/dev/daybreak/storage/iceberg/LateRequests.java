@@ -13,12 +13,6 @@ public final class LateRequests {
   /** How long after a call was given up, or its leader fell, it is taken to have had its effect. */
   public static final Duration LONGEST = Duration.ofMinutes(15);
 
-  /**
-   * The same for a request that has broken off. Unlike a timeout, that is no sign that something
-   * holds it. But the catalog may have begun it, and a replica needs time to show that.
-   */
-  private static final Duration AFTER_BREAK = Duration.ofSeconds(30);
-
   private final LongSupplier nanoTime;
   private final Cache<String, Long> quietFromNanos =
       Caffeine.newBuilder().maximumSize(10_000).build();
@@ -38,11 +32,6 @@ public final class LateRequests {
 
   void answered(String key) {
     quietFromNanos.put(key, nanoTime.getAsLong());
-  }
-
-  /** It says nothing of an earlier request with that key. */
-  void brokeOff(String key) {
-    quietFromNanos.asMap().putIfAbsent(key, nanoTime.getAsLong() + AFTER_BREAK.toNanos());
   }
 
   /** Takes the keys of requests, by job, whose notes are about to go with their schema. */

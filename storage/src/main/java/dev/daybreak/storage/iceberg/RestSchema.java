@@ -228,7 +228,7 @@ final class RestSchema implements Slot<Map<String, String>> {
     if (!KEY.matcher(earlier).matches() || !heedsKeys()) {
       throw new StoreException(
           StoreException.Kind.TRY_AGAIN,
-          "A request for a schema got no reply, and the catalog ignores Idempotency-Key. It is sent again when the first can no longer arrive, which can take %d minutes."
+          "A request for a schema got no reply, and the catalog ignores Idempotency-Key. It is sent again after %d minutes, when the first can no longer arrive."
               .formatted(LateRequests.LONGEST.toMinutes()));
     }
     attempt.confirm();
