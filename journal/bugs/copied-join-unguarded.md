@@ -2,8 +2,7 @@
 
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), of SQL, and `RandomSubqueriesTest` with more seeds
-- **Test:** `GuardsTest.aRangeGuardsAJoinThatALateralItemCopies` and `aCorrelationGuardsLimitsThatALaterItemCopies`, and `aCorrelationGuardsALongChainOfLimits`, expected to fail
-- **Open:** for long chains of items that break ties
+- **Test:** `GuardsTest.aRangeGuardsAJoinThatALateralItemCopies` and `aCorrelationGuardsLimitsThatALaterItemCopies`, and `aCorrelationGuardsALongChainOfLimits`
 
 ## How it showed
 
@@ -20,8 +19,8 @@ The item needs a `Domain`, which copies the join. That copy lies below the corre
 For other conditions the copy now drops its bad rows, and seeks no fault. It still counts as having lost rows, so the original's search is not joined to the item, where it would find no partner and turn an error into an answer.
 The first try changed nothing: the copy's filters were made lenient, and its mark of a correlated subquery with them.
 
-Rows that break ties, and that a correlation guards, are now copied instead of stored, up to 500 operators. A chain of five items with a `LIMIT` then answers, and one of six still fails.
+Rows that break ties, and that a correlation guards, are now copied instead of stored, up to 500 operators. A chain of five items with a `LIMIT` then answered, and one of six still failed.
 Beyond that size copies multiply. Stored rows would have to give their faults as data, which was not built.
 
-With [the attempt for derived tables](derived-cast-unguarded.md), chains of 6, 8 and 12 items answered, and failed once the bad row was asked for. Both runs together took 3, 10 and 30 s on a loaded machine.
-Why it helps was not traced, and it was not kept.
+Since [marks reach into derived tables](derived-cast-unguarded.md), chains of 6, 8 and 12 items answer, and fail once the bad row is asked for. Both runs together took 3, 10 and 30 s on a loaded machine.
+Why that helps was not traced, and longer chains were not tried.

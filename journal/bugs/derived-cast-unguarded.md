@@ -2,7 +2,8 @@
 
 - **Harm:** unjust failure
 - **Found by:** an independent tester (a model), of the fixes of queries
-- **Test:** `AcceptedClausesTest.aDerivedTablesCastSparesRowsThatNobodyAsksFor`
+- **Test:** `AcceptedClausesTest.aDerivedTablesCastSparesRowsThatNobodyAsksFor`, `GuardsTest.aCorrelationGuardsADerivedTablesCondition`, and `aCorrelationGuardsTwoDerivedTablesThatEachHaveACast`, expected to fail
+- **Open:** for a join whose two sides each have such a cast
 
 ## How it showed
 
@@ -10,11 +11,21 @@ In a correlated subquery, a cast in the `WHERE` of a derived table failed on any
 
 ## Cause
 
-`QuietRows.withJoinsMarked` marks what lies below a correlation, and stops at a derived table. That then counts as a subquery which reads no outer row, and fails by itself.
+`QuietRows.withJoinsMarked` marked what lies below a correlation, and stopped at a derived table. That then counted as a subquery which reads no outer row, and failed by itself.
 
 ## Fix
 
-**Open.** Marking was extended through every filter, projection, union, aggregate and window. That passed this test, and five shapes under a count, `EXISTS` and `IN`, each of which still failed once the bad row was asked for.
-Of 400 random queries with such tables, none gave a wrong answer. Seven failed needlessly before windows were followed, and one after: a window over the cast, joined `ON true`, in a `NOT EXISTS` that no row reached.
+Marking goes on through every filter, projection, union, aggregate, window and sort.
 
-It was not kept, for lack of time to check it. It can add a scan to every correlated subquery whose derived table has a cast in a filter, and neither that cost nor the TPC plans were looked at.
+| Of 1,200 random queries with such tables, against nested loops | Wrong answers | Needless failures |
+|---|--:|--:|
+| Before | 0 | 18 |
+| Without sorts, as first tried | 0 | 5 |
+| After | 0 | 1 |
+
+The last has a cast on both sides of a join. Two bad rows may be each other's only partners, so a side that may have lost rows cannot tell which rows of the other are asked for.
+That needs a search which joins the bad rows of both, and was not built.
+
+Without bad values, 32 shapes of derived table under eight kinds of subquery gave DuckDB's rows.
+
+**Cost:** a correlated subquery whose derived table has a cast in a condition can scan its tables once more. Before sorts were followed, no plan of TPC-H or TPC-DS had gained a mark.

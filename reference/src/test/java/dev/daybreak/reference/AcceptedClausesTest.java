@@ -16,7 +16,6 @@ import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.CatalogPlace;
 import dev.daybreak.storage.store.ObjectStores;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -405,13 +404,10 @@ INSERT INTO u SELECT named_struct('f', 1234567.89D); SELECT s.f FROM w"""))
   }
 
   @Test
-  void aDerivedTablesCastSparesRowsThatNobodyAsksFor() {
+  void aDerivedTablesCastSparesRowsThatNobodyAsksFor() throws IOException {
     String script =
         "CREATE TABLE u AS FROM (VALUES (0, '1'), (9, 'x')) v(k, s); SELECT (SELECT count(*) FROM (FROM u WHERE s::INT > 0) d WHERE d.k = x) AS n FROM range(1) r(x)";
-    KnownIssue.shows(
-        "derived-cast-unguarded",
-        "'x'",
-        () -> assertThat(run(script, Environment.at(Instant.EPOCH))).isEqualTo("n\n1\n"));
+    assertThat(run(script, Environment.at(Instant.EPOCH))).isEqualTo("n\n1\n");
   }
 
   @Test

@@ -45,6 +45,46 @@ class GuardsTest extends StagedQueries {
     table("tied", "FROM (VALUES (1, 9, 0), (2, 5, 0)) t(a, b, c)");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "FROM events WHERE %s",
+        "SELECT device, n + 1 AS n FROM (FROM events WHERE %s) WHERE n > 0",
+        "SELECT device, max(n) AS n FROM events WHERE %s GROUP BY device",
+        "SELECT device, n FROM events WHERE %s UNION ALL SELECT device, n FROM devices",
+        "FROM (FROM events WHERE %s) JOIN tied ON a = n"
+      })
+  void aCorrelationGuardsADerivedTablesCondition(String rows) {
+    String from =
+        "FROM (%s) e WHERE e.device = d.device".formatted(rows.formatted("CAST(body AS INT) > 2"));
+    for (String use : List.of("(SELECT count(*) %s)", "EXISTS (%s)", "d.n IN (SELECT e.n %s)")) {
+      String sql =
+          "SELECT device, %s AS x FROM devices d WHERE used".formatted(use.formatted(from));
+      check(sql, SMALL);
+      assertThatThrownBy(() -> check(sql + " OR device = 2", SMALL)).hasMessageContaining("'n/a'");
+    }
+  }
+
+  @Test
+  void aCorrelationGuardsADerivedTablesConditionBelowItsLimit() {
+    String sql =
+        """
+        SELECT device, (SELECT count(*) FROM (FROM events WHERE CAST(body AS INT) > 2 ORDER BY id LIMIT 9) e
+                        WHERE e.device = d.device) AS x FROM devices d WHERE n > %d""";
+    check(sql.formatted(6), SMALL);
+    assertThatThrownBy(() -> check(sql.formatted(5), SMALL)).hasMessageContaining("'n/a'");
+  }
+
+  @Test
+  void aCorrelationGuardsTwoDerivedTablesThatEachHaveACast() {
+    String sql =
+        """
+        SELECT device, (SELECT count(*) FROM (FROM events WHERE CAST(body AS INT) > 2) a
+                        JOIN (FROM events WHERE CAST(body AS INT) < 5) b ON a.id = b.id
+                        WHERE a.device = d.device) AS x FROM devices d WHERE used""";
+    KnownIssue.shows("derived-cast-unguarded", "n/a", () -> check(sql, SMALL));
+  }
+
   @Test
   void anUncorrelatedSubqueryIsComputedThoughNoRowReachesIt() {
     String sql =
@@ -124,12 +164,15 @@ class GuardsTest extends StagedQueries {
         .hasMessageContaining("'n/a'");
   }
 
-  @Test
-  void aCorrelationGuardsALongChainOfLimits() {
-    KnownIssue.shows(
-        "copied-join-unguarded",
-        "n/a",
-        () -> write(chainOfLimits(8), "csv", Sizing.DEFAULT, new ArrayList<>()));
+  @ParameterizedTest
+  @ValueSource(ints = {6, 8, 12})
+  void aCorrelationGuardsALongChainOfLimits(int items) throws IOException {
+    String sql = chainOfLimits(items);
+    assertThat(Files.readString(write(sql, "csv", Sizing.DEFAULT, new ArrayList<>())))
+        .isEqualTo("device\n0\n1\n");
+    String asked = sql.replace("device < 2", "device < 3");
+    assertThatThrownBy(() -> write(asked, "csv", Sizing.DEFAULT, new ArrayList<>()))
+        .hasMessageContaining("'n/a'");
   }
 
   private static String chainOfLimits(int items) {

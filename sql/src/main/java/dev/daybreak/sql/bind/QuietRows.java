@@ -100,16 +100,19 @@ final class QuietRows {
     };
   }
 
-  /** The same for a FROM. An ON with a subquery is filters and added columns above its join. */
+  /** The same for a FROM, and within its derived tables. Stored rows fail by themselves. */
   static Node withJoinsMarked(Node from) {
-    List<Node.Join> joins = Nodes.find(from, Node.Join.class);
-    boolean isAboveJoin =
-        (from instanceof Node.Filter || from instanceof Node.Project)
-            && !joins.isEmpty()
-            && from.outputs().containsAll(joins.getFirst().left().outputs());
-    return from instanceof Node.Join || isAboveJoin
-        ? marked(Nodes.mapInputs(from, QuietRows::withJoinsMarked))
-        : from;
+    return switch (from) {
+      case Node.Join _,
+          Node.Filter _,
+          Node.Project _,
+          Node.Union _,
+          Node.Aggregate _,
+          Node.Window _,
+          Node.Sort _ ->
+          marked(Nodes.mapInputs(from, QuietRows::withJoinsMarked));
+      default -> from;
+    };
   }
 
   /** The same rows. All that is later built on them counts as {@link #marked}. */
