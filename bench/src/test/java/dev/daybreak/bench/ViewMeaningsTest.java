@@ -7,6 +7,7 @@ import dev.daybreak.bench.faults.StoreRequest;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A view means what it did, also in DuckDB's dialect, and beside another engine. */
@@ -57,6 +59,10 @@ class ViewMeaningsTest {
   }
 
   private ViewBuilder view(String sql, String... columns) {
+    return view(Language.SPARK, sql, columns);
+  }
+
+  private ViewBuilder view(Language language, String sql, String... columns) {
     var schema =
         new Schema(
             IntStream.range(0, columns.length)
@@ -67,7 +73,7 @@ class ViewMeaningsTest {
         .buildView(NAME)
         .withSchema(schema)
         .withDefaultNamespace(NAME.namespace())
-        .withQuery("spark", sql);
+        .withQuery(Names.fold(language.name()), sql);
   }
 
   @Test
@@ -232,6 +238,37 @@ class ViewMeaningsTest {
     assertThat(rig.run("TABLE lake.v")).containsExactly("3");
   }
 
+  @ParameterizedTest
+  @EnumSource(Language.class)
+  void anOldPivotKeepsItsGroupsBesideAStructsField(Language language) {
+    rig.run(
+        """
+        CREATE TABLE lake.p AS SELECT * FROM VALUES ('air', named_struct('kg', 1), 7),
+          ('air', named_struct('kg', 2), 7), ('air', named_struct('kg', 2), 8) v(kind, parcel, kg)""");
+    String query = "SELECT * FROM p PIVOT (sum(parcel.kg) FOR kind IN ('air'))";
+    (language == Language.SPARK
+            ? oldView(query, "parcel", "air")
+            : view(language, query, "parcel", "air")
+                .withProperty("spark.query-column-names", "parcel,air"))
+        .create();
+    assertThat(rig.run("SELECT parcel.kg, air FROM lake.v")).containsExactly("1,1", "2,4");
+    assertThat(
+            rig.run(language, "USE lake; CREATE OR REPLACE VIEW v AS %s; TABLE v".formatted(query)))
+        .containsExactly("kg,air", "7,3", "8,2");
+  }
+
+  @Test
+  void anOldPivotKeepsItsGroupsBesideALambda() {
+    String query =
+        """
+        SELECT * FROM VALUES (1, 'a', array(1, 2)), (2, 'a', array(3)) v(x, kind, a)
+        PIVOT (sum(size(filter(a, x -> x > 1))) FOR kind IN ('a'))""";
+    oldView(query, "a").create();
+    assertThat(rig.run("TABLE lake.v")).containsExactly("2");
+    assertThat(rig.run("CREATE OR REPLACE VIEW lake.v AS %s; TABLE lake.v".formatted(query)))
+        .containsExactly("1,1", "2,1");
+  }
+
   private void giveJson(Path folder, String... strings) throws IOException {
     Path file = folder.resolve("e.jsonl");
     Files.write(file, Stream.of(strings).map("{\"d\": \"%s\"}"::formatted).toList());
@@ -260,6 +297,21 @@ class ViewMeaningsTest {
     for (Language language : Language.values()) {
       assertThat(rig.run(language, "TABLE lake.v")).containsExactly("n", expected);
     }
+  }
+
+  @Test
+  void aNewViewOfDuckDbsIsNotTakenForAnOldOne(@TempDir Path folder) throws IOException {
+    giveJson(folder, "2026-01-14", "");
+    assertThat(
+            rig.run(Language.DUCKDB, "CREATE VIEW lake.v AS SELECT count(d) n FROM e; FROM lake.v"))
+        .containsExactly("n", "2");
+  }
+
+  @Test
+  void aNewViewOfDuckDbsKeepsTheDatesOfJsonForSpark(@TempDir Path folder) throws IOException {
+    giveJson(folder, "2026-01-14");
+    rig.run(Language.DUCKDB, "CREATE VIEW lake.v AS SELECT d + 1 AS n FROM e");
+    assertThat(rig.run("TABLE lake.v")).containsExactly("2026-01-15");
   }
 
   @Test

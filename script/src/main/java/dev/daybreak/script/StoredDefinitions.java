@@ -51,7 +51,7 @@ final class StoredDefinitions {
   private static final String ZONE = "zone";
   private static final String SOURCE = "source.";
 
-  /** It keeps Spark's rules. 0.4.0 was more lenient, and wrote no such key. */
+  /** It keeps its dialect's rules. 0.4.0 was more lenient, and wrote no such key. */
   private static final String STRICT = "full-aliases";
 
   /**
@@ -183,8 +183,8 @@ final class StoredDefinitions {
     if (binding.origin().spark() instanceof SparkSettings spark) {
       settings.put(ANSI, String.valueOf(spark.ansi()));
       settings.put(ZONE, spark.zone().getId());
-      settings.put(STRICT, "true");
     }
+    settings.put(STRICT, "true");
     String dialect = Names.fold(binding.environment().language().name());
     return new StoredSql(
         sql, dialect, binding.session().namespace(), settings, List.of(), List.of(), Map.of());

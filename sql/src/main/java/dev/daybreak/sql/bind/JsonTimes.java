@@ -12,13 +12,17 @@ import dev.daybreak.sql.scalar.Dialect;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A definition that 0.4.0 stored gets dates and timestamps of JSON strings that are now text. */
+/**
+ * A definition that 0.4.0 stored gets dates and timestamps of JSON strings that are now text. So
+ * does one in DuckDB's dialect, of a table that has been read for Spark's.
+ */
 final class JsonTimes {
   private JsonTimes() {}
 
   /** Null if the place that is being bound takes the column as it is. */
   static @Nullable Expr of(Symbol column, TableSchema table, Context context) {
-    if (!context.origin.lenient()
+    boolean readForSpark = !context.spark && table.text().options().readBySpark();
+    if (!(context.origin.lenient() || readForSpark)
         || !(table.text().quotedTimes().get(column.name()) instanceof Type type)) {
       return null;
     }

@@ -143,10 +143,13 @@ final class Pivots {
 
   /**
    * The columns that a value reads, within lambdas of these parameters. To DuckDB those are columns
-   * too.
+   * too. A definition of 0.4.0 keeps the groups that its stored columns stand for: to that release
+   * a parameter, and the field of {@code parcel.kg}, were the columns of those names.
    */
   private Stream<Column> columnsIn(Syntax node, Scope scope, Set<String> parameters) {
     return switch (node) {
+      case Name name when context.origin.lenient() && scope.matching(name).isEmpty() ->
+          scope.matching(new Name(name.at(), name.last())).stream();
       case Name name when parameters.contains(Names.fold(name.parts().getFirst())) ->
           Stream.empty();
       case Name name ->
@@ -154,7 +157,7 @@ final class Pivots {
               ? columnsIn(field.owner(), scope, parameters)
               : scope.matching(name).stream();
       case Aliased named -> columnsIn(named.value(), scope, parameters);
-      case Expression.Lambda lambda when context.spark ->
+      case Expression.Lambda lambda when context.spark && !context.origin.lenient() ->
           columnsIn(
               lambda.body(),
               scope,

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param namespace where a table with a bare name is looked for in the catalog, if anywhere
  * @param outside for a stored definition, the only names that mean tables outside the catalog,
  *     folded. Null for a statement of a script, where any name may
- * @param lenient whether, even in Spark's dialect, a list of aliases may name only the first
- *     columns and a subquery needs no LATERAL, as in a definition that 0.4.0 has stored
+ * @param lenient whether it is a definition that 0.4.0 has stored. In that, even in Spark's
+ *     dialect, a list of aliases may name only the first columns and a subquery needs no LATERAL
  */
 public record Origin(
     SqlText text,
