@@ -28,7 +28,7 @@ Objects are only added, so a backup that is copied over the folder hides none. A
 ## Which place vouches
 
 A place vouches for an output only if no copy of a folder can take the place back with `state`, and leave the output. So if the place and `state` are both local, it vouches for what lies in its own folder. Otherwise it vouches for everything.
-The catalog's names count as lying in the catalog's folder. `Trail.vouchesFor` is that rule.
+The catalog's names count as lying in the catalog's folder, [unless their tables lie elsewhere](bugs/local-trail-vouches-too-widely.md). `Trail.vouchesFor` is that rule.
 
 `PlaceSearch` adds places until all that the job changes has one. Every announcement goes to each. A [refusal](bugs/one-500-costs-trail.md) counts as lasting after 5 s.
 

@@ -2,7 +2,7 @@
 
 - **Harm:** lost data; doubled rows
 - **Found by:** an independent tester (a model), of trails
-- **Test:** `MovedStateTest`; `moved-state-keeps-keys`, on real processes. `TrailKnownIssuesTest.aKeyIsKnownWhereverAStateWithNoOriginIsRestored` is expected to fail
+- **Test:** `MovedStateTest`; `moved-state-keeps-keys`, on real processes. `TrailKnownIssuesTest.aKeyIsKnownWhereverAStateWithNoOriginIsRestored` and `FormerStatesTest.oneThatComesBackDoesNotClearAJobThatHasRunMeanwhile` are expected to fail
 - **Open**
 
 ## How it showed
@@ -16,11 +16,18 @@ A table keeps a digest of the key with the URL of `state`. And a local output's 
 ## Fix
 
 The object `pool-origin` in `state` keeps that name, and each URL that the state has had. Digests use the first URL, so they equal those of 0.4.0. Trails are also read beside the former URLs, and in every folder above an output.
-It costs a read at each start, and a keyed script a listing of each such place. A former place may be gone for good, so it gets 2 s.
+It costs a read at each start, and a keyed script a listing of each such place. A former place may be gone for good, so it is [waited for only a while](failback-acts-twice.md).
 
 A digest of the credentials' name lost: it would miss what 0.4.0 wrote, and change with the credentials.
 
-**What is left** is a backup that does not name the path where the job ran: one that 0.4.0 took, or one that was restored twice, under two new paths, with trails beside the first of those.
-A table's digest is then like that of another pool with the same key, whose job must not stop this one. Trails beside a former state that is out of reach are missed too.
+**What is left** is a backup that does not name the path where the job ran, as one that 0.4.0 took. Two histories then differ only in a digest whose input is lost:
 
-With digests made from the present URL again, `MovedStateTest.aTableKnowsAKeyThatWasCommittedBeforeThereWasANote` fails. Its other test fails if the note is not read.
+1. The pool appended under the key `monday` after its backup, which is now restored elsewhere. The key is sent again, and must add nothing.
+2. Another pool appended to that table under `monday`. This pool is sent that key for the first time, and must append.
+
+So is a former place that is out of reach. These two leave the same bytes in it:
+
+1. The pool stops, its bucket is down for a day, and it starts there again. A waiting job must publish.
+2. During that day a backup runs in another bucket, the job publishes, and a loader takes the output. The pool then starts in the first bucket again.
+
+To let no commit go on without the former place would stop the very pool that was moved because that is gone.

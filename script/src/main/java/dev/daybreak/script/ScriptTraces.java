@@ -23,6 +23,7 @@ import dev.daybreak.storage.iceberg.NameHistory;
 import dev.daybreak.storage.iceberg.SideBySide;
 import dev.daybreak.storage.iceberg.StatementId;
 import dev.daybreak.storage.iceberg.StoredSql;
+import dev.daybreak.storage.iceberg.TableInfo;
 import dev.daybreak.storage.iceberg.Targets;
 import dev.daybreak.storage.store.StoreException;
 import java.time.Instant;
@@ -34,6 +35,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -252,10 +254,36 @@ public final class ScriptTraces {
   /**
    * Takes what other evidence says that no forgotten statement has reached. Such a URL needs no
    * proof, but is still looked at, since that evidence may have been restored with the catalog.
+   *
+   * @param local whether it may have gone back with the catalog's folder. A REST catalog's names
+   *     would not, nor the tables that it keeps elsewhere
    */
-  public void trust(boolean catalog, Predicate<String> urls) {
-    uses.values().removeIf(all -> catalog && !all.getFirst().isOfUrl());
+  public void trust(boolean catalog, boolean local, Predicate<String> urls) {
     trusted = urls;
+    boolean mayLieElsewhere = local && !resources.catalog().isWarehouse();
+    uses.values()
+        .removeIf(
+            all ->
+                catalog
+                    && !all.getFirst().isOfUrl()
+                    && !(mayLieElsewhere && reachesUntrustedTable(all)));
+  }
+
+  private boolean reachesUntrustedTable(List<Use> all) {
+    return unlessRefused(() -> tablesUnder(all), List.<TableInfo>of()).stream()
+        .anyMatch(table -> !isTrusted(IcebergUrl.of(IcebergUrl.place(table.url()))));
+  }
+
+  private List<TableInfo> tablesUnder(List<Use> all) {
+    if (!(all.getFirst().name instanceof String name)) {
+      return List.of();
+    }
+    if (all.stream().anyMatch(use -> use.effect == Effect.CASCADES)) {
+      return lookup.schema(name).stream()
+          .flatMap(schema -> lookup.contents(schema.name(), true).tables().stream())
+          .toList();
+    }
+    return all.getFirst().kind == Kind.TABLE ? lookup.table(name).stream().toList() : List.of();
   }
 
   /** Takes a job that the script begins after. */
@@ -403,11 +431,15 @@ public final class ScriptTraces {
         .mapToInt(found -> Integer.parseInt(requireNonNull(found.group(1))));
   }
 
-  /** Its statement reports a refusal in its turn. */
   private NameHistory historyIfAllowed(Use use) {
+    return unlessRefused(() -> historyOf(use), NameHistory.ofObject(Optional.empty()));
+  }
+
+  /** A statement reports a refusal in its turn. */
+  private static <T> T unlessRefused(Supplier<T> look, T otherwise) {
     JobException failure;
     try {
-      return historyOf(use);
+      return look.get();
     } catch (StoreException e) {
       failure = e.asJobException();
     } catch (JobException e) {
@@ -416,7 +448,7 @@ public final class ScriptTraces {
     if (failure.codeAtLeader().fault() == ErrorCode.Fault.ENVIRONMENT) {
       throw failure;
     }
-    return NameHistory.ofObject(Optional.empty());
+    return otherwise;
   }
 
   private NameHistory historyOf(Use use) {

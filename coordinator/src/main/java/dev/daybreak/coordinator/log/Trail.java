@@ -62,9 +62,11 @@ public record Trail(
    * back with the state, and leave the output.
    */
   public boolean vouchesFor(String output) {
-    return !imagedWithState
-        || (place != null && IcebergUrl.place(output).startsWith(place + "/"))
-        || copies.stream().anyMatch(copy -> copy.vouchesFor(output));
+    String url = IcebergUrl.place(output);
+    return unvouched.stream().noneMatch(target -> (url + "/").startsWith(target + "/"))
+        && (!imagedWithState
+            || (place != null && url.startsWith(place + "/"))
+            || copies.stream().anyMatch(copy -> copy.vouchesFor(output)));
   }
 
   /** The same for all names in the catalog, of a job that changes any. */

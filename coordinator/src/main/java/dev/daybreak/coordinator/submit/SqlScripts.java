@@ -156,7 +156,7 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
       List<Change.Submitted> upstream) {
     ScriptTraces traces = tracesOf(job, statements(job), start);
     if (clear != null) {
-      traces.trust(clear.vouchesForCatalog(), clear::vouchesFor);
+      traces.trust(clear.vouchesForCatalog(), clear.imagedWithState(), clear::vouchesFor);
     }
     upstream.forEach(earlier -> follow(traces, earlier, job));
     return traces.lastShown(script, done, job.begun() == null ? 0 : job.begun().done(), pins);

@@ -36,14 +36,21 @@ final class OutputRoots {
   }
 
   private static boolean isWritableOnDiskOf(String output, String folder) {
-    Path trails = nearestThatExists(Path.of(folder, Trails.FOLDER));
+    return Files.isWritable(trailsIn(folder)) && isOnDiskOf(output, folder);
+  }
+
+  /** Takes local ones. */
+  static boolean isOnDiskOf(String output, String folder) {
     try {
-      return Files.isWritable(trails)
-          && Files.getAttribute(trails, "unix:dev")
-              .equals(Files.getAttribute(nearestThatExists(Path.of(output)), "unix:dev"));
+      return Files.getAttribute(trailsIn(folder), "unix:dev")
+          .equals(Files.getAttribute(nearestThatExists(Path.of(output)), "unix:dev"));
     } catch (IOException _) {
       return false;
     }
+  }
+
+  private static Path trailsIn(String folder) {
+    return nearestThatExists(Path.of(folder, Trails.FOLDER));
   }
 
   private static Path nearestThatExists(Path path) {

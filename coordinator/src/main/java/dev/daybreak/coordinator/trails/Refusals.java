@@ -27,6 +27,10 @@ final class Refusals {
     }
   }
 
+  boolean hasLasted(Object refuser) {
+    return lasting.contains(refuser);
+  }
+
   void ended(Object refuser) {
     lasting.remove(refuser);
   }

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * possible where no copy of the state's folder includes it.
  */
 public final class TrailPlaces {
-  private static final long PATIENCE_MILLIS = 2000;
+  /** For a store that a job does not need. */
+  static final Duration PATIENCE = Duration.ofSeconds(2);
 
   /**
    * Where trails may lie.
@@ -45,7 +46,15 @@ public final class TrailPlaces {
     boolean vouchesFor(String target) {
       return target.equals(Trail.CATALOG)
           ? !imagedWithState || isOfCatalog()
-          : trailAt("").vouchesFor(target);
+          : trailAt("").vouchesFor(target) && !hasMountAbove(target);
+    }
+
+    /** An image of one disk leaves out another that is mounted in it. A catalog counts as one. */
+    private boolean hasMountAbove(String output) {
+      return imagedWithState
+          && folder != null
+          && !isOfCatalog()
+          && !OutputRoots.isOnDiskOf(output, folder);
     }
 
     boolean isOfCatalog() {
@@ -171,9 +180,15 @@ public final class TrailPlaces {
 
   /** Empty if the look fails, or is slow. */
   static <T> List<T> ifSoonKnown(Supplier<List<T>> look) {
-    return CompletableFuture.supplyAsync(look, Thread::startVirtualThread)
-        .exceptionally(_ -> List.of())
-        .completeOnTimeout(List.of(), PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+    return within(PATIENCE, look).orElse(List.of());
+  }
+
+  /** Empty if the call fails, or takes longer. It then goes on. */
+  static <T> Optional<T> within(Duration patience, Supplier<T> call) {
+    return CompletableFuture.supplyAsync(call, Thread::startVirtualThread)
+        .thenApply(Optional::of)
+        .exceptionally(_ -> Optional.empty())
+        .completeOnTimeout(Optional.empty(), patience.toMillis(), TimeUnit.MILLISECONDS)
         .join();
   }
 

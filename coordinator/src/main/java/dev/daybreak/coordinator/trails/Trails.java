@@ -49,12 +49,14 @@ public final class Trails {
 
   private final ObjectStore store;
   private final TrailPlaces places;
+  private final FormerPlaces former;
   private final Set<Place> listable = ConcurrentHashMap.newKeySet();
   private final Refusals refusals = new Refusals();
 
   public Trails(ObjectStore store, TrailPlaces places) {
     this.store = store;
     this.places = places;
+    former = new FormerPlaces(places);
   }
 
   /**
@@ -124,6 +126,10 @@ public final class Trails {
     String path = TrailObject.withoutPrefix(trail.path());
     try {
       trail.inEachPlace().forEach(each -> announceAt(each, commit));
+      if (trail.inEachPlace().stream().anyMatch(each -> each.place() == null)) {
+        // A backup may yet be restored where the state was, and find its trails whole there.
+        former.tell(place -> announceAt(place.trailAt(path), commit));
+      }
       // A refusal at the submission may have passed since.
       for (String target : trail.unvouched()) {
         offer(ownPlacesOf(target).filter(place -> place.vouchesFor(target)), path, commit);
@@ -199,7 +205,7 @@ public final class Trails {
     Trail trail = requireNonNull(job.trail());
     String path = TrailObject.withoutPrefix(trail.path());
     var all = new LinkedHashSet<>(announcements(elsewhere(placesOf(trail.unvouched()), path, job)));
-    all.addAll(announcements(ifSoonListed(places.besideFormerStates(), path, job)));
+    all.addAll(announcements(besideFormerStates(path, job)));
     trail.copies().forEach(copy -> all.addAll(announcements(beside(places.urlOf(copy), job.at()))));
     // The first place is written first, and so is read last.
     List<Announcement> inFirst = announcements(beside(places.urlOf(trail), job.at()));
@@ -219,7 +225,7 @@ public final class Trails {
     List<TrailObject> found = new ArrayList<>();
     elsewhere(placesOf(TrailPlaces.targetsOf(changes)), path, script).forEach(found::add);
     begunBy(script).forEach(own -> beside(places.urlOf(own), script.at()).forEach(found::add));
-    ifSoonListed(places.besideFormerStates(), path, script).forEach(found::add);
+    besideFormerStates(path, script).forEach(found::add);
     if (!changes.catalog()) {
       found.addAll(
           TrailPlaces.ifSoonKnown(() -> elsewhere(places.spare().stream(), path, script).toList()));
@@ -231,11 +237,8 @@ public final class Trails {
     return job.trail() instanceof Trail trail ? trail.inEachPlace() : List.of();
   }
 
-  private Stream<TrailObject> ifSoonListed(Stream<Place> some, String path, Change.Submitted job) {
-    return some.flatMap(
-        place ->
-            TrailPlaces.ifSoonKnown(() -> elsewhere(Stream.of(place), path, job).toList())
-                .stream());
+  private Stream<TrailObject> besideFormerStates(String path, Change.Submitted job) {
+    return former.list(place -> elsewhere(Stream.of(place), path, job).toList()).stream();
   }
 
   /** Leaves out the job's own places. One that refuses the listing has got no trail either. */

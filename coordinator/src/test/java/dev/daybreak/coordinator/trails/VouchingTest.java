@@ -2,6 +2,7 @@ package dev.daybreak.coordinator.trails;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.daybreak.coordinator.FaultyStore;
 import dev.daybreak.coordinator.log.Change;
@@ -9,15 +10,13 @@ import dev.daybreak.coordinator.log.Trail;
 import dev.daybreak.coordinator.submit.PathGuard;
 import dev.daybreak.script.Footprint;
 import dev.daybreak.storage.iceberg.Catalog;
-import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -32,7 +31,7 @@ class VouchingTest {
   private static final String TABLE = "s3://lake/team/t";
   private static final Footprint IN_BUCKET = Footprint.of(TABLE);
 
-  private final Map<String, ObjectInfo> buckets = new ConcurrentSkipListMap<>();
+  private final MemoryBuckets buckets = new MemoryBuckets();
   @TempDir private Path root;
   private Predicate<String> refused = _ -> false;
   private Predicate<String> throttled = _ -> false;
@@ -48,17 +47,8 @@ class VouchingTest {
             if (throttled.test(url)) {
               throw new StoreException(StoreException.Kind.TRY_AGAIN, "Slow down.");
             }
-            return ObjectStores.isLocal(url) ? real.get() : inBucket(method, url);
+            return ObjectStores.isLocal(url) ? real.get() : buckets.answer(method, url);
           });
-
-  private Object inBucket(String method, String url) {
-    return switch (method) {
-      case "put" -> buckets.computeIfAbsent(url, _ -> new ObjectInfo(url, 0, "", null)).etag();
-      case "head" -> Optional.ofNullable(buckets.get(url));
-      case "list" -> buckets.values().stream().filter(each -> each.url().startsWith(url)).toList();
-      default -> throw new UnsupportedOperationException(method);
-    };
-  }
 
   private Trails trails(String warehouse) {
     var guard = new PathGuard(List.of(root.toString()), List.of());
@@ -135,6 +125,20 @@ class VouchingTest {
     refused = url -> url.startsWith("s3:");
     Trail trail = script(trails(root + "/project/warehouse"), "s", IN_BUCKET).trail();
     assertThat(trail.vouchesFor(TABLE)).isFalse();
+  }
+
+  @Test
+  void aFolderDoesNotVouchForAnotherDiskWithinIt() throws IOException {
+    // The link stands in for a mount. That disk refuses trails, and so stays untouched.
+    Path other = Path.of("/dev");
+    assumeTrue(!Files.getAttribute(other, "unix:dev").equals(Files.getAttribute(root, "unix:dev")));
+    String mounted = Files.createSymbolicLink(root.resolve("mounted"), other) + "/t";
+    refused = url -> url.startsWith(root + "/mounted/");
+    var trails = new Trails(store, new TrailPlaces(root + "/pool/state", Catalog.NONE, url -> url));
+    Trail trail = script(trails, "s", new Footprint(false, List.of(root + "/t", mounted))).trail();
+    assertThat(trail.vouchesFor(root + "/t")).isTrue();
+    assertThat(trail.vouchesFor("iceberg:" + mounted)).isFalse();
+    assertThat(trail.vouchesFor(mounted + "/part.csv")).isFalse();
   }
 
   @Test
