@@ -69,6 +69,19 @@ class InferredTypesInScriptsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"2026-01-14T23:00:00.120Z", "2026-01-14T23:00:00Z"})
+  void aMergeOnTheTextOfANestedTimeFindsItsRow(String time) throws IOException {
+    give("a.json", "{\"p\": {\"seen\": \"%s\"}}\n".formatted(time));
+    String script =
+        """
+        CREATE TABLE lake.t AS SELECT '%s' seen;
+        MERGE INTO lake.t USING (SELECT p.seen::VARCHAR seen FROM f) x ON t.seen = x.seen WHEN NOT MATCHED THEN INSERT *;
+        INSERT INTO lake.t SELECT p.seen FROM f; FROM lake.t""";
+    assertThat(rig.run(Language.DUCKDB, script.formatted(time)))
+        .containsExactly("seen", time, time);
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "SELECT id, v FROM f WHERE v IS NULL OR v > 0",

@@ -215,7 +215,7 @@ final class JsonShape {
     if (!isNested(place)) {
       return switch (place.kind) {
         case STRING ->
-            moments && !place.values().areTextToDuckDb() ? place.values().type() : Type.VARCHAR;
+            moments && !place.values().stayTextIfNested() ? place.values().type() : Type.VARCHAR;
         case NUMBER_OR_BOOLEAN -> place.guess.type();
         default -> Type.VARCHAR;
       };

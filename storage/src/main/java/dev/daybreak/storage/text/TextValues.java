@@ -5,10 +5,12 @@ import dev.daybreak.plan.table.Doubt;
 import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.plan.table.TextOptions.DateOrder;
 import dev.daybreak.storage.source.Utf8;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -24,9 +26,15 @@ public final class TextValues {
 
   private static final int MAX_REMARKS = 2;
 
-  /** With hyphens, and no offset. */
-  private static final Pattern PLAIN_MOMENT =
-      Pattern.compile("(\\d+-\\d+-\\d+)?([ T]?\\d\\d?:[\\d:.]+Z?)?");
+  /** DuckDB takes JSON strings for dates or times only if all are spelt in one of these ways. */
+  private static final List<Pattern> DUCKDB_SPELLINGS =
+      Stream.of(
+              "\\d+-\\d+-\\d+",
+              "\\d+-\\d+-\\d+ \\d+:\\d+:\\d+(\\.\\d{1,6})?",
+              "\\d+-\\d+-\\d+T\\d+:\\d+:\\d+Z",
+              "\\d\\d?:[\\d:.]+")
+          .map(Pattern::compile)
+          .toList();
 
   private static final Pattern HYPHENATED = Pattern.compile(" *\\d{4}-");
 
@@ -45,6 +53,9 @@ public final class TextValues {
 
   /** Two at most of the measures' shapes, such as 99:99. Values of one shape sort as text does. */
   private final Set<String> shapes = new HashSet<>();
+
+  /** Those of {@link #DUCKDB_SPELLINGS} that every JSON string has. */
+  private final List<Pattern> spellings = new ArrayList<>(DUCKDB_SPELLINGS);
 
   final JsonShape nested = new JsonShape();
 
@@ -70,7 +81,7 @@ public final class TextValues {
   private int otherCommas;
   private boolean sawBlank;
   private boolean sawBlankString;
-  private boolean sawOtherSpelling;
+  private boolean sawZoneOrFraction;
   private boolean sawUnquoted;
   private long measureCount;
   private long quotedCount;
@@ -92,9 +103,23 @@ public final class TextValues {
     return sawBlankString;
   }
 
-  /** Whether DuckDB keeps these JSON strings as text, and as times they would read otherwise. */
-  boolean areTextToDuckDb() {
-    return sawBlankString || sawOtherSpelling;
+  private boolean areTextToDuckDb() {
+    return sawBlankString || spellings.isEmpty();
+  }
+
+  /**
+   * Whether these JSON strings stay text within a nested value, though they may spell times. As a
+   * time, {@code 2026-01-14T08:00:00Z} would be stored and cast to text in another spelling.
+   */
+  boolean stayTextIfNested() {
+    return areTextToDuckDb() || sawZoneOrFraction;
+  }
+
+  /** Null unless they stay text there, where DuckDB would compare them as times. */
+  @Nullable Doubt doubtOfNestedTimes(String path) {
+    return areTextToDuckDb() || !sawZoneOrFraction
+        ? null
+        : new Doubt(Doubt.Extent.SPELLING, path + " spells times.", Doubt.ANY_TIME);
   }
 
   void addDumpedNull(String url) {
@@ -166,7 +191,13 @@ public final class TextValues {
       own = TypeGuess.TEXT;
       look = ApparentType.ODD_MOMENT;
     }
-    sawOtherSpelling |= string && order == null && !PLAIN_MOMENT.matcher(value).matches();
+    if (string && !spellings.isEmpty()) {
+      boolean yearLast = Spelling.YEAR_LAST.matcher(value).matches();
+      if (!yearLast || order == null) {
+        spellings.removeIf(spelling -> !spelling.matcher(value).matches());
+      }
+      sawZoneOrFraction |= !yearLast && (value.endsWith("Z") || value.contains("."));
+    }
     sawUnquoted |= !string;
     if (string) {
       own = own.merge(TypeGuess.QUOTED);
@@ -275,7 +306,8 @@ public final class TextValues {
     addOtherCommas(other.otherCommas);
     sawBlank |= other.sawBlank;
     sawBlankString |= other.sawBlankString;
-    sawOtherSpelling |= other.sawOtherSpelling;
+    spellings.retainAll(other.spellings);
+    sawZoneOrFraction |= other.sawZoneOrFraction;
     sawUnquoted |= other.sawUnquoted;
     measureCount += other.measureCount;
     quotedCount += other.quotedCount;
