@@ -23,4 +23,4 @@ These were weighed, and not built:
 | Guess `DOUBLE` | It rounds large ids, and a job that appends integers is refused |
 | Refuse to create the table | A nightly `CREATE OR REPLACE` would fail on an empty night |
 
-**Cost:** a table property, and a field in a logged plan. The table must be made again to take fractions. A copy of it, a table that 0.4.0 made, and another engine know nothing of the guess.
+**Cost:** a table property, and a field in a logged plan. The table [must be made again](guessed-type-refuses-fraction.md) to take fractions. [Its copies](copy-forgets-guessed-type.md) were mended later. A table that 0.4.0 made, and another engine, know nothing of the guess.

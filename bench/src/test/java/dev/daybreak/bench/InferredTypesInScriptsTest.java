@@ -124,6 +124,79 @@ class InferredTypesInScriptsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE lake.u LIKE lake.t",
+        "CREATE TABLE lake.u (v INT); CREATE OR REPLACE TABLE lake.u LIKE lake.t",
+        "CREATE TABLE lake.u AS SELECT * FROM lake.t",
+        "CREATE TABLE lake.u AS SELECT v AS id, coalesce(v, 0) + 1 AS v FROM lake.t WHERE id = 1",
+        "CREATE TABLE lake.u AS SELECT id, sum(v) AS v FROM lake.t GROUP BY id",
+        "CREATE TABLE lake.m LIKE lake.t; CREATE TABLE lake.u AS SELECT * FROM lake.m",
+        "CREATE VIEW lake.w AS SELECT * FROM lake.t; CREATE TABLE lake.u AS SELECT * FROM lake.w",
+        "CREATE TEMPORARY VIEW w AS SELECT * FROM lake.t; CREATE TABLE lake.u LIKE w",
+        "CREATE VIEW lake.w AS SELECT * FROM lake.t; CREATE TABLE lake.u LIKE lake.w",
+        "CREATE OR REPLACE TABLE lake.t AS SELECT * FROM lake.t; CREATE TABLE lake.u LIKE lake.t"
+      })
+  void aCopyKeepsTheGuess(String copy) throws IOException {
+    give("a.csv", "id,v\n1,\n");
+    for (Language language : Language.values()) {
+      rig.run(Language.DUCKDB, "CREATE TABLE lake.t AS SELECT id, v FROM f WHERE v > 0");
+      rig.run(language, copy);
+      rig.refuses("INSERT INTO lake.u VALUES (2, 0.75)", "would be rounded");
+      assertThat(rig.run("INSERT INTO lake.u VALUES (2, 3.0); SELECT v FROM lake.u"))
+          .containsExactly("3");
+      rig.run(
+          "DROP TABLE lake.t; DROP TABLE lake.u; DROP TABLE IF EXISTS lake.m; DROP VIEW IF EXISTS lake.w");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TEMPORARY VIEW w AS SELECT v FROM f WHERE v > 0; CREATE TABLE lake.u LIKE w",
+        "CREATE VIEW lake.w AS SELECT v FROM f WHERE v > 0; CREATE TABLE lake.u AS FROM lake.w"
+      })
+  void soDoesOneOfAViewOfTheFile(String copy) throws IOException {
+    give("a.csv", "id,v\n1,\n");
+    rig.run(Language.DUCKDB, copy);
+    rig.refuses("INSERT INTO lake.u VALUES (0.75)", "would be rounded");
+  }
+
+  @Test
+  void aCopyThatNamesItsTypeIsNoGuess() throws IOException {
+    give("a.csv", "id,v\n1,\n");
+    String script =
+        """
+        CREATE TABLE lake.t AS SELECT id, v FROM f WHERE v > 0;
+        CREATE TABLE lake.u AS SELECT id, v::INT v FROM lake.t;
+        INSERT INTO lake.u VALUES (1.75, 0.75); FROM lake.u""";
+    assertThat(rig.run(Language.DUCKDB, script)).containsExactly("id,v", "2,1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t", "u"})
+  void noTimeOfDayIsDroppedForAGuessedDate(String table) throws IOException {
+    String query = "SELECT coalesce(closed, DATE '9999-12-31') d FROM f";
+    String insert = "INSERT INTO lake.%s %s".formatted(table, query);
+    give("a.csv", "id,closed\n1,\n");
+    rig.run(
+        Language.DUCKDB,
+        "CREATE TABLE lake.t AS %s; CREATE TABLE lake.u AS FROM lake.t".formatted(query));
+    for (String time : List.of("2026-01-14 23:10:00", "2026-01-14 23:10:00Z")) {
+      give("a.csv", "id,closed\n2,%s\n".formatted(time));
+      for (Language language : Language.values()) {
+        assertThatThrownBy(() -> rig.run(language, insert))
+            .hasMessageContaining("would be rounded");
+      }
+    }
+    give("a.csv", "id,closed\n2,2026-01-14 00:00:00\n3,\n");
+    rig.run(Language.DUCKDB, insert);
+    rig.run(Language.DUCKDB, "INSERT INTO lake.%s VALUES ('2026-01-15')".formatted(table));
+    assertThat(rig.run("SELECT * FROM lake.%s ORDER BY d".formatted(table)))
+        .containsExactly("2026-01-14", "2026-01-15", "9999-12-31", "9999-12-31");
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"WAREHOUSE", "REST"})
   void norIsOneWithinAListOrAStruct(ScriptRig.Kind kind) throws Exception {
     rig.close();

@@ -22,9 +22,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record QueryTarget(
     OutputFormat format, @Nullable TableWrite write, @Nullable TargetTable table) {
-  /** How many of the query's columns do not fit the table that is there. */
+  /** How many of the query's columns do not fit the table that is there, or any table. */
   public int misfits(Select select) {
-    return table == null ? 0 : TableFit.misfits(select, table);
+    if (table != null) {
+      return TableFit.misfits(select, table);
+    }
+    return write == null
+        ? 0
+        : (int) select.fields().stream().filter(field -> field.type().interval()).count();
   }
 
   /** The query, optimised, with the tables as its scans will read them. */

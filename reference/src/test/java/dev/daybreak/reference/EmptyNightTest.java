@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TableWrite;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,6 +59,10 @@ class EmptyNightTest {
         "SELECT (SELECT count(*) FROM range(3) WHERE range = id) k, count(*) c FROM n GROUP BY ALL",
         "SELECT day k, sum(amount) a FROM n GROUP BY day",
         "SELECT day + 1 k, amount * 2 a, round(amount, 2) b, coalesce(amount, 0) c FROM n",
+        "SELECT id k, year(day + INTERVAL 1 DAY) y, hour(ts - INTERVAL 1 HOUR) h FROM n",
+        "SELECT date_trunc('month', day + INTERVAL 1 DAY) k, strftime(ts + INTERVAL 1 DAY, '%H') h FROM n",
+        "SELECT (day + INTERVAL 1 MONTH)::DATE k, dayofweek(day - INTERVAL 1 YEAR) d FROM n",
+        "SELECT id k, extract(day FROM day + INTERVAL 7 DAY) d, (ts + INTERVAL 1 DAY)::VARCHAR t FROM n",
         "SELECT day - INTERVAL 1 DAY k, ts + INTERVAL 1 HOUR a, year(day + 1) b FROM n",
         "WITH w AS (SELECT day - 7 k, amount + id x FROM n) SELECT k, coalesce(sum(x), 0) a FROM w WHERE k > '2020-01-01' GROUP BY k",
         "SELECT id k, sum(amount) OVER (ORDER BY ts) a, lag(day + 1) OVER (ORDER BY ts) b FROM n",
@@ -109,6 +114,22 @@ class EmptyNightTest {
         .hasMessageContaining("INTEGER in the table");
     night("2,,,,3\n", sql);
     assertThat(table.query("FROM t")).containsExactly("1,", "2,3");
+  }
+
+  @Test
+  void anEmptyColumnThatIsUsedAsANumberTakesFractionsLater() throws IOException {
+    String sql = "SELECT id k, amount a FROM n WHERE amount IS NULL OR amount > 0";
+    night("1,,,,\n", sql);
+    KnownIssue.shows("guessed-type-refuses-fraction", "INTEGER", () -> night("2,,,,0.75\n", sql));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"day + INTERVAL 1 DAY", "day + INTERVAL 1 MONTH", "ts - INTERVAL 1 HOUR"})
+  void aFirstNightWithNoDatesMakesATableOfTimestamps(String time) throws IOException {
+    String sql = "SELECT id k, %s t FROM n".formatted(time);
+    night("1,,,,\n", sql);
+    night("2,,2026-01-31,2026-01-31 08:00:00,\n", sql);
+    assertThat(table.query("SELECT k, year(t) FROM t")).containsExactly("1,", "2,2026");
   }
 
   @Test

@@ -246,6 +246,13 @@ public final class Binding {
                 .copies());
   }
 
+  /** As {@link ValuelessColumns#guessed}. */
+  List<String> guessed(Script script) {
+    Map<String, PinnedTable> tables = pin(script);
+    return resources.withinBudget(
+        tables.values(), () -> QueryPlans.guessed(script, tables, _ -> 0, environment));
+  }
+
   /** Plans a query whose input is pinned. See {@link QueryPlans#plan}. */
   dev.daybreak.plan.Query plan(
       Script script,

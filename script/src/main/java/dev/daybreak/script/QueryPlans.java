@@ -17,6 +17,7 @@ import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.SparkSettings;
 import dev.daybreak.storage.source.FileKind;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -50,25 +51,24 @@ public final class QueryPlans {
     VariantFunctions.requireNone(select.fields());
     Map<String, PinnedTable> guarded = PartialStars.guard(script, pinned, environment);
     Query query = finish.apply(select, inZoneOf(script, OrderedShapes.guard(select, guarded)));
-    return query.output() instanceof TableOutput output
-        ? new Query(
-            query.select(),
-            query.tables(),
-            query.format(),
-            withGuesses(output, script, pinned, environment).having(listed.values()))
-        : query;
+    if (!(query.output() instanceof TableOutput output)) {
+      return query;
+    }
+    TableOutput noted =
+        output.definesTable()
+            ? output.guessing(guessed(script, pinned, misfits, environment))
+            : output;
+    return new Query(query.select(), query.tables(), query.format(), noted.having(listed.values()));
   }
 
-  /** Spark computes with an empty column as text, so in its dialect the types are its own. */
-  private static TableOutput withGuesses(
-      TableOutput output, Script script, Map<String, PinnedTable> tables, Environment environment) {
-    if (!output.definesTable()
-        || script.origin().spark() != null
-        || tables.values().stream().allMatch(table -> table.schema().valueless().isEmpty())) {
-      return output;
-    }
+  /** As {@link ValuelessColumns#guessed}. */
+  static List<String> guessed(
+      Script script,
+      Map<String, PinnedTable> tables,
+      ToIntFunction<Select> misfits,
+      Environment environment) {
     var now = environment.now().atZone(environment.zone());
-    return output.guessing(new ValuelessColumns(script, schemasOf(tables), now, _ -> 0).guessed());
+    return new ValuelessColumns(script, schemasOf(tables), now, misfits).guessed();
   }
 
   /** Spark reads a text file's times on the session's clock. */

@@ -38,18 +38,21 @@ record TableDefinitions(Binding binding) {
     List<TableInfo.PartitionField> partitioning = new ArrayList<>();
     Map<String, List<TableEdit.Part>> parts = new HashMap<>();
     var formats = new TableFormats(binding);
+    List<String> guessed = new ArrayList<>();
     DeclaredFormat format;
     if (create.like() instanceof Name like
         && !CatalogNames.isTemporary(like, binding)
         && CatalogNames.forReading(binding.resources()).table(binding.tableName(like)).orElse(null)
             instanceof TableInfo model) {
       columns.addAll(model.columnsAsWritten());
+      guessed.addAll(model.guessed());
       format = formats.of(create, model.declared());
       partitioning.addAll(create.partitioning().isEmpty() ? model.partitioning() : List.of());
     } else if (create.like() instanceof Name like) {
       format =
           formats.withCopiedLimits(
               formats.of(create, DeclaredFormat.ICEBERG), CatalogNames.allOf(like, binding));
+      guessed.addAll(binding.guessed(CatalogNames.allOf(like, binding)));
       CatalogNames.columnsOf(like, binding)
           .forEach(
               field -> columns.add(new TableInfo.Column(field.name(), field.type(), false, null)));
@@ -99,6 +102,9 @@ record TableDefinitions(Binding binding) {
             edits.add(
                 new TableEdit.AddPartitionField(
                     field.column(), known(field.transform(), create), null)));
+    if (!guessed.isEmpty()) {
+      edits.add(new TableEdit.NoteGuesses(guessed));
+    }
     edits.add(new TableEdit.SetProperties(propertiesOf(create, format, old)));
     return edits;
   }

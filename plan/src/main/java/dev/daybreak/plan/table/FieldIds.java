@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param children by the id of a nested column, its fields
  * @param defaults by a column's name, its value in the files that lack it, unless that is null
  * @param integers the names of the decimal columns that were written as HUGEINT
+ * @param guessed the names of the columns that have {@link GuessedTypes}
  */
 public record FieldIds(
     Map<Integer, String> columns,
@@ -33,9 +34,10 @@ public record FieldIds(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<Integer>> holders,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, FieldIds> children,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Literal> defaults,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> integers) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> integers,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> guessed) {
   public FieldIds(Map<Integer, String> columns, Map<String, Integer> mapping) {
-    this(columns, mapping, Map.of(), Map.of(), Map.of(), List.of());
+    this(columns, mapping, Map.of(), Map.of(), Map.of(), List.of(), List.of());
   }
 
   /** 0.3.0 stored a name's first holder, and its later ones before the mapping's, in two maps. */
@@ -47,6 +49,7 @@ public record FieldIds(
       @JsonProperty("children") @Nullable Map<Integer, FieldIds> children,
       @JsonProperty("defaults") @Nullable Map<String, Literal> defaults,
       @JsonProperty("integers") @Nullable List<String> integers,
+      @JsonProperty("guessed") @Nullable List<String> guessed,
       @JsonProperty("formerIds") @Nullable Map<String, Integer> first,
       @JsonProperty("laterIds") @Nullable Map<String, List<Integer>> later) {
     Map<String, List<Integer>> all = new TreeMap<>(requireNonNullElse(holders, Map.of()));
@@ -65,7 +68,8 @@ public record FieldIds(
         all,
         requireNonNullElse(children, Map.of()),
         requireNonNullElse(defaults, Map.of()),
-        requireNonNullElse(integers, List.of()));
+        requireNonNullElse(integers, List.of()),
+        requireNonNullElse(guessed, List.of()));
   }
 
   /** A column's type with HUGEINT wherever it was written so. */

@@ -69,7 +69,8 @@ public record RowLineage(long firstId, long sequence) {
                 ids.holders(),
                 ids.children(),
                 ids.defaults(),
-                ids.integers())));
+                ids.integers(),
+                ids.guessed())));
   }
 
   public static TargetTable shownIn(TargetTable table) {

@@ -40,6 +40,9 @@ public sealed interface TableEdit {
    */
   record Part(List<String> path, boolean required, @Nullable String comment) {}
 
+  /** Within the definition of a table: these of its columns have {@link GuessedTypes}. */
+  record NoteGuesses(List<String> columns) implements TableEdit {}
+
   record DropColumn(List<String> path, boolean ifExists) implements TableEdit {}
 
   record RenameColumn(List<String> path, String name) implements TableEdit {}

@@ -143,7 +143,7 @@ final class ChangedTable {
   /** Takes the name and type of the column, or of a field within it. */
   private Expr storedIn(
       TargetTable.Column column, Expr value, String part, Type type, boolean byName) {
-    return guessed.has(column)
+    return guessed.has(column.id())
         ? store.assignUnrounded(value, part, type, byName)
         : store.assign(value, part, type, byName);
   }

@@ -72,6 +72,9 @@ final class Context {
   /** For the columns with no value that are not bound as the keyword NULL. */
   final Map<TableColumn, Type> valuelessTypes;
 
+  /** Whether the query is bound only to see which outputs follow those types. Views do too. */
+  boolean seeksGuesses;
+
   /** Each column of an outer query that a subquery has named outside an aggregate. */
   final List<Column> outerColumnsNamed = new ArrayList<>();
 

@@ -9,6 +9,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.GuessedTypes;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Dialect;
@@ -50,12 +51,10 @@ record StoreAssignment(Context context, boolean lenient) {
     return caster().cast(Function.CAST, aligned, type);
   }
 
-  /**
-   * As {@link #assign}, for a type that was guessed. A number that it would round fails the job.
-   */
+  /** As {@link #assign}, for a type that was guessed. A value that it would round fails the job. */
   Expr assignUnrounded(Expr value, String column, Type type, boolean byName) {
     Expr stored = assign(value, column, type, byName);
-    Type real = withReals(type);
+    Type real = GuessedTypes.finer(type);
     if (value.type().equals(type) || value.type().integral() || real.equals(type)) {
       return stored;
     }
@@ -67,12 +66,6 @@ record StoreAssignment(Context context, boolean lenient) {
         column with no values. Make the table again with a CAST to the right type, or round the value."""
             .formatted(column, type),
         stored);
-  }
-
-  private static Type withReals(Type type) {
-    return type.nested()
-        ? type.holding(type.children().stream().map(child -> withReals(child.type())).toList())
-        : type.exact() ? Type.DOUBLE : type;
   }
 
   /**

@@ -3,19 +3,24 @@ package dev.daybreak.sql.bind;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Select;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.FieldIds;
+import dev.daybreak.plan.table.GuessedTypes;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.sql.syntax.Limits;
 import dev.daybreak.sql.syntax.Script;
 import java.time.ZonedDateTime;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +42,11 @@ public final class ValuelessColumns {
           Type.TIME,
           Type.BOOLEAN);
   private static final Set<ErrorCode> MAY_BE_OF_TYPES =
-      Set.of(ErrorCode.TYPE_MISMATCH, ErrorCode.BAD_CAST, ErrorCode.INVALID_ARGUMENT);
+      Set.of(
+          ErrorCode.TYPE_MISMATCH,
+          ErrorCode.BAD_CAST,
+          ErrorCode.INVALID_ARGUMENT,
+          ErrorCode.NOT_SUPPORTED);
 
   /** The parts that all attempts together may bind. */
   private static final long MAX_WORK = 10L * Limits.PLAN_SIZE;
@@ -61,6 +70,8 @@ public final class ValuelessColumns {
           || (failure != null && !MAY_BE_OF_TYPES.contains(failure.code()));
     }
   }
+
+  private record Retyping(TableColumn column, Type type) {}
 
   private final Script script;
   private final Map<String, TableSchema> tables;
@@ -97,30 +108,57 @@ public final class ValuelessColumns {
   }
 
   /**
-   * Binds the query, and gives the outputs whose exact numbers would not be so on another night.
+   * Gives the outputs that have {@link GuessedTypes}: those whose types would be others if a column
+   * with no value, or a table's column of a guessed type, had fractions or times of day.
    */
   public List<String> guessed() {
+    List<Retyping> inherited = inheritedGuesses();
+    if (inherited.isEmpty() && valueless().isEmpty()) {
+      return List.of();
+    }
     Attempt best = best();
     BitSet guessed = new BitSet();
-    findGuessed(
-        best,
-        valueless().stream().filter(name -> !Type.VARCHAR.equals(best.types.get(name))).toList(),
-        guessed);
+    findGuessed(best, inherited, guessed);
+    for (Type finer : List.of(Type.DOUBLE, Type.TIMESTAMP)) {
+      List<Retyping> changes =
+          valueless().stream()
+              .filter(name -> !Type.VARCHAR.equals(best.types.get(name)))
+              .map(name -> new Retyping(name, finer))
+              .toList();
+      findGuessed(best, changes, guessed);
+    }
     return guessed.stream().mapToObj(Objects.requireNonNull(best.select).names()::get).toList();
   }
 
-  private void findGuessed(Attempt start, List<TableColumn> names, BitSet guessed) {
+  private List<Retyping> inheritedGuesses() {
+    List<Retyping> changes = new ArrayList<>();
+    for (var table : new TreeMap<>(tables).entrySet()) {
+      for (Field column : table.getValue().columns()) {
+        if (table.getValue().fieldIds() instanceof FieldIds ids
+            && ids.guessed().contains(column.name())) {
+          var name = new TableColumn(table.getKey(), column.name());
+          changes.add(new Retyping(name, GuessedTypes.finer(column.type())));
+        }
+      }
+    }
+    return changes;
+  }
+
+  private void findGuessed(Attempt start, List<Retyping> changes, BitSet guessed) {
+    if (changes.isEmpty()) {
+      return;
+    }
     Map<TableColumn, Type> types = new HashMap<>(start.types);
-    names.forEach(name -> types.put(name, Type.DOUBLE));
-    Attempt real = attempt(types);
-    IntStream.range(0, real.outputs.size())
-        .filter(i -> !real.typeOf(i).equals(start.typeOf(i)))
-        .filter(i -> start.typeOf(i).exact() || start.typeOf(i).nested())
+    changes.forEach(change -> types.put(change.column, change.type));
+    Attempt finer = attempt(types, true);
+    IntStream.range(0, finer.outputs.size())
+        .filter(i -> !finer.typeOf(i).equals(start.typeOf(i)))
+        .filter(i -> !GuessedTypes.finer(start.typeOf(i)).equals(start.typeOf(i)))
         .forEach(guessed::set);
-    int half = names.size() / 2;
-    if (real.failure != null && half > 0 && work < 2 * MAX_WORK) {
-      findGuessed(start, names.subList(0, half), guessed);
-      findGuessed(start, names.subList(half, names.size()), guessed);
+    int half = changes.size() / 2;
+    if (finer.failure != null && half > 0 && work < 2 * MAX_WORK) {
+      findGuessed(start, changes.subList(0, half), guessed);
+      findGuessed(start, changes.subList(half, changes.size()), guessed);
     }
   }
 
@@ -198,7 +236,12 @@ public final class ValuelessColumns {
   }
 
   private Attempt attempt(Map<TableColumn, Type> types) {
+    return attempt(types, false);
+  }
+
+  private Attempt attempt(Map<TableColumn, Type> types, boolean seeksGuesses) {
     Context context = new Context(script, tables, now, types);
+    context.seeksGuesses = seeksGuesses;
     try {
       Select select = QueryBinder.bindStatement(script, context);
       return new Attempt(

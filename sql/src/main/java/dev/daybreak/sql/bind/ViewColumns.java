@@ -9,6 +9,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.GuessedTypes;
 import dev.daybreak.sql.scalar.spark.SparkDialect;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Query;
@@ -33,7 +34,9 @@ record ViewColumns(Context context, Statement.View view, Shape shape) {
     for (int i = 0; i < shape.types().size(); i++) {
       Column column = columns.get(i);
       Type type = widened(column.value().type(), shape.types().get(i));
-      if (!isKeptAs(column.value().type(), type)) {
+      boolean follows =
+          context.seeksGuesses && column.value().type().equals(GuessedTypes.finer(type));
+      if (!follows && !isKeptAs(column.value().type(), type)) {
         if (DeclaredValues.rounds(column.value().type(), type)) {
           throw changed("column \"%s\" would be rounded to %s".formatted(column.name(), type));
         }

@@ -123,14 +123,16 @@ final class FieldHistory {
             .filter(integerFields::has)
             .map(NestedField::name)
             .toList();
+    List<String> guessed = GuessedFields.among(versions.getLast().fields(), table);
     Map<String, Integer> mapping = new TreeMap<>();
     if (mapped == null) {
-      return new FieldIds(names, mapping, Map.of(), children, defaults, integers);
+      return new FieldIds(names, mapping, Map.of(), children, defaults, integers, guessed);
     }
     mapped.fields().stream()
         .filter(field -> field.id() != null)
         .forEach(field -> field.names().forEach(name -> mapping.put(name, field.id())));
-    return new FieldIds(names, mapping, holdersIn(versions, mapping), children, defaults, integers);
+    return new FieldIds(
+        names, mapping, holdersIn(versions, mapping), children, defaults, integers, guessed);
   }
 
   private static Map<String, List<Integer>> holdersIn(

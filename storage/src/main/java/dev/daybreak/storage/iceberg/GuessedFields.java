@@ -5,10 +5,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.types.Types.NestedField;
 
 /** Records a table's {@link GuessedTypes}. */
 final class GuessedFields {
   private GuessedFields() {}
+
+  /** The names of those fields of the table that have guessed types. */
+  static List<String> among(List<NestedField> fields, TableMetadata table) {
+    var guessed = GuessedTypes.of(table.properties());
+    return fields.stream()
+        .filter(field -> guessed.has(field.fieldId()))
+        .map(NestedField::name)
+        .toList();
+  }
 
   /** A table that has been made, or replaced, with guessed types for just these columns. */
   static TableMetadata defined(TableMetadata table, List<String> columns) {

@@ -42,6 +42,8 @@ final class TableEdits {
   /** Each field that has been given a type, by its path. */
   private final List<Field> typed = new ArrayList<>();
 
+  private final List<String> guessed = new ArrayList<>();
+
   private TableEdits(Draft draft, boolean isNew) {
     this.draft = new SchemaDraft(draft);
     this.isNew = isNew;
@@ -80,7 +82,7 @@ final class TableEdits {
                             made.sortOrder(),
                             replaced.location(),
                             properties));
-    return GuessedFields.defined(IntegerFields.defined(table, editor.typed), List.of());
+    return GuessedFields.defined(IntegerFields.defined(table, editor.typed), editor.guessed);
   }
 
   private TableMetadata apply(List<TableEdit> edits) {
@@ -108,6 +110,7 @@ final class TableEdits {
   private void apply(TableEdit edit) {
     switch (edit) {
       case TableEdit.AddColumn add -> addColumn(add);
+      case TableEdit.NoteGuesses(var columns) -> guessed.addAll(columns);
       case TableEdit.DropColumn(var path, var ifExists) -> {
         Schema schema = draft.schemaFor(path);
         if (!ifExists || find(path, schema) != null) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.DeclaredFormat;
+import dev.daybreak.plan.table.GuessedTypes;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.Transform;
 import java.util.Comparator;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param url by which jobs name it, with its folder
  * @param receipts the last jobs that have changed it, the newest first
  * @param writtenTypes by name, the types of columns with any HUGEINT in place of its decimal
+ * @param guessed the columns that have {@link GuessedTypes}
  * @param properties without Daybreak's own
  * @param snapshots the oldest first
  * @param requests as {@link KeyedRequests#of} gives them
@@ -36,6 +38,7 @@ public record TableInfo(
     List<String> receipts,
     List<Column> columns,
     Map<String, Type> writtenTypes,
+    List<String> guessed,
     List<PartitionField> partitioning,
     Map<String, String> properties,
     int formatVersion,
@@ -93,6 +96,7 @@ public record TableInfo(
         Receipts.of(table).jobs(),
         columnsOf(table.schema()),
         writtenTypesOf(table),
+        GuessedFields.among(table.schema().columns(), table),
         table.spec().fields().stream()
             .filter(field -> !field.transform().isVoid())
             .map(

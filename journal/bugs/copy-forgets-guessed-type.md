@@ -1,0 +1,20 @@
+# A copy of a table rounded values to its guessed type
+
+- **Harm:** wrong answer
+- **Found by:** independent testers (models): the copy in a final review, and the date in users' answers
+- **Test:** `InferredTypesInScriptsTest.aCopyKeepsTheGuess`, `soDoesOneOfAViewOfTheFile` and `noTimeOfDayIsDroppedForAGuessedDate`
+
+## How it showed
+
+A table from [an empty column](empty-number-becomes-integer.md) refused 0.75, but its copy by `LIKE` or `CREATE TABLE AS` stored 1.
+And a table of `coalesce(closed, DATE '9999-12-31')` dropped the times of later nights.
+
+## Cause
+
+Only a number that came straight from a file was noted as a guess.
+
+## Fix
+
+One rule, in both dialects: a new column is a guess if its type would be another, had an empty column or an earlier guess held fractions or times of day. `LIKE` copies the note.
+
+**Cost:** a pinned table and a logged `CREATE TABLE` each have one more field, and such a statement is bound a few more times. In Spark's dialect, an `INSERT` that Spark would round fails there too.
