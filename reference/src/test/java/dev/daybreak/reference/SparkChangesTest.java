@@ -74,12 +74,12 @@ class SparkChangesTest {
   }
 
   @Test
-  void aNotReachesAnInThroughAStruct() throws IOException {
+  void aNotReachesAnInThroughAnArray() throws IOException {
     String rows =
         answer(
             """
-            SELECT n FROM (SELECT n, named_struct('a', n IN (SELECT id FROM range(2))) s
-                           FROM VALUES (1), (3), (NULL) v(n)) WHERE NOT s.a""");
+            SELECT n FROM (SELECT n, array(n IN (SELECT id FROM range(2))) s
+                           FROM VALUES (1), (3), (NULL) v(n)) WHERE NOT s[0]""");
     KnownIssue.shows("not-meets-in-by-plan", ";3", () -> assertThat(rows).isEqualTo("n | [3]"));
   }
 

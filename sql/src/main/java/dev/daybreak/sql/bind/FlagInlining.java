@@ -201,7 +201,9 @@ final class FlagInlining {
     Node rows = node;
     Map<Expr, Expr> inlined = new HashMap<>();
     for (Expr part : parts(simple).filter(Call.class::isInstance).distinct().toList()) {
-      if (Flags.withoutNot(part) instanceof Symbol
+      if (Flags.withoutNot(part) instanceof Expr operand
+          && !operand.equals(part)
+          && isColumnOrField(operand)
           && inline(rows, part, list) instanceof Inlined found
           && !found.filtered) {
         rows = found.rows;
@@ -209,6 +211,12 @@ final class FlagInlining {
       }
     }
     return inlined.isEmpty() ? null : new Inlined(rows, Trees.replace(simple, inlined), false);
+  }
+
+  private static boolean isColumnOrField(Expr value) {
+    return value instanceof Call(var function, var args, _)
+        ? function == Function.FIELD && isColumnOrField(args.getFirst())
+        : value instanceof Symbol;
   }
 
   /**

@@ -6,8 +6,10 @@ import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Build;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,6 +113,9 @@ final class Flags {
         && expr.equals(aliased(key))) {
       return inwards(key, negated);
     }
+    if (type.equals(Type.BOOLEAN) && !picked(expr).equals(expr)) {
+      return inwards(picked(expr), negated);
+    }
     if (function == Function.AND || function == Function.OR) {
       return Exprs.connect(
           (function == Function.AND) == negated ? Function.OR : Function.AND,
@@ -128,6 +133,16 @@ final class Flags {
             args.stream().map(arg -> inwards(testsNull ? withoutNot(arg) : arg)).toList(),
             type);
     return negated ? Build.not(rest) : rest;
+  }
+
+  /** To Spark, a field of a struct that is made on the spot is just that field's value. */
+  private static Expr picked(Expr expr) {
+    return expr instanceof Call field
+            && field.function() == Function.FIELD
+            && picked(field.args().getFirst()) instanceof Call struct
+            && struct.function() == Function.MAKE_NESTED
+        ? picked(struct.args().get(NestedExprs.fieldPosition(field)))
+        : expr;
   }
 
   /** Spark reads a chain of ORs from the left, so only its first two terms are ever a pair. */
