@@ -45,8 +45,9 @@ public record LoggedPlans(
   }
 
   /** What these jobs, and all that have been planned since, need of the table in a folder. */
-  TableNeeds needsOf(String folder, StoredPlans plans, Duration patience) {
-    UnloggedPlans.Seen later = plans.unlogged().await(folder, patience);
+  TableNeeds needsOf(
+      String folder, StoredPlans plans, UnloggedPlans.Watch watch, Duration patience) {
+    UnloggedPlans.Seen later = watch.await(folder, patience);
     Map<String, Blob> blobs = new HashMap<>(later.kept());
     blobs.keySet().removeAll(ended);
     blobs.putAll(pinned);

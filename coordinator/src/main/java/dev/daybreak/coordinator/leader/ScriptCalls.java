@@ -417,7 +417,7 @@ public final class ScriptCalls {
   BlockingCall.OfScript change(BlockingCall.ChangeCatalog call, BooleanSupplier stillLeads) {
     Intent intent = call.intent().decode(Intent.class);
     var attempt = new Attempt(intent.id(), call.again(), stillLeads);
-    try {
+    try (var watch = plans.unlogged().watch()) {
       planning.change(
           call.team(),
           intent.change(),
@@ -428,6 +428,7 @@ public final class ScriptCalls {
                   .needsOf(
                       folder,
                       plans,
+                      watch,
                       intent.change() instanceof CatalogIntent.ExpireSnapshots
                           ? UnloggedPlans.LONGEST_WAIT
                           : UnloggedPlans.BRIEF_WAIT));
@@ -443,15 +444,17 @@ public final class ScriptCalls {
   /** The last change comes first, since only that can have been given up. */
   BlockingCall.CatalogChanged sweep(BlockingCall.SweepCatalog call) {
     boolean waits = false;
-    for (Blob each : call.intents().reversed()) {
-      Intent intent = each.decode(Intent.class);
-      waits |=
-          planning.sweep(
-              call.team(),
-              intent.change(),
-              intent.id(),
-              intent.grants(),
-              folder -> call.others().needsOf(folder, plans, UnloggedPlans.LONGEST_WAIT));
+    try (var watch = plans.unlogged().watch()) {
+      for (Blob each : call.intents().reversed()) {
+        Intent intent = each.decode(Intent.class);
+        waits |=
+            planning.sweep(
+                call.team(),
+                intent.change(),
+                intent.id(),
+                intent.grants(),
+                folder -> call.others().needsOf(folder, plans, watch, UnloggedPlans.LONGEST_WAIT));
+      }
     }
     return new BlockingCall.CatalogChanged(waits);
   }

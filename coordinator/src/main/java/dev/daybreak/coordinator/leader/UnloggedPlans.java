@@ -40,4 +40,17 @@ public interface UnloggedPlans {
   default Seen await(String folder, Duration patience) {
     return new Seen(List.of(), Map.of());
   }
+
+  /** For one call that may delete files. It forgets no plan, however long that takes. */
+  interface Watch extends AutoCloseable {
+    /** As {@link UnloggedPlans#await}. */
+    Seen await(String folder, Duration patience);
+
+    @Override
+    default void close() {}
+  }
+
+  default Watch watch() {
+    return this::await;
+  }
 }

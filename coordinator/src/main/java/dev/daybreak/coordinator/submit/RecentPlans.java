@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator.submit;
 
+import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Sets;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -37,8 +39,18 @@ final class RecentPlans implements UnloggedPlans {
   private final Set<Try> underWay = Sets.newIdentityHashSet();
   private final Cache<Query, Boolean> made =
       CacheBuilder.newBuilder().weakKeys().expireAfterWrite(LONGEST_WAIT).build();
-  private final Cache<String, Blob> kept =
-      CacheBuilder.newBuilder().expireAfterWrite(REMEMBERED).build();
+  private final Cache<String, Blob> kept;
+
+  /** For each open watch, all that has been in {@link #kept} since it began. */
+  private final Set<Map<String, Blob>> watched = Sets.newIdentityHashSet();
+
+  RecentPlans() {
+    this(Ticker.systemTicker());
+  }
+
+  RecentPlans(Ticker clock) {
+    kept = CacheBuilder.newBuilder().ticker(clock).expireAfterWrite(REMEMBERED).build();
+  }
 
   @Override
   public <T> T planning(Supplier<T> work, Function<T, List<Query>> plans) {
@@ -104,9 +116,29 @@ final class RecentPlans implements UnloggedPlans {
   }
 
   @Override
-  public void kept(String job, Query query, Blob blob) {
+  public synchronized void kept(String job, Query query, Blob blob) {
     kept.put(job, blob);
+    watched.forEach(plans -> plans.put(job, blob));
     made.invalidate(query);
+  }
+
+  @Override
+  public synchronized Watch watch() {
+    Map<String, Blob> plans = new ConcurrentHashMap<>(kept.asMap());
+    watched.add(plans);
+    return new Watch() {
+      @Override
+      public Seen await(String folder, Duration patience) {
+        return new Seen(RecentPlans.this.await(folder, patience).made(), Map.copyOf(plans));
+      }
+
+      @Override
+      public void close() {
+        synchronized (RecentPlans.this) {
+          watched.remove(plans);
+        }
+      }
+    };
   }
 
   @Override

@@ -3,6 +3,8 @@ package dev.daybreak.coordinator.submit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Ticker;
+import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Node;
@@ -17,25 +19,55 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RecentPlansTest {
-  @ParameterizedTest
-  @CsvSource({"/lake/read,2", "/lake/other,1"})
-  void aSlowPlanHoldsUpNoDeletionAndIsMadeAgainIfItReadsThatFolder(String folder, int tries) {
+  private static Query reader() {
     var table =
         new PinnedTable(
             new TableSchema(List.of(), 0),
             List.of(new PinnedFile("/lake/read/1.parquet", 1, "")),
             1,
             Map.of());
-    var query =
-        new Query(
-            new Select(new Node.Values(List.of(), List.of()), List.of(), List.of(), List.of(), 0),
-            Map.of("t", table),
-            OutputFormat.CSV);
+    return new Query(
+        new Select(new Node.Values(List.of(), List.of()), List.of(), List.of(), List.of(), 0),
+        Map.of("t", table),
+        OutputFormat.CSV);
+  }
+
+  @Test
+  void aLongDeletionKnowsEveryPlanThatWasMadeMeanwhile() {
+    var nanos = new AtomicLong();
+    var plans =
+        new RecentPlans(
+            new Ticker() {
+              @Override
+              public long read() {
+                return nanos.get();
+              }
+            });
+    Blob blob = Blob.of("plan");
+    plans.kept("before", reader(), blob);
+    try (var deletion = plans.watch()) {
+      plans.kept("during", reader(), blob);
+      nanos.addAndGet(Duration.ofHours(1).toNanos());
+      assertThat(deletion.await("/lake/read", Duration.ZERO).kept())
+          .containsOnlyKeys("before", "during");
+      try (var next = plans.watch()) {
+        assertThat(next.await("/lake/read", Duration.ZERO).kept()).isEmpty();
+      }
+      plans.kept("last", reader(), blob);
+      assertThat(deletion.await("/lake/read", Duration.ZERO).kept()).containsKey("last");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/lake/read,2", "/lake/other,1"})
+  void aSlowPlanHoldsUpNoDeletionAndIsMadeAgainIfItReadsThatFolder(String folder, int tries) {
+    Query query = reader();
     var plans = new RecentPlans();
     var made = new AtomicInteger();
     var _ =
