@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Query;
+import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.script.Bound;
 import dev.daybreak.script.CatalogChanges;
 import dev.daybreak.script.CatalogIntent;
@@ -14,10 +15,13 @@ import dev.daybreak.storage.iceberg.Attempt;
 import dev.daybreak.storage.iceberg.TableNeeds;
 import dev.daybreak.storage.iceberg.TableSweep;
 import dev.daybreak.storage.iceberg.Targets;
+import dev.daybreak.storage.store.Condition;
 import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -230,6 +234,43 @@ class DroppedTablesTest {
     Files.write(version, backup);
     assertThat(sweep(drop)).isFalse();
     assertThat(version).exists();
+  }
+
+  /** Returns what copies all of the table's files back. */
+  private Runnable backUpAndDrop() {
+    String folder = rig.folder + "/lake/t/";
+    Map<String, byte[]> backup = new HashMap<>();
+    rig.stores
+        .list(folder, Integer.MAX_VALUE)
+        .forEach(file -> backup.put(file.url(), rig.stores.get(file.url()).orElseThrow().bytes()));
+    rig.run("DROP TABLE lake.t");
+    return () -> backup.forEach((url, bytes) -> rig.stores.put(url, bytes, Condition.ALWAYS));
+  }
+
+  @Test
+  void aReaderIsToldWhatHidesATableThatIsCopiedBack() {
+    Runnable copyBack = backUpAndDrop();
+    rig.refuses("SELECT * FROM lake.t", "The catalog has no table");
+    copyBack.run();
+    rig.refuses("SELECT * FROM lake.t", "delete metadata/dropped-*");
+    rig.tables.put("p", TableSpec.of("iceberg:" + metadata.getParent()));
+    rig.refuses("SELECT * FROM p", "delete metadata/dropped-*");
+
+    rig.stores.list(metadata + "/", Integer.MAX_VALUE).stream()
+        .filter(file -> file.url().contains("/dropped-"))
+        .forEach(mark -> rig.stores.delete(mark.url()));
+    rig.run("INSERT INTO lake.t VALUES (2)");
+    assertThat(rig.run("SELECT * FROM lake.t")).containsExactly("1", "2");
+  }
+
+  @Test
+  void aTableThatIsCopiedBackOverItsMarkIsThere() {
+    backUpAndDrop().run();
+    rig.run("CREATE TABLE IF NOT EXISTS lake.t (n INT); INSERT INTO lake.t VALUES (2)");
+    KnownIssue.shows(
+        "copied-back-table-is-hidden",
+        "could not find",
+        () -> assertThat(rig.run("SELECT * FROM lake.t")).containsExactly("1", "2"));
   }
 
   @ParameterizedTest

@@ -164,7 +164,9 @@ public final class Catalog {
     if (warehouse == null || !(IcebergUrl.bareName(url) instanceof String name)) {
       return url;
     }
-    return HeapBudget.OF_PROCESS.briefly(name, () -> urlOf(name)).orElseThrow(() -> noTable(name))
+    Warehouse own = warehouse;
+    return HeapBudget.OF_PROCESS.briefly(
+            name, () -> urlOf(name).orElseThrow(() -> own.absent(name)))
         + AsOf.suffixOf(url);
   }
 

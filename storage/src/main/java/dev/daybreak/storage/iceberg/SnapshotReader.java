@@ -128,8 +128,9 @@ public final class SnapshotReader {
                         io, PastVersion.of(table, AsOf.in(versioned), url, io), versioned)
                     .found(folder, beforeFiles));
           }
+          var home = new TableFolder(io, root);
           TableMetadata table =
-              new TableFolder(io, root).current().orElseThrow(() -> noTable(root)).metadata();
+              home.current().orElseThrow(() -> home.absent(noTable(root))).metadata();
           return use.apply(
               new SnapshotReader(io, PastVersion.of(table, AsOf.in(versioned), url, io), versioned)
                   .found(root, beforeFiles));

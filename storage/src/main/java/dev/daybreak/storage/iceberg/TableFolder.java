@@ -224,6 +224,16 @@ final class TableFolder implements TableHome {
     return current().isPresent();
   }
 
+  /** Why the last look has found no table, if it has passed over a dropped one's versions. */
+  JobException absent(JobException otherwise) {
+    return marks.uuids().stream().anyMatch(this::hasStrayOf)
+        ? new JobException(
+            ErrorCode.TABLE_NOT_FOUND,
+            "The table at %s has been dropped. If you have copied it back, delete metadata/dropped-* there."
+                .formatted(root))
+        : otherwise;
+  }
+
   @Override
   public Set<String> dropped() {
     Set<String> uuids = new HashSet<>(marks.uuids());

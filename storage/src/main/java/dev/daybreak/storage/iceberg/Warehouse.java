@@ -44,6 +44,12 @@ record Warehouse(ObjectStore store, String url) implements Directory {
         : Optional.empty();
   }
 
+  /** For a reader that has not found this table. */
+  JobException absent(String table) {
+    var home = new TableFolder(unchecked(), StoreIo.plain(folderOf(table)));
+    return home.hasTable() ? Catalog.noTable(table) : home.absent(Catalog.noTable(table));
+  }
+
   @Override
   public int dropsOf(String table) {
     return DropMarks.among(unchecked().metadataFiles(StoreIo.plain(folderOf(table))))
