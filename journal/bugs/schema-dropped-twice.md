@@ -2,7 +2,8 @@
 
 - **Harm:** a false statement
 - **Found by:** an independent tester (a model), of the part "promise-check"
-- **Test:** `CreationsTest.ofTwoDropsOfASchemaOneFails`
+- **Test:** `CreationsTest.ofTwoDropsOfASchemaOneFails`, `soDoesOneOfALeadersTwoInARestCatalog`
+- **Open:** in a REST catalog, if the other drop is another pool's or engine's, as `two-pools-drop-one-schema`
 
 ## How it showed
 Neither had `IF EXISTS`.
@@ -13,3 +14,8 @@ An edit that changed nothing counted as done.
 ## Fix
 A drop that finds no schema, and has sent nothing that could have worked, is bound again.
 In a REST catalog the loser failed as `ACCESS_DENIED`, even with `IF EXISTS`, as a tester of the fix found. A namespace that has gone is now a lost race.
+
+## Both requests on their way
+An independent tester (a model), of the part "promise", found that in a REST catalog both still succeeded in 26 of 30 pairs. The loser's request got 404, which counted as success.
+It cannot count as failure: a proxy that sends a request twice gives the same reply to a drop that has worked, and a dropped namespace keeps no receipt.
+Now one leader's drops of a schema take turns, and each looks before it sends. That costs one more request.

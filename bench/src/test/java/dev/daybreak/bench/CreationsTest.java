@@ -10,8 +10,10 @@ import dev.daybreak.script.CatalogChanges;
 import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.script.Resources;
 import dev.daybreak.storage.iceberg.TableNeeds;
+import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -184,6 +186,88 @@ REST | CREATE TABLE IF NOT EXISTS lake.Twin (n INT) | SHOW TABLES IN lake
                       "put .*_schema.json",
                       Interrupted.after(rig, "DROP SCHEMA lake")))
           .hasMessageContaining("has no schema lake");
+    }
+  }
+
+  /** The second begins while the first one's request is on its way, and gets time to overtake. */
+  @Test
+  void soDoesOneOfALeadersTwoInARestCatalog() throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
+      CatalogIntent drop = rig.intent("DROP SCHEMA lake");
+      Resources leader = rig.resourcesOver(rig.stores);
+      var failure = new AtomicReference<Throwable>();
+      Thread second =
+          Thread.ofVirtual()
+              .unstarted(
+                  () ->
+                      failure.set(
+                          catchThrowable(() -> CatalogChanges.apply(drop, "b", false, leader))));
+      var begun = new AtomicBoolean();
+      rig.proxy.follow(
+          request -> {
+            if (request.method().equals("DELETE") && !begun.getAndSet(true)) {
+              second.start();
+              second.join(2_000);
+            }
+            return request.pass();
+          });
+      CatalogChanges.apply(drop, "a", false, leader);
+      second.join();
+      assertThat(failure.get()).hasMessageContaining("Another writer has dropped");
+    }
+  }
+
+  @Test
+  void andOneOfTwoPools() throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
+      CatalogIntent drop = rig.intent("DROP SCHEMA lake");
+      var due = new AtomicBoolean(true);
+      rig.proxy.follow(
+          request -> {
+            if (request.method().equals("DELETE") && due.getAndSet(false)) {
+              rig.apply(drop, "b", false);
+            }
+            return request.pass();
+          });
+      KnownIssue.shows(
+          "two-pools-drop-one-schema",
+          "to raise a throwable",
+          () -> assertThatThrownBy(() -> rig.apply(drop, "a", false)).hasMessageContaining("lake"));
+    }
+  }
+
+  /** If each rival could spoil the write of the one that is furthest on, none might end. */
+  @ParameterizedTest
+  @CsvSource({
+    "CREATE VIEW IF NOT EXISTS lake.v AS SELECT 1 AS n,view",
+    "CREATE FUNCTION IF NOT EXISTS lake.v() RETURNS INT RETURN 1,function"
+  })
+  void aRivalCreationWritesNothingThatStopsTheFirst(String creation, String kind) throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.WAREHOUSE, scratch)) {
+      String write = "put .*/%s.json".formatted(kind);
+      Interrupted.run(
+          rig,
+          creation,
+          write,
+          2,
+          last -> {
+            CompletableFuture.runAsync(
+                    () ->
+                        Interrupted.run(
+                            rig,
+                            creation,
+                            write,
+                            first -> {
+                              Object reply = first.call();
+                              assertThat(Path.of(rig.folder, "lake/v/metadata", kind + ".json"))
+                                  .content()
+                                  .contains("\"value\"");
+                              return reply;
+                            }),
+                    Thread::startVirtualThread)
+                .join();
+            return last.call();
+          });
     }
   }
 

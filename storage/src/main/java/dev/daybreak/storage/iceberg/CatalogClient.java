@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.source.Partitions;
 import dev.daybreak.storage.store.HeapBudget;
@@ -148,6 +149,10 @@ final class CatalogClient {
 
   final NewSpellings newEntries = new NewSpellings();
   final LateRequests lateRequests;
+
+  /** For each schema, the monitor that this process's drops of it take in turn. */
+  final LoadingCache<Namespace, Object> schemaDrops =
+      Caffeine.newBuilder().weakValues().build(_ -> new Object());
 
   private final CatalogSettings settings;
   private final CatalogHttp http;

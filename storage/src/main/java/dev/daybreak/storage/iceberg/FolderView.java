@@ -47,8 +47,7 @@ final class FolderView implements Slot<ViewMetadata> {
   @Override
   public void send(Content<ViewMetadata> next, Attempt attempt) {
     if (seen.value().isEmpty()) {
-      file.fence(seen);
-      if (!file.look().equals(seen)
+      if (!leaveFile()
           || (kind == StoredSql.Kind.VIEW && !FolderDrop.useUpNumber(io, root, attempt.job()))) {
         throw new StoreException(
             StoreException.Kind.CONDITION_FAILED, "Another writer has taken %s.".formatted(root));
@@ -60,6 +59,18 @@ final class FolderView implements Slot<ViewMetadata> {
       }
     }
     file.send(next, attempt);
+  }
+
+  /**
+   * Leaves a file by which others can stop this creation. One that is there is not written again,
+   * since creators would then stop each other without end. False if another has filled it.
+   */
+  private boolean leaveFile() {
+    if (file.exists()) {
+      return true;
+    }
+    file.fence(seen);
+    return file.look().equals(seen);
   }
 
   /** Fails if there is a view, and stops the creation of one that is under way. */

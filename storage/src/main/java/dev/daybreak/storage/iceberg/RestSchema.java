@@ -102,10 +102,7 @@ final class RestSchema implements Slot<Map<String, String>> {
   public void send(Content<Map<String, String>> next, Attempt attempt) {
     if (next.value().isEmpty()) {
       NewEntry.dropAllIn(client, name, requireNonNull(io), attempt);
-      var others = new HashMap<>(PropertyUtil.propertiesWithPrefix(seen.orElseThrow(), SENT));
-      others.remove(attempt.job());
-      client.lateRequests.remember(others);
-      sendNoted(attempt, this::drop);
+      sendNoted(attempt, key -> dropInTurn(key, attempt));
       return;
     }
     Map<String, String> properties = new HashMap<>(next.value().get());
@@ -293,6 +290,23 @@ final class RestSchema implements Slot<Map<String, String>> {
           ? new StoreException(
               StoreException.Kind.CONDITION_FAILED, String.valueOf(e.getMessage()), e)
           : e;
+    }
+  }
+
+  /**
+   * A 404 may answer a proxy's second copy of a request that worked, so it cannot tell the loser of
+   * two drops. Those of one process take turns, and look first.
+   */
+  private void dropInTurn(UUID key, Attempt attempt) {
+    synchronized (client.schemaDrops.get(name)) {
+      if (!(get().orElse(null) instanceof Map<String, String> properties)) {
+        throw new StoreException(
+            StoreException.Kind.CONDITION_FAILED, "Another writer has dropped %s.".formatted(name));
+      }
+      var others = new HashMap<>(PropertyUtil.propertiesWithPrefix(properties, SENT));
+      others.remove(attempt.job());
+      client.lateRequests.remember(others);
+      drop(key);
     }
   }
 
