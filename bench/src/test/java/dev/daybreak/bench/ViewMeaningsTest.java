@@ -315,6 +315,19 @@ class ViewMeaningsTest {
   }
 
   @Test
+  void aViewOfDuckDbsKeepsTheFoldersTextForSpark(@TempDir Path folder) throws IOException {
+    Files.writeString(
+        Files.createDirectory(folder.resolve("month=01")).resolve("a.csv"), "id\n1\n");
+    rig.tables.put("e", TableSpec.of(folder.toString()));
+    String view = "CREATE VIEW lake.v AS SELECT concat('2026-', month) AS n FROM e; FROM lake.v";
+    assertThat(rig.run(Language.DUCKDB, view)).containsExactly("n", "2026-01");
+    KnownIssue.shows(
+        "view-answers-by-readers-dialect",
+        "2026-1",
+        () -> assertThat(rig.run("TABLE lake.v")).containsExactly("2026-01"));
+  }
+
+  @Test
   void anOldViewKeepsTheNestedStringsOfJson(@TempDir Path folder) throws IOException {
     Path file = Files.writeString(folder.resolve("e.jsonl"), "{\"p\": {\"d\": \"2026-01-14\"}}");
     rig.tables.put("e", TableSpec.of(file.toString()));
