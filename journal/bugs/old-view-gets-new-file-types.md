@@ -2,8 +2,8 @@
 
 - **Harm:** wrong answer
 - **Found by:** an independent tester (a model), with views that 0.4.0 had stored
-- **Test:** `ViewMeaningsTest.anOldViewKeepsTheDatesOfJson`, and `anOldViewKeepsTheNestedStringsOfJson`, expected to fail
-- **Open:** for all but JSON columns of dates or timestamps with the year first
+- **Test:** `ViewMeaningsTest.anOldViewKeepsTheDatesOfJson`, `anOldViewKeepsTheNestedStringsOfJson`, `TableUsesTest`, and `ViewMeaningsTest.anOldViewKeepsTheZerosOfAFolder`, which is expected to fail
+- **Open:** for all but nested JSON, and JSON columns of dates or timestamps with the year first
 
 ## How it showed
 
@@ -20,8 +20,12 @@ The schema notes which JSON columns were dates or timestamps to 0.4.0, and an ol
 
 A cast was tried for times of day too. It dropped the offset of `08:00:00-05:00`, which 0.4.0 moved to UTC, so those stay text.
 It was also tried for new views of DuckDB's in a job of Spark's, where it made dates of a column that has `""`, which is text in their own dialect.
-Dates with the year last, nested strings, CSV, folders and the order of JSON's columns keep their new rules too. Declaring the columns gives the old types.
+
+A nested column is scanned in its old type, for that view alone. A shared exchange has the table's types, so such a scan takes no part in one.
+Far dates such as `9999-12-31` were suspected, and pass.
+
+Dates with the year last, irregular nested values, CSV, folders and the order of JSON's columns keep their new rules too. Declaring the columns gives the old types.
 
 To mend them all, a statement would have to pin one table twice, once under 0.4.0's inference. Grants, cached views and comparisons all know a table by its one name, so that was not built.
 
-**Costs.** A pinned table has one more field, and such a view parses its dates after the scan.
+**Costs.** A pinned table has one more field, and such a view parses its dates after the scan, or shares no exchange.

@@ -286,6 +286,9 @@ class ViewMeaningsTest {
     "2026-01-14, 2026-01-02, max(d + 1), 2026-01-15",
     "2026-01-14, '', max(d + 1), 2026-01-15",
     "2026-01-14, '', count(d), 1",
+    "9999-12-31, '', max(d - 1), 9999-12-30",
+    "0001-01-01, 9999-12-31, min(d + 1), 0001-01-02",
+    "9999-12-31 23:59:59.999999, '', hour(max(d)), 23",
     "1970-01-01T01:00:03+01:00, 1970-01-01T00:00:04Z, max(unix_timestamp(d)), 4",
     "2026-01-14T08:00:00, 2026-01-14 09:00:00, hour(max(d)), 9"
   })
@@ -314,6 +317,30 @@ class ViewMeaningsTest {
     assertThat(rig.run("TABLE lake.v")).containsExactly("2026-01-15");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "p.d <> '' | true",
+        "p.d LIKE '2026-01-%' | true",
+        "p.l[0] | 14-01-2026",
+        "substr(p.b, 1, 2) | 08",
+        "get_json_object(p, '$.b') | 08:00:00",
+        "left(to_json(p), 4) = concat('{', chr(34), 'd', chr(34)) | true"
+      })
+  void anOldViewKeepsTheNestedStringsOfJson(String value, String expected, @TempDir Path folder)
+      throws IOException {
+    String record =
+        "{\"p\": {\"d\": \"2026-01-14\", \"l\": [\"14-01-2026\"], \"b\": \"08:00:00\"}}";
+    rig.tables.put(
+        "e", TableSpec.of(Files.writeString(folder.resolve("e.jsonl"), record).toString()));
+    oldViewOfJson(value);
+    for (Language language : Language.values()) {
+      assertThat(rig.run(language, "TABLE lake.v")).containsExactly("n", expected);
+    }
+  }
+
   @Test
   void aViewOfDuckDbsKeepsTheFoldersTextForSpark(@TempDir Path folder) throws IOException {
     Files.writeString(
@@ -328,14 +355,25 @@ class ViewMeaningsTest {
   }
 
   @Test
-  void anOldViewKeepsTheNestedStringsOfJson(@TempDir Path folder) throws IOException {
+  void besideSuchAViewTheyAreDates(@TempDir Path folder) throws IOException {
     Path file = Files.writeString(folder.resolve("e.jsonl"), "{\"p\": {\"d\": \"2026-01-14\"}}");
     rig.tables.put("e", TableSpec.of(file.toString()));
     oldViewOfJson("p.d <> ''");
+    assertThat(rig.run(Language.DUCKDB, "SELECT n, p.d + 1 d, p ->> 'd' t FROM lake.v, e"))
+        .containsExactly("n,d,t", "true,2026-01-15,2026-01-14");
+  }
+
+  @Test
+  void anOldViewKeepsTheZerosOfAFolder(@TempDir Path folder) throws IOException {
+    Files.writeString(
+        Files.createDirectory(folder.resolve("month=01")).resolve("a.csv"), "id\n1\n");
+    rig.tables.put("e", TableSpec.of(folder.toString()));
+    oldViewOfJson("concat('2026-', month)");
+    assertThat(rig.run(Language.DUCKDB, "TABLE lake.v")).containsExactly("n", "2026-01");
     KnownIssue.shows(
         "old-view-gets-new-file-types",
-        "DATE",
-        () -> assertThat(rig.run(Language.DUCKDB, "TABLE lake.v")).containsExactly("n", "true"));
+        "2026-1",
+        () -> assertThat(rig.run("TABLE lake.v")).containsExactly("2026-01"));
   }
 
   @Test

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param irregular the paths within inferred JSON values that take any value, as its text
  * @param mixed those of them to which DuckDB gives its type JSON, and not VARCHAR
  * @param quotedTimes by name, the date or timestamp that 0.4.0 inferred for a column of JSON
- *     strings that is now text
+ *     strings that is now text, or its type for a nested one, whose strings were all text
  * @param files how many of the table's files may be CSV, if there are several
  * @param zone in which an instant with no offset is written, unless that is UTC
  */

@@ -231,7 +231,11 @@ final class FromBinder {
         schema.columns().stream().filter(field -> !JsonTextColumn.isOne(field.name())).toList();
     context.count(fields.size());
     List<Symbol> columns =
-        fields.stream().map(field -> context.ids.symbol(field.name(), field.type())).toList();
+        fields.stream()
+            .map(
+                field ->
+                    context.ids.symbol(field.name(), JsonTimes.scannedType(field, schema, context)))
+            .toList();
     var scan = new Node.Scan(context.ids.fresh(), table, columns, List.of(), columns);
     var unseen = new UnseenColumns(scan, schema, context);
     Map<Symbol, Expr> computed = new LinkedHashMap<>();

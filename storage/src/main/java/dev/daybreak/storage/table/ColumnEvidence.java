@@ -123,8 +123,12 @@ final class ColumnEvidence {
     return (spark || text.sawBlankString()) && types.isEmpty() && text.areQuotedMoments();
   }
 
-  /** Null unless it has such strings, and a cast can read them. */
+  /** What 0.4.0 made of its JSON strings, if that was another type and can still be read. */
   @Nullable Type quotedTimes() {
+    if (text.type().nested() && types.isEmpty() && typesOfNulls.isEmpty()) {
+      Type plain = text.typeWithPlainStrings(false);
+      return ofText().equals(new Inferred.Typed(plain)) ? null : plain;
+    }
     return isPlainString() && text.type().moment() && text.dateOrder() == null ? text.type() : null;
   }
 
