@@ -3,8 +3,12 @@ package dev.daybreak.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.script.CatalogIntent;
+import dev.daybreak.script.Resources;
 import dev.daybreak.script.ScriptTraces;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.sql.Environment;
@@ -71,13 +75,17 @@ class ForgottenStatementsTest {
     final ScriptTraces.Pins pins;
 
     Submitted(String sql) {
+      this(sql, rig.resourcesOver(rig.stores));
+    }
+
+    Submitted(String sql, Resources resources) {
       statements = StatementText.split(sql, Language.SPARK);
       traces =
           new ScriptTraces(
               statements,
               SessionState.INITIAL,
               new Environment(Instant.now(), ZoneOffset.UTC, Map.of(), Language.SPARK),
-              rig.resourcesOver(rig.stores));
+              resources);
       pins = Stored.decode(Stored.encode(traces.pin()), ScriptTraces.Pins.class);
     }
 
@@ -135,6 +143,23 @@ class ForgottenStatementsTest {
     assertThat(new Submitted("DECLARE m DECIMAL = '09'" + insert).pins.byName()).isEmpty();
     assertThat(new Submitted("DECLARE m = '09'" + insert).pins.byName())
         .containsOnlyKeys("TABLE s.t09");
+  }
+
+  @Test
+  void anOutputWhoseDiskIsMissingIsNotLeftOut() {
+    var unmounted = new JobException(ErrorCode.STORE_UNAVAILABLE, "The disk is missing.");
+    var resources =
+        Reflection.newProxy(
+            Resources.class,
+            (_, method, args) -> {
+              if (method.getName().equals("writable")) {
+                throw unmounted;
+              }
+              return method.invoke(rig.resourcesOver(rig.stores), args);
+            });
+    var script =
+        new Submitted("INSERT OVERWRITE DIRECTORY '/mnt/out' USING csv SELECT 1", resources);
+    assertThatThrownBy(script.traces::footprint).isSameAs(unmounted);
   }
 
   @Test

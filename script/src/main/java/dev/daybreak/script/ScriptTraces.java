@@ -150,7 +150,7 @@ public final class ScriptTraces {
     return uses.isEmpty();
   }
 
-  /** It lacks what the script may not write. */
+  /** It lacks what the script may not write, and fails while that cannot be told. */
   public Footprint footprint() {
     List<Use> all = uses.values().stream().map(List::getFirst).toList();
     return new Footprint(
@@ -162,12 +162,9 @@ public final class ScriptTraces {
   }
 
   private Optional<String> folderOf(String url) {
-    try {
-      String place = IcebergUrl.place(resources.writable(url));
-      return Optional.of(IcebergUrl.is(url) ? place : place.substring(0, place.lastIndexOf('/')));
-    } catch (JobException | StoreException _) {
-      return Optional.empty();
-    }
+    return unlessRefused(() -> Optional.of(resources.writable(url)), Optional.<String>empty())
+        .map(IcebergUrl::place)
+        .map(place -> IcebergUrl.is(url) ? place : place.substring(0, place.lastIndexOf('/')));
   }
 
   /** Whether a table that the script acts on has the commit of one of these keyed requests. */

@@ -225,6 +225,7 @@ public sealed interface BlockingCall {
    * @param attempt from 1: how often this statement has been bound, with this time
    * @param assigned the turn before, if its job has left the value of a variable
    * @param begun null unless some of the statement's inserts have committed
+   * @param onlyRead whether all its statements so far are known to have changed nothing
    * @param look whether only to look for statements that a restore has forgotten
    * @param cleared whether the script's trail is whole, and has nothing that the log lacks
    * @param upstream for a look, all that the script begins after, also through other jobs
@@ -239,6 +240,7 @@ public sealed interface BlockingCall {
       int attempt,
       @Nullable Turn assigned,
       @Nullable Inserts begun,
+      boolean onlyRead,
       boolean look,
       boolean cleared,
       List<Change.Submitted> upstream,

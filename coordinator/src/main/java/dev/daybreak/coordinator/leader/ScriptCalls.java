@@ -66,6 +66,11 @@ public final class ScriptCalls {
           "A session's settings, variables, views and functions can take %d KiB when compressed. Drop some."
               .formatted(MAX_SESSION_BYTES >> 10));
 
+  private static final BlockingCall.Failed REPEAT =
+      new BlockingCall.Failed(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "A job which the pool has forgotten, as in a restore, has run some or all of this script under the same key. This one has changed nothing. Look at its tables, and submit what is left under a new key. If the job ran in a copy of this pool, or in its original, write a new name to pool-origin in the copy's state, as docs/operating.md says.");
+
   /** Two bytes, and as much again while a value is copied. */
   private static final int HEAP_PER_CHARACTER = 4;
 
@@ -210,12 +215,8 @@ public final class ScriptCalls {
           ? new BlockingCall.Unbound(call.statement(), doubt)
           : new BlockingCall.NoneForgotten();
     }
-    if (isRepeatOfForgotten(call, job, statements)) {
-      return new BlockingCall.Unbound(
-          0,
-          new BlockingCall.Failed(
-              ErrorCode.OUTCOME_UNKNOWN,
-              "A job which the pool has forgotten, as in a restore, has run some or all of this script under the same key. This one has changed nothing. Look at its tables, and submit what is left under a new key. If the job ran in a copy of this pool, or in its original, write a new name to pool-origin in the copy's state, as docs/operating.md says."));
+    if (call.statement() == 0 && isRepeatOfForgotten(call, job, statements)) {
+      return new BlockingCall.Unbound(0, REPEAT);
     }
     return HeapBudget.OF_PROCESS.keeping(
         job.team(),
@@ -235,8 +236,21 @@ public final class ScriptCalls {
                 ? cause
                 : new BlockingCall.Unbound(next.statement(), cause, session);
           }
+          // A place that refused the listing at the first statement may have been mended since.
+          if (call.statement() > 0
+              && call.onlyRead()
+              && hasEffect(next.work())
+              && isRepeatOfForgotten(call, job, statements)) {
+            return new BlockingCall.Unbound(next.statement(), REPEAT, session);
+          }
           return turnOf(call, job, next, statements, session);
         });
+  }
+
+  private static boolean hasEffect(@Nullable Bound work) {
+    return work instanceof Bound.Writes
+        || work instanceof Bound.Export
+        || work instanceof Bound.CatalogChange;
   }
 
   /**
@@ -265,11 +279,11 @@ public final class ScriptCalls {
   private boolean isRepeatOfForgotten(
       BlockingCall.Bind call, ScriptPlanning.Job job, List<StatementText> statements) {
     Change.Submitted script = call.script();
-    if (call.statement() > 0
-        || call.attempt() > 1
+    Blob start = requireNonNull(script.script()).session();
+    if (call.attempt() > 1
         || script.submission().key() == null
         || !(planning
-                .traces(job, statements, unpack(call.session(), job.submission().dialect()))
+                .traces(job, statements, unpack(start, job.submission().dialect()))
                 .orElse(null)
             instanceof ScriptTraces traces)
         || traces.isEmpty()) {

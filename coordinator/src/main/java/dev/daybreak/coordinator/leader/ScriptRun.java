@@ -334,6 +334,7 @@ final class ScriptRun extends JobRun {
             attempt,
             assigned,
             begun(),
+            !mayHaveActedBefore(statement),
             !accountedFor,
             cleared,
             accountedFor || isVouchedFor() ? List.of() : upstreamOf(job),

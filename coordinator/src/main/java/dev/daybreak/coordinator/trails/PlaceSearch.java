@@ -81,6 +81,10 @@ final class PlaceSearch {
     return begun.isEmpty() ? null : Trail.of(List.copyOf(begun.values()), unvouched());
   }
 
+  List<Place> refused() {
+    return List.copyOf(refused);
+  }
+
   private List<String> unvouched() {
     return targets.stream().filter(target -> !isVouchedFor(target)).toList();
   }

@@ -7,6 +7,7 @@ import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.coordinator.log.Trail;
 import dev.daybreak.coordinator.trails.TrailPlaces.Place;
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.script.Footprint;
 import dev.daybreak.storage.store.Condition;
@@ -17,6 +18,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,6 +32,9 @@ public final class Trails {
 
   /** As long as the history keeps a key. */
   static final Duration KEPT_FOR = Duration.ofDays(35);
+
+  /** Rights that a place has lost may be a mistake, which is soon mended. */
+  private static final Duration EXPECTED_BACK_FOR = Duration.ofMinutes(5);
 
   private static final int MAX_TRIES = 5;
   private static final Duration RETRIED_FOR = Duration.ofSeconds(3);
@@ -52,6 +57,7 @@ public final class Trails {
   private final FormerPlaces former;
   private final Set<Place> listable = ConcurrentHashMap.newKeySet();
   private final Refusals refusals = new Refusals();
+  private final Map<Place, Instant> refusedSince = new ConcurrentHashMap<>();
 
   public Trails(ObjectStore store, TrailPlaces places) {
     this.store = store;
@@ -74,7 +80,19 @@ public final class Trails {
             this::ofCatalog,
             place -> beginAt(place, job));
     search.run().ifPresent(place -> refusals.waitOut(place, () -> search.run().isEmpty()));
-    return search.trail();
+    Trail trail = search.trail();
+    if (trail == null && search.refused().stream().anyMatch(at -> isExpectedBack(at, job.at()))) {
+      throw new JobException(
+          ErrorCode.STORE_UNAVAILABLE,
+          "The store has begun to refuse the folder %s, so the job would have no trail. Submit it again."
+              .formatted(FOLDER));
+    }
+    return trail;
+  }
+
+  private boolean isExpectedBack(Place refusing, Instant now) {
+    return listable.contains(refusing)
+        && refusedSince.computeIfAbsent(refusing, _ -> now).plus(EXPECTED_BACK_FOR).isAfter(now);
   }
 
   /** If the catalog does not tell its folder now, those that it has told before. */
@@ -101,6 +119,7 @@ public final class Trails {
     add(places.urlOf(trail));
     listable.add(place);
     refusals.ended(place);
+    refusedSince.remove(place);
     places.noteUseOf(place);
     return trail;
   }

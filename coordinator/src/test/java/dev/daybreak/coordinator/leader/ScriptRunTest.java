@@ -39,6 +39,7 @@ class ScriptRunTest {
   @TempDir private Path root;
   private boolean trailsAreDown;
   private boolean warehouseRefusesTrails;
+  private boolean warehouseHidesTrails;
   private RealScripts real;
   private World world;
 
@@ -57,6 +58,9 @@ class ScriptRunTest {
                       && url.contains("/tables/" + Trails.FOLDER)
                       && method.equals("put")) {
                     throw new StoreException(StoreException.Kind.REFUSED, "Over the quota.");
+                  }
+                  if (warehouseHidesTrails && url.contains("/tables/" + Trails.FOLDER)) {
+                    throw new StoreException(StoreException.Kind.REFUSED, "Forbidden.");
                   }
                   return call.get();
                 }));
@@ -171,6 +175,24 @@ class ScriptRunTest {
     assertThat(run("first", LEAVES_NO_TRACE, "monday")).isNull();
     world.restore(backup);
     assertThat(run("again", LEAVES_NO_TRACE, key)).isEqualTo(code);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"monday,OUTCOME_UNKNOWN,", "tuesday,,TABLE_NOT_FOUND"})
+  void norIfItsTrailWasHiddenAsItBegan(String key, String code, String ofCheck) {
+    String sql = "SELECT sum(id) FROM range(9); DROP TABLE IF EXISTS t";
+    Snapshot backup = world.backUp();
+    assertThat(run("first", sql, "monday")).isNull();
+    assertThat(run("newer", "CREATE TABLE t (n INT)", null)).isNull();
+    world.restore(backup);
+
+    warehouseHidesTrails = true;
+    world.propose(real.submitted("again", sql, key));
+    world.runUntil(() -> world.logged("again").cursor().turn() != null);
+    warehouseHidesTrails = false;
+    world.runUntil(() -> world.status("again").state().ended());
+    assertThat(world.status("again").errorCode()).isEqualTo(code);
+    assertThat(run("check", "DROP TABLE t", null)).isEqualTo(ofCheck);
   }
 
   @ParameterizedTest

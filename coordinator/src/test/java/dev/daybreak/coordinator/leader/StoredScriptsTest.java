@@ -198,6 +198,7 @@ class StoredScriptsTest {
             null,
             false,
             false,
+            false,
             List.of(),
             false,
             Instant.EPOCH);

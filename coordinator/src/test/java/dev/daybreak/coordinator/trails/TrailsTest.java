@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -246,6 +247,32 @@ class TrailsTest {
               return real.get();
             });
     assertThat(script(new Trails(faulty, places("/lake")), "s", 0).trail()).isNull();
+  }
+
+  @Test
+  void butOneThatHasTakenTrailsIsExpectedBack() {
+    var refuses = new AtomicBoolean();
+    ObjectStore faulty =
+        FaultyStore.of(
+            store,
+            (_, _, real) -> {
+              if (refuses.get()) {
+                throw new StoreException(StoreException.Kind.REFUSED, "403");
+              }
+              return real.get();
+            });
+    var trails = new Trails(faulty, places("/lake"));
+    script(trails, "before", 0);
+    refuses.set(true);
+    assertThatThrownBy(() -> script(trails, "during", 1))
+        .isInstanceOfSatisfying(
+            JobException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.STORE_UNAVAILABLE));
+    assertThat(script(trails, "dayAfter", 2).trail()).isNull();
+
+    refuses.set(false);
+    script(trails, "mended", 3);
+    refuses.set(true);
+    assertThatThrownBy(() -> script(trails, "anew", 4)).hasMessageContaining("trail");
   }
 
   @Test
