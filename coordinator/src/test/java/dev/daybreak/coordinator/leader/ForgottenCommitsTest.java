@@ -3,6 +3,7 @@ package dev.daybreak.coordinator.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.coordinator.FakeTable;
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.storage.iceberg.Catalog;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The table alone stops a second effect, when the pool has forgotten the first. */
 class ForgottenCommitsTest {
@@ -63,6 +65,24 @@ class ForgottenCommitsTest {
     FakeTable.append(store, table, "winner");
     assertThat(inherit.get()).isInstanceOf(TableCommit.Rejected.class);
     assertThat(FakeTable.jobsIn(store, table)).containsExactlyInAnyOrder("first", "winner");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"script-1_again", "script-2"})
+  void norDoesOneWhoseScriptHasCommittedSince(String later) {
+    String table = IcebergUrl.of(root + "/t");
+    FakeTable.append(store, table, "first");
+    var files = FakeTable.overwriting(store, table, "script-1");
+    FakeTable.append(store, table, later);
+    FakeTable.append(store, table, "other");
+
+    assertThat(
+            new TableCommit(store, Catalog.NONE, table, "script-1", _ -> {})
+                .publish(() -> files, TableCommit.Doubt.LIVE))
+        .isInstanceOfSatisfying(
+            TableCommit.Rejected.class,
+            end -> assertThat(end.cause().code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN));
+    assertThat(FakeTable.jobsIn(store, table)).containsExactlyInAnyOrder("first", later, "other");
   }
 
   @Test

@@ -49,11 +49,8 @@ record Receipts(List<String> jobs) {
    * forgotten.
    */
   String with(String job) {
-    StatementId own = StatementId.of(job).orElse(null);
     for (String other : jobs) {
-      if (own != null
-          && !other.equals(job)
-          && StatementId.of(other).filter(id -> id.implies(own)).isPresent()) {
+      if (rulesOut(other, job)) {
         throw new JobException(
             ErrorCode.OUTCOME_UNKNOWN,
             "The pool was restored from a backup, after which the script had gone on: its table has the commit of %s. Look at its tables, and submit what is left."
@@ -61,6 +58,17 @@ record Receipts(List<String> jobs) {
       }
     }
     return and(job).text();
+  }
+
+  /**
+   * Whether the other job has its receipt here, and shows this statement's effect or a later one.
+   */
+  boolean rulesOut(@Nullable String other, String job) {
+    return other != null
+        && !other.equals(job)
+        && StatementId.of(job).orElse(null) instanceof StatementId own
+        && StatementId.of(other).filter(id -> id.implies(own)).isPresent()
+        && has(other);
   }
 
   /** The list stays as long, since a short one shows that none has been pushed out. */

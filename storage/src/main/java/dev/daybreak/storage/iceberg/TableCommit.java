@@ -22,7 +22,9 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.util.SnapshotUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -445,6 +447,11 @@ public final class TableCommit {
           StoreIo.about(
               root, () -> new NextVersion(io, url, job, written).after(current, home.nowMillis()));
     } catch (JobException e) {
+      if (e.code() == ErrorCode.OUTCOME_UNKNOWN
+          && current != null
+          && hasGoneOn(current.metadata())) {
+        return new Rejected(e);
+      }
       // These follow from the rows, columns and partitioning, which every try requires.
       if (e.code() != ErrorCode.OUTPUT_EXISTS
           && e.code() != ErrorCode.WRITE_CONFLICT
@@ -506,6 +513,17 @@ public final class TableCommit {
           };
       throw e;
     }
+  }
+
+  /**
+   * Whether the table's rows come after a commit whose receipt rules the job out. Every try was
+   * built before that commit, and requires the snapshot that was current then.
+   */
+  private boolean hasGoneOn(TableMetadata table) {
+    Receipts receipts = Receipts.of(table);
+    return table.currentSnapshot() instanceof Snapshot last
+        && SnapshotUtil.ancestorIds(last, table::snapshot).stream()
+            .anyMatch(id -> receipts.rulesOut(NextVersion.jobOf(table.snapshot(id)), job));
   }
 
   /** For a cause that need not stop a try which is under way. */
