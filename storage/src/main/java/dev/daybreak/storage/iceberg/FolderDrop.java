@@ -81,6 +81,17 @@ record FolderDrop(StoreIo io, String root, String uuid, @Nullable Supplier<Table
         });
   }
 
+  /**
+   * Finishes a {@link #useUpNumber} that broke off, if the last look at the folder has found one.
+   */
+  static void finishUsingUp(TableFolder seen, StoreIo io, String root, String job) {
+    if (seen.tombstone() instanceof TableHome.Version left
+        && left.metadata().schema().columns().isEmpty()) {
+      var drop = new FolderDrop(io, root, left.metadata().uuid());
+      var _ = io.briefly(root, () -> drop.isGone(new Attempt(job, false)));
+    }
+  }
+
   private boolean isGone(Attempt attempt) {
     var home = new TableFolder(io, root);
     TableHome.Version current = home.settled().orElse(null);

@@ -107,8 +107,13 @@ final class FolderSchema implements Slot<Map<String, String>> {
   }
 
   private static boolean stopTableAndView(StoreIo io, String folder, Attempt attempt) {
-    return FolderView.stopCreations(StoredSql.Kind.VIEW, io, folder)
-        && new TableFolder(io, folder).stopCreations(attempt.job());
+    var table = new TableFolder(io, folder);
+    if (!FolderView.stopCreations(StoredSql.Kind.VIEW, io, folder)
+        || !table.stopCreations(attempt.job())) {
+      return false;
+    }
+    FolderDrop.finishUsingUp(table, io, folder, attempt.job());
+    return true;
   }
 
   private String folderOf(String last) {

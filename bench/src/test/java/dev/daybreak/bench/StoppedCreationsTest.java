@@ -1,0 +1,39 @@
+package dev.daybreak.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.storage.store.StoreException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** In a warehouse, a version with no columns stops a creation that is under way. */
+class StoppedCreationsTest {
+  @TempDir Path scratch;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CREATE TABLE lake.u (n INT)", "DROP SCHEMA lake"})
+  void theNextTryDeletesTheVersionThatAFailedOneHasLeft(String rival) throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.WAREHOUSE, scratch)) {
+      Path metadata = Files.createDirectories(Path.of(rig.folder, "lake/U/metadata"));
+      Files.createFile(metadata.resolve("creating-1"));
+      assertThatThrownBy(
+              () ->
+                  Interrupted.run(
+                      rig,
+                      rival,
+                      "delete.*/U/metadata/v1.metadata.json",
+                      _ -> {
+                        throw new StoreException(StoreException.Kind.TRY_AGAIN, "Status 500", null);
+                      }))
+          .hasMessageContaining("Status 500");
+      assertThat(metadata.resolve("v1.metadata.json")).exists();
+
+      rig.run(rival);
+      assertThat(rig.files("U")).singleElement().asString().startsWith("dropped-1-");
+    }
+  }
+}
