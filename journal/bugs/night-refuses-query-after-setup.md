@@ -1,8 +1,9 @@
-# A night refused a query after `USE`, or after DuckDB's settings and views
+# A night refuses a query after `USE`
 
 - **Harm:** unjust failure
 - **Found by:** an independent tester (a model), of plain use
-- **Test:** `QueriesAfterSetupTest`. Without the fix, each of its 17 queries is refused
+- **Test:** `QueriesAfterSetupTest`. Without the fix, its queries in DuckDB's dialect are refused
+- **Open** for `USE`: `aQueryWithAnOutputMayFollowUse` is expected to fail
 
 ## How it showed
 
@@ -10,13 +11,14 @@
 
 ## Cause
 
-A job with an output had no schema for bare names, and in DuckDB's dialect had to be one statement.
+A job with an output has no schema for bare names, and in DuckDB's dialect had to be one statement.
 
 ## Fix
 
-Such a job takes `USE` before its definitions, and in DuckDB's dialect the settings and temporary views that a script takes. The test compares each output with the script's.
+In DuckDB's dialect such a job takes the settings and temporary views that a script takes. The test compares each output with the script's.
+It is one plan, so variables and functions are refused by name. So is a view whose name an earlier view reads, since DuckDB would let the earlier one see it.
 
-It is one plan, so these are refused by name: `USE` after a definition, and DuckDB's variables and functions. So is a view in that dialect whose name an earlier view reads, since DuckDB would let the earlier one see it.
-After `USE`, `DROP VIEW IF EXISTS` and `MSCK REPAIR` of a bare name are not passed over, since the name may be the catalog's.
+## What was undone
 
-The schema is not looked up by itself. One that is missing fails the job only if a name is looked for in it, and `current_schema()` gives it as written.
+7577c860 also took `USE`, as the schema of bare names. An independent tester (a model) found that it accepted a schema that does not exist, which a script refuses, and that an answer differed from the script's where [a later definition hid a name](later-view-unseen-by-function.md).
+A job with an output looks up only the tables that it reads. A fix must also look up the schema, under the team's grants, at submission and in `reference`.

@@ -51,7 +51,6 @@ final class UsedDefinitions {
   private final Resources resources;
   private final List<Script.Definition> inOrder = new ArrayList<>();
   private final Set<Key> done = new HashSet<>();
-  private final Set<Key> own = new HashSet<>();
   private final Set<Key> absent = new HashSet<>();
   private final SequencedSet<Key> open = new LinkedHashSet<>();
   private final Set<String> names = new TreeSet<>();
@@ -120,17 +119,6 @@ final class UsedDefinitions {
     inOrder.add(definition);
   }
 
-  /** Adds one that a job with an output has defined. It hides its namesake in the catalog. */
-  void addOwn(Script.Definition definition) {
-    add(definition);
-    Statement.Temporary statement = definition.statement();
-    if (!(statement instanceof Statement.Variable)) {
-      var kind =
-          statement instanceof Statement.View ? SessionState.Kind.VIEW : SessionState.Kind.FUNCTION;
-      own.add(new Key(kind, NameCase.fold(statement.name()), false));
-    }
-  }
-
   void addThoseOf(Syntax user, Origin origin) {
     addThoseOf(user, origin, Set.of(), Set.of());
   }
@@ -195,12 +183,11 @@ final class UsedDefinitions {
     found.ifPresent(
         definition ->
             use(new Key(kind, definition.name(), false), use, user, () -> found.map(this::read)));
-    return found.isPresent()
-        || (user.outside() == null && own.contains(new Key(kind, NameCase.fold(name), false)));
+    return found.isPresent();
   }
 
   private void useStored(SessionState.Kind kind, String name, Syntax use, Origin user) {
-    // Without USE, a job with an output has no namespace, and its bare names are not the catalog's.
+    // A job with an output has no namespace, so its bare names are never the catalog's.
     if (resources.catalog().exists() && name.contains(".")) {
       StoredSql.Kind stored =
           kind == SessionState.Kind.VIEW ? StoredSql.Kind.VIEW : StoredSql.Kind.FUNCTION;

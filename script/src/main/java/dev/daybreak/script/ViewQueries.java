@@ -50,7 +50,7 @@ public final class ViewQueries {
       String sql, QueryTarget target, Environment environment, Resources resources) {
     Script own = resources.withinBudget(List.of(), () -> environment.parse(sql));
     var used = new UsedDefinitions(SessionState.INITIAL, environment, resources);
-    own.defined().forEach(used::addOwn);
+    own.defined().forEach(used::add);
     used.addThoseOf(own.query(), own.origin());
     var binding =
         new Binding(

@@ -36,8 +36,7 @@ final class ScriptTexts {
     return readings.stream()
             .noneMatch(
                 reading ->
-                    // After USE a check stays a script, as in 0.4.0.
-                    holds(() -> reading.parse(sql).origin().namespace() == null)
+                    holds(() -> reading.parse(sql) != null)
                         || holds(() -> isOneQuery(sql, reading)))
         && readings.stream()
             .anyMatch(

@@ -1,13 +1,12 @@
 package dev.daybreak.sql.syntax;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.sql.SqlException;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -73,12 +72,9 @@ public record Script(
     SparkSettings settings = new SparkSettings(true, zone);
     List<Statement.Temporary> definitions = new ArrayList<>();
     Query query = null;
-    String namespace = null;
     Map<String, String> values = spark ? Map.of() : parameters;
     for (Statement statement :
         SparkHint.reading(text, language, values, () -> Parser.script(text, language, values))) {
-      // After USE, as in DuckDB's scripts, a bare name may be that of something in the catalog.
-      boolean bareIsOwn = spark && namespace == null;
       if (query != null
           && !(statement instanceof Statement.Tuning
               || statement instanceof Statement.DropView
@@ -94,7 +90,7 @@ public record Script(
               definitions.stream()
                   .anyMatch(
                       each -> each instanceof Statement.View && NameCase.same(each.name(), name));
-          if (defined ? query == null : !(ifExists && bareIsOwn)) {
+          if (defined ? query == null : !(ifExists && spark)) {
             throw text.unsupported(
                 statement,
                 defined ? "DROP VIEW before the job's query" : "DROP VIEW of a stored view");
@@ -102,22 +98,13 @@ public record Script(
         }
         case Statement.Tuning _ -> {}
         // Plain files are listed for each job, and a table of the catalog has a name in two parts.
-        case Statement.Repair repair when repair.table().isSimple() && bareIsOwn -> {}
-        case Statement.Use(var _, var name) -> {
-          if (!definitions.isEmpty()) {
-            throw text.unsupported(statement, "USE after a view, a variable or a function");
-          }
-          String schema = TableNames.schema(name);
-          namespace =
-              NameCase.same(schema, TableNames.CATALOG)
-                  ? requireNonNullElse(namespace, "default")
-                  : schema;
-        }
+        case Statement.Repair repair when repair.table().isSimple() && spark -> {}
         case Statement.Reset _,
             Statement.ShowSettings _,
             Statement.Explain _,
             Statement.Export _,
             Statement.SetVariables _,
+            Statement.Use _,
             Statement.Repair _,
             Statement.DropTemporary _ ->
             throw needsScript(text, statement, "This statement");
@@ -146,15 +133,33 @@ public record Script(
     if (query == null) {
       throw text.malformed(new Position(0), "A job must end in a query.");
     }
-    if (!spark) {
+    if (spark) {
+      requireNoViewBehindFunction(definitions, text);
+    } else {
       DuckDbSetup.requireViewsWithNewNames(definitions, text);
     }
-    var origin = new Origin(text, spark ? settings : null, namespace);
+    var origin = new Origin(text, spark ? settings : null, null);
     return new Script(
         origin,
         definitions.stream().map(each -> new Definition(origin, each)).toList(),
         Map.of(),
         query);
+  }
+
+  /** Spark looks up a function's tables at each call, so it would read a later view. */
+  private static void requireNoViewBehindFunction(
+      List<Statement.Temporary> definitions, SqlText text) {
+    Set<String> read = new HashSet<>();
+    for (Statement.Temporary definition : definitions) {
+      switch (definition) {
+        case Statement.ValueFunction _, Statement.TableFunction _ ->
+            TableNames.within(definition, text)
+                .forEach(name -> read.add(NameCase.fold(name.toString())));
+        case Statement.View view when read.contains(NameCase.fold(view.name())) ->
+            throw text.unsupported(view, "A change of what an earlier view or function uses");
+        default -> {}
+      }
+    }
   }
 
   @Override
