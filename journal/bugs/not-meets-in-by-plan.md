@@ -23,3 +23,6 @@ The first try inlined only a `NOT` of a whole column into select lists, and so m
 
 One that had agreed now differs: `s.a OR NOT s.a` of a compound flag drops the rows with a null, as the standard does, where Spark keeps them.
 The other four are an array, a map, `DISTRIBUTE BY` and `FILTER`. Nothing was built for those.
+
+An independent tester (a model) then found that 5 of 225 random queries had got worse. In each, one value read two conditions of a struct, as in `NOT s.a AND s.b`, and Spark merges no lists then.
+Every read of such a struct now counts, and all 225 agree. `NOT s.a AND s.m > 0`, where `m` is a plain column, differs as it did before: there Spark does merge.

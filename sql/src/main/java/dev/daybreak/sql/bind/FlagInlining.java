@@ -321,7 +321,13 @@ final class FlagInlining {
     return parts(value)
         .filter(Symbol.class::isInstance)
         .map(Symbol.class::cast)
-        .filter(column -> column.type().equals(Type.BOOLEAN) || seen.add(column));
+        .filter(column -> holdsCondition(column.type()) || seen.add(column));
+  }
+
+  private static boolean holdsCondition(Type type) {
+    return type.equals(Type.BOOLEAN)
+        || (type.kind() == Type.Kind.STRUCT
+            && type.children().stream().anyMatch(field -> holdsCondition(field.type())));
   }
 
   private static Stream<Expr> parts(Expr expr) {
