@@ -17,4 +17,7 @@ Only a number that came straight from a file was noted as a guess.
 
 One rule, in both dialects: a new column is a guess if its type would be another, had an empty column or an earlier guess held fractions or times of day. `LIKE` copies the note.
 
+A second tester (a model) found two gaps in the first version. It passed over columns that were bound as text, of which Spark's `coalesce(x, 0)` is a number (`sparksDialectRoundsNothingToAGuess`).
+And a plain copy lost the note if its query had `v & 1`, which no finer type takes. A value that such a query computes is still no guess.
+
 **Cost:** a pinned table and a logged `CREATE TABLE` each have one more field, and such a statement is bound a few more times. In Spark's dialect, an `INSERT` that Spark would round fails there too.

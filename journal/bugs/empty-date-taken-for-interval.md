@@ -11,6 +11,6 @@ A new table refused the sum itself, for the same reason.
 
 ## Fix
 
-Other types are tried after that refusal too, and an interval counts as a misfit for a new table.
+Other types are tried after that refusal too, and an interval counts as a misfit for a new table. A tester (a model) found that the first version missed `CREATE TABLE AS` (`InferredTypesInScriptsTest.aStatementMakesATableOfAnEmptyDayPlusAnInterval`).
 
 **Cost:** a query that uses what Daybreak lacks is bound several times before it is refused, if its table has such a column.

@@ -15,10 +15,12 @@ And DuckDB itself respells `2026-01-14T23:00:00Z`, which 0.4.0 has stored as wri
 
 ## Fix
 
-A nested string stays text if DuckDB's does, or if it has a zone or a fraction. Where DuckDB has a time, `TimeComparisons` compares the text with constants as one, so a day's filter still finds its rows.
+A nested string stays text if DuckDB's does, or if it has a zone or a fraction.
 `14-01-2026` stays a date, which is printed with its year first, as in DuckDB.
 
 The first attempt kept the type, and carried the file's text beside the value to each cast. It passed its tests, and was dropped:
 the text of a value then differs from that of its stored copy, which is how [offsets doubled rows](json-offset-merge-doubles-rows.md).
 
-**Cost:** such a comparison parses each value, and [other uses need a cast](nested-json-time-needs-cast.md), as in 0.4.0.
+The second, 845341de, compared the text with constants as a time. That [lost rows](nested-time-reload-loses-rows.md), and is undone.
+
+**Cost:** such a time [is compared as text](nested-json-time-is-text.md), as in 0.4.0.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,6 +85,62 @@ class InferredTypesInScriptsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "seen >= '2026-01-14 12:00:00'",
+        "seen BETWEEN '2026-01-14 00:00:00' AND '2026-01-14 23:59:59'"
+      })
+  void aReloadByANestedTimeKeepsEachRowOnce(String condition) throws IOException {
+    give(
+        "a.json",
+        """
+        {"id": 1, "p": {"seen": "2026-01-14T08:00:00Z"}}
+        {"id": 2, "p": {"seen": "2026-01-14T20:00:00Z"}}
+        """);
+    String script =
+        """
+        CREATE TABLE lake.t AS SELECT id, p.seen FROM f; DELETE FROM lake.t WHERE %1$s;
+        INSERT INTO lake.t FROM (SELECT id, p.seen FROM f) WHERE %1$s;
+        SELECT id FROM lake.t ORDER BY id""";
+    assertThat(rig.run(Language.DUCKDB, script.formatted(condition)))
+        .containsExactly("id", "1", "2");
+  }
+
+  @Test
+  void aMergeOnAJsonTimeWithNanosecondsFindsItsRow() throws IOException {
+    give("a.json", "{\"v\": \"2026-01-14T23:10:00.123456789Z\"}\n");
+    String script =
+        """
+        CREATE OR REPLACE TABLE lake.t (v TIMESTAMP); INSERT INTO lake.t FROM f;
+        MERGE INTO lake.t USING f ON t.v = %s WHEN NOT MATCHED THEN INSERT *;
+        SELECT count(*) n FROM lake.t""";
+    assertThat(rig.run(Language.DUCKDB, script.formatted("f.v::TIMESTAMP")))
+        .containsExactly("n", "1");
+    var rows = rig.run(Language.DUCKDB, script.formatted("f.v"));
+    KnownIssue.shows(
+        "json-nanoseconds-miss-their-row", "2", () -> assertThat(rows).containsExactly("n", "1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"coalesce(x, 0) n", "coalesce(y, DATE '9999-12-31') d, x"})
+  void sparksDialectRoundsNothingToAGuess(String columns) throws IOException {
+    give("a.csv", "id,x,y\n1,,\n");
+    rig.run("CREATE TABLE lake.t AS SELECT %s FROM f".formatted(columns));
+    give("a.csv", "id,x,y\n2,19.99,2026-01-14 23:10:00\n");
+    rig.refuses("INSERT INTO lake.t SELECT %s FROM f".formatted(columns), "would be rounded");
+  }
+
+  @Test
+  void aStatementMakesATableOfAnEmptyDayPlusAnInterval() throws IOException {
+    give("a.csv", "id,y\n1,\n");
+    String script =
+        """
+        CREATE TABLE lake.t AS SELECT y + INTERVAL 1 DAY w FROM f;
+        INSERT INTO lake.t VALUES ('2026-01-14 08:00:00'); SELECT max(w) w FROM lake.t""";
+    assertThat(rig.run(Language.DUCKDB, script)).containsExactly("w", "2026-01-14 08:00:00");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         "SELECT id, v FROM f WHERE v IS NULL OR v > 0",
         "SELECT id, coalesce(v, 0) v FROM f WHERE d - INTERVAL 1 DAY IS NULL",
         "SELECT id, sum(v) v FROM f GROUP BY id",
@@ -129,6 +186,7 @@ class InferredTypesInScriptsTest {
         "CREATE TABLE lake.u LIKE lake.t",
         "CREATE TABLE lake.u (v INT); CREATE OR REPLACE TABLE lake.u LIKE lake.t",
         "CREATE TABLE lake.u AS SELECT * FROM lake.t",
+        "CREATE TABLE lake.u AS SELECT * FROM lake.t WHERE (v & 1) = 0",
         "CREATE TABLE lake.u AS SELECT v AS id, coalesce(v, 0) + 1 AS v FROM lake.t WHERE id = 1",
         "CREATE TABLE lake.u AS SELECT id, sum(v) AS v FROM lake.t GROUP BY id",
         "CREATE TABLE lake.m LIKE lake.t; CREATE TABLE lake.u AS SELECT * FROM lake.m",

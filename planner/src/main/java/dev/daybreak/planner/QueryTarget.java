@@ -27,9 +27,12 @@ public record QueryTarget(
     if (table != null) {
       return TableFit.misfits(select, table);
     }
-    return write == null
-        ? 0
-        : (int) select.fields().stream().filter(field -> field.type().interval()).count();
+    return write == null ? 0 : misfitsOfAnyTable(select);
+  }
+
+  /** How many of the query's columns no table could hold. */
+  public static int misfitsOfAnyTable(Select select) {
+    return (int) select.fields().stream().filter(field -> field.type().interval()).count();
   }
 
   /** The query, optimised, with the tables as its scans will read them. */

@@ -45,13 +45,33 @@ class FileMeaningsTest extends TextTableTests {
         "SELECT arg_max(n, p.a)[1]::VARCHAR = (arg_max(n, p.a) ->> 0), any_value(n)[1]::VARCHAR = (any_value(n) ->> 0) FROM t",
         "SELECT id, x FROM t, LATERAL (FROM (VALUES ('9'), ('10')) v(x) WHERE x = (n ->> 0) LIMIT 1) ORDER BY 1",
         "SELECT sum(len(items)), max(items[1].sku), sum(len(codes)), sum(codes[1]::INT) FROM t",
-        "SELECT id FROM t WHERE scan.seen < '2026-01-31 12:00:00'",
-        "SELECT count(*) FROM t WHERE scan.seen BETWEEN '2026-01-31 00:00:00' AND '2026-01-31 23:59:59'",
         "SELECT scan.days[1] + 1 FROM t WHERE id = 1",
         "SELECT p.*, count(*) FROM t GROUP BY p.a, p.b"
       })
   void nestedJsonIsReadAsDuckDbReadsIt(String sql) throws IOException {
     assertAsInDuckDb(write("a.jsonl", RECORDS), sql);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM t WHERE scan.seen < '2026-01-31 12:00:00'",
+        "SELECT count(*) FROM t WHERE scan.seen BETWEEN '2026-01-31 00:00:00' AND '2026-01-31 23:59:59'",
+        "SELECT max(scan.seen + INTERVAL 1 DAY) FROM t"
+      })
+  void aNestedTimeInUtcIsATimestampAsInDuckDb(String sql) throws IOException {
+    Path file = write("a.jsonl", RECORDS);
+    assertAsInDuckDb(file, sql.replace("scan.seen", "scan.seen::TIMESTAMP"));
+    KnownIssue.shows(
+        "nested-json-time-is-text", "but was|Add a CAST", () -> assertAsInDuckDb(file, sql));
+  }
+
+  @Test
+  void sparksDialectComparesFoldersWithOffsetsAsText() throws IOException {
+    write("run=2026-01-14T00%3A00%3A00%2B00%3A00/a.csv", "n\n1\n");
+    write("run=2026-01-15T00%3A00%3A00%2B00%3A00/a.csv", "n\n2\n");
+    String sql = "SELECT n, run = '2026-01-14T00:00:00+00:00', run > '2026-01-15' FROM t";
+    assertThat(run(Language.SPARK, sql)).isEqualTo("1,true,false 2,false,true");
   }
 
   @ParameterizedTest

@@ -260,7 +260,10 @@ public final class Binding {
       BiFunction<Select, Map<String, PinnedTable>, dev.daybreak.plan.Query> finish) {
     return resources.pinKeptFiles(
         resources.withinBudget(
-            tables.values(), () -> QueryPlans.plan(script, tables, _ -> 0, finish, environment)));
+            tables.values(),
+            () ->
+                QueryPlans.plan(
+                    script, tables, QueryTarget::misfitsOfAnyTable, finish, environment)));
   }
 
   /** Pins a query's input, and plans it. */

@@ -27,7 +27,6 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.plan.WindowCall;
 import dev.daybreak.plan.table.Doubt;
 import dev.daybreak.plan.table.TableSchema;
-import dev.daybreak.sql.bind.TimeComparisons;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -75,9 +74,6 @@ final class DoubtfulColumns {
   /** Text that the query itself makes, and that spells a date with its year first. */
   private final Set<Symbol> dates = new HashSet<>();
 
-  /** The comparisons of text that spells times. */
-  private final Set<Call> ofTimes = new HashSet<>();
-
   private final Spellings spellings = new Spellings(this::isDate, part -> treeOf(part).own());
   private final Set<Node> visited = Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -90,7 +86,6 @@ final class DoubtfulColumns {
       DoubtfulColumns walk = new DoubtfulColumns(tables);
       walk.visit(select.root());
       walk.sortedBy(select.order());
-      return TimeComparisons.apply(select, walk.ofTimes);
     }
     return select;
   }
@@ -197,10 +192,6 @@ final class DoubtfulColumns {
     }
     if (EQUALITIES.contains(call.function()) || ORDERS.contains(call.function())) {
       spellings.compare(call.args(), ORDERS.contains(call.function()));
-      if (call.type().equals(Type.BOOLEAN)
-          && call.args().stream().anyMatch(spellings::spellsTimes)) {
-        ofTimes.add(call);
-      }
     }
     if (!call.args().isEmpty() && Lambdas.isLambda(call.args().getLast())) {
       return throughLambda(call);

@@ -46,10 +46,6 @@ final class Spellings {
       this(shape, reason, null);
     }
 
-    static Spelling of(String shape, Doubt doubt) {
-      return shape.equals(Doubt.ANY_TIME) ? ANY_TIME : new Spelling(shape, doubt.reason());
-    }
-
     /** For an order, the query may give only the start of a value, such as the year. */
     boolean admits(Spelling other, boolean ordered) {
       if (whole != null) {
@@ -68,8 +64,6 @@ final class Spellings {
               && shape.charAt(other.shape.length()) != '9');
     }
   }
-
-  private static final Spelling ANY_TIME = new Spelling(Doubt.ANY_TIME, null);
 
   private final Map<Symbol, Set<Spelling>> spellings = new HashMap<>();
   private final Predicate<Expr> isIsoDate;
@@ -94,17 +88,12 @@ final class Spellings {
 
   void scan(Symbol column, @Nullable Doubt doubt) {
     if (doubt != null && doubt.shape() instanceof String shape) {
-      spellings.put(column, Set.of(Spelling.of(shape, doubt)));
+      spellings.put(column, Set.of(new Spelling(shape, doubt.reason())));
     }
   }
 
   void flow(Expr value, Symbol output) {
     spellings.merge(output, of(value), (a, b) -> Sets.union(a, b).immutableCopy());
-  }
-
-  /** Whether the value may be text of the shape {@link Doubt#ANY_TIME}. */
-  boolean spellsTimes(Expr value) {
-    return of(value).contains(ANY_TIME);
   }
 
   /** The first side is compared with each of the others. */
@@ -135,7 +124,7 @@ final class Spellings {
           Set.of(new Spelling(text.value().replaceAll("\\d", "9"), null));
       case Call call when isPart(call) ->
           parts.doubtOf(call) instanceof Doubt doubt && doubt.shape() instanceof String shape
-              ? Set.of(Spelling.of(shape, doubt))
+              ? Set.of(new Spelling(shape, doubt.reason()))
               : Set.of();
       case Call call when CHOICES.contains(call.function()) -> {
         Set<Spelling> all = new LinkedHashSet<>();

@@ -15,9 +15,6 @@ public record Doubt(
     Extent extent,
     String reason,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String shape) {
-  /** The shape of text that is compared with a constant as a time, and so is never refused. */
-  public static final String ANY_TIME = "any time";
-
   public Doubt(Extent extent, String reason) {
     this(extent, reason, null);
   }

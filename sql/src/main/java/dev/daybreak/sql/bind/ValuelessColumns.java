@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -119,10 +120,18 @@ public final class ValuelessColumns {
     Attempt best = best();
     BitSet guessed = new BitSet();
     findGuessed(best, inherited, guessed);
+    // A plain copy is a guess even if the query would not run with a finer type.
+    Set<TableColumn> sources = inherited.stream().map(Retyping::column).collect(Collectors.toSet());
+    IntStream.range(0, best.outputs.size())
+        .filter(i -> sources.contains(best.outputs.get(i).copied()))
+        .forEach(guessed::set);
     for (Type finer : List.of(Type.DOUBLE, Type.TIMESTAMP)) {
       List<Retyping> changes =
           valueless().stream()
-              .filter(name -> !Type.VARCHAR.equals(best.types.get(name)))
+              // Only Spark computes numbers and dates from text.
+              .filter(
+                  name ->
+                      script.origin().spark() != null || !Type.VARCHAR.equals(best.types.get(name)))
               .map(name -> new Retyping(name, finer))
               .toList();
       findGuessed(best, changes, guessed);

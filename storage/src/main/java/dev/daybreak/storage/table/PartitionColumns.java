@@ -145,7 +145,10 @@ final class PartitionColumns {
      * What speaks against ordering the values as text, if nothing but their form made them text.
      */
     @Nullable Doubt doubt() {
-      if (declared != null) {
+      // Spark takes times with offsets for text, and compares them so.
+      if (declared != null
+          || (spark
+              && values.keySet().stream().allMatch(text -> TypeGuess.of(text).type().zoned()))) {
         return null;
       }
       if (!TextValues.mayBeMisordered(values.keySet())) {

@@ -72,13 +72,8 @@ public final class TextSchemas {
                   if (leaf.values() instanceof TextValues own && leaf.type().string()) {
                     // Spark guesses nothing of a nested string, and neither engine of dates among
                     // blanks.
-                    if (!spec.options().readBySpark()) {
-                      doubts.compute(
-                          name,
-                          (_, _) ->
-                              own.type().string()
-                                  ? own.doubt(path, spec.url(), whole)
-                                  : own.doubtOfNestedTimes(path));
+                    if (!spec.options().readBySpark() && own.type().string()) {
+                      doubts.compute(name, (_, _) -> own.doubt(path, spec.url(), whole));
                     }
                   } else if (leaf.values() instanceof TextValues own) {
                     dateOrders.compute(name, (_, _) -> own.dateOrder());

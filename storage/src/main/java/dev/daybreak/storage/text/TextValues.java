@@ -103,23 +103,12 @@ public final class TextValues {
     return sawBlankString;
   }
 
-  private boolean areTextToDuckDb() {
-    return sawBlankString || spellings.isEmpty();
-  }
-
   /**
    * Whether these JSON strings stay text within a nested value, though they may spell times. As a
    * time, {@code 2026-01-14T08:00:00Z} would be stored and cast to text in another spelling.
    */
   boolean stayTextIfNested() {
-    return areTextToDuckDb() || sawZoneOrFraction;
-  }
-
-  /** Null unless they stay text there, where DuckDB would compare them as times. */
-  @Nullable Doubt doubtOfNestedTimes(String path) {
-    return areTextToDuckDb() || !sawZoneOrFraction
-        ? null
-        : new Doubt(Doubt.Extent.SPELLING, path + " spells times.", Doubt.ANY_TIME);
+    return sawBlankString || spellings.isEmpty() || sawZoneOrFraction;
   }
 
   void addDumpedNull(String url) {
