@@ -10,7 +10,8 @@ After a restore of an older state and a wipe of `c0`, `c1` started, where the te
 ## Cause
 An empty disk begins a new generation only if the witness has a mark for that member. A job is confirmed by two of the three, so
 a member that is slow at first has no mark in a backup that is taken just then. It joins the old generation, nobody is refused,
-and the intact disks bring the state up to date, which loses nothing.
+and the intact disks bring the state up to date. That loses nothing if both are whole. I first wrote that it never does, and a
+reviewer [showed otherwise](unmarked-disk-erases-log.md).
 
 This is inferred. Keeping `c0` away until the first job was confirmed gave the same failure on the same line. Left to chance,
 all three members had a mark in 60 of 60 pools.

@@ -15,6 +15,7 @@ import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.coordinator.witness.Witness;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.testkit.KnownIssue;
 import dev.daybreak.wire.NodeCredentials;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -162,8 +163,8 @@ class JoiningTest {
     assertThat(cluster.submit("late")).isEqualTo(late);
   }
 
-  @Test
-  void anEmptyDiskThatTheOlderStateNeverSawCatchesUpFromTheOthers() throws IOException {
+  /** Makes the pool anew and backs it up, before the first member has ever run. All are stopped. */
+  private void backUpWithoutTheFirst() throws IOException {
     cluster.stopAll();
     FileUtils.deleteFully(cluster.state());
     for (int node = 0; node < 3; node++) {
@@ -172,15 +173,41 @@ class JoiningTest {
     cluster.start(1);
     cluster.start(2);
     cluster.submit("early");
-    backUpState();
-    cluster.stop(0);
+    cluster.stopAll();
+    copy(cluster.state(), root.resolve("backup"));
+  }
+
+  @Test
+  void anEmptyDiskThatTheOlderStateNeverSawCatchesUpFromTheOthers() throws IOException {
+    backUpWithoutTheFirst();
+    cluster.start(1);
+    cluster.start(2);
     String late = cluster.submit("late");
     restoreState();
-    wipe(0);
     cluster.startAll();
 
     assertThat(cluster.submit("late")).isEqualTo(late);
     assertThat(cluster.generation().number()).isOne();
+  }
+
+  @Test
+  void suchADiskAndALaggingMemberEraseNoOthersLog() throws IOException {
+    backUpWithoutTheFirst();
+    cluster.start(0);
+    cluster.start(1);
+    cluster.submit("late");
+    long version = cluster.witnessed();
+    TestCluster.await(() -> TestCluster.noteIn(cluster.dir(1)).witnessed() >= version);
+    restoreState();
+    wipe(0);
+    cluster.start(0);
+    cluster.start(2);
+    cluster.submit("other");
+
+    KnownIssue.shows(
+        "unmarked-disk-erases-log",
+        "to raise a throwable",
+        () -> assertRefused(1, "older than the log"));
   }
 
   @Test
