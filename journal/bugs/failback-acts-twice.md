@@ -16,7 +16,8 @@ A [trail](../trails.md) beside the state follows it. So the one at the first pat
 
 Such a trail's announcements also go beside each former state, and are swept there. A pool that has moved pays one more write for each.
 
-A former place may be gone for good, as when a region is. So its silence is waited for only until it has lasted: at most about 30 s, once for each leader's process. After that a listing gets 2 s, and a write is sent but not awaited.
+A former place may be gone for good, as when a region is. So its silence is waited for only until it has lasted: about 30 s for listings and 7 s for writes, once until it answers in time again. After that a listing gets 2 s, and a write is sent but not awaited.
+At first one answer of either kind ended the silence, and a write had 15 s. A tester's store that answered only listings then cost every keyed script 20 to 31 s, and a slow one cost each commit 4 s.
 Before, every listing got 2 s and one try, so a slow store hid a key. A reading of the code gave that lead.
 
 A place that is out of reach while the job runs [still clears it](restored-elsewhere-forgets-keys.md).

@@ -2,12 +2,12 @@ package dev.daybreak.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.reflect.Reflection;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
-import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.script.Resources;
 import dev.daybreak.script.ScriptTraces;
 import dev.daybreak.script.SessionState;
@@ -213,14 +213,10 @@ class ForgottenStatementsTest {
   }
 
   @Test
-  void aSchemaOfItsOwnThatIsIntactHasNotBeenDropped() {
+  void aSchemaOfItsOwnMayHoldNewerTablesOfOthers() {
     var script = new Submitted(MAKE + "DROP SCHEMA s CASCADE");
-    for (int done = 1; done <= 4; done++) {
-      script.run(done, done);
-      assertThat(script.lastShown(done)).isLessThanOrEqualTo(done);
-    }
-    // As a CASCADE does that stops half way.
-    rig.run("DROP TABLE s.t");
+    script.run(1, 4);
+    rig.run("CREATE TABLE s.newer (a INT)");
     script.isInDoubt(4);
   }
 
@@ -233,25 +229,13 @@ class ForgottenStatementsTest {
   }
 
   @Test
-  void aTableThatAnEarlierJobHasMadeIsAsGoodUnderThatNameAlone() {
-    String make = "CREATE TABLE lake.t (a INT)";
-    var ofScript = new Submitted("DROP TABLE lake.t");
-    var ofJob = new Submitted("DROP TABLE lake.t");
-    var renamed = new Submitted("DROP TABLE IF EXISTS lake.u");
-    var creation = (CatalogIntent.CreateTable) rig.intent(make);
-    rig.apply(creation, "first-1", false);
-    ofScript.isInDoubt(0);
-    ofScript.traces.follow("first", new Submitted(make).traces);
-    assertThat(ofScript.lastShown(0)).isZero();
-    ofJob.traces.follow("first-1", creation.url());
-    assertThat(ofJob.lastShown(0)).isZero();
-
-    if (kind == ScriptRig.Kind.REST) {
-      rig.run("ALTER TABLE lake.t RENAME TO u");
-      renamed.traces.follow("first", new Submitted(make).traces);
-      renamed.traces.follow("first-1", creation.url());
-      renamed.isInDoubt(0);
-    }
+  void aTableThatAnEarlierScriptMadeMayHaveComeBackToItsNameSince() {
+    assumeTrue(kind == ScriptRig.Kind.REST, "Only a REST catalog renames");
+    var script = new Submitted("DROP TABLE IF EXISTS lake.t");
+    rig.apply(rig.intent("CREATE TABLE lake.t (a INT)"), "first-1", false);
+    rig.apply(rig.intent("ALTER TABLE lake.t RENAME TO u"), "first-2", false);
+    rig.run("ALTER TABLE lake.u RENAME TO t");
+    script.isInDoubt(0);
   }
 
   @Test

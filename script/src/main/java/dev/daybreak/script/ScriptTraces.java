@@ -33,7 +33,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -48,9 +47,8 @@ import org.jspecify.annotations.Nullable;
  * their input may be long gone.
  *
  * <p>Invariant: a statement may run only if each name that it acts on has an unbroken history since
- * the script was submitted, since one of its earlier statements, or since a job that it begins
- * after committed to it under that name. A table that has been dropped and made again would show
- * nothing of a forgotten write.
+ * the script was submitted, or since one of its earlier statements. A table that has been dropped
+ * and made again would show nothing of a forgotten write.
  */
 public final class ScriptTraces {
   /** What had each name that a script acts on, when it was submitted. */
@@ -85,9 +83,6 @@ public final class ScriptTraces {
   private final CatalogLookup lookup;
   private final Map<String, List<Use>> uses = new TreeMap<>();
   private Predicate<String> trusted = _ -> false;
-
-  /** Each tells whether receipts have a commit to that table from before the script could begin. */
-  private final List<BiPredicate<Use, List<String>>> upstream = new ArrayList<>();
 
   /** Takes the whole script, and the session that it starts in. */
   public ScriptTraces(
@@ -283,31 +278,6 @@ public final class ScriptTraces {
     return all.getFirst().kind == Kind.TABLE ? lookup.table(name).stream().toList() : List.of();
   }
 
-  /** Takes a job that the script begins after. */
-  public void follow(String job, String output) {
-    upstream.add(
-        (use, receipts) ->
-            receipts.contains(job)
-                && (use.isOfUrl()
-                    ? output.equals(use.name)
-                    : isNameOf(requireNonNull(use.name), output)));
-  }
-
-  /** Takes a script that this one begins after. */
-  public void follow(String script, ScriptTraces earlier) {
-    upstream.add(
-        (use, receipts) ->
-            showsAny(receipts, script, earlier.uses.getOrDefault(use.key(), List.of())));
-  }
-
-  /** An object has only its last receipt, and a warehouse's view keeps all through a drop. */
-  private boolean isFromUpstream(Use use, NameHistory now) {
-    return use.kind == Kind.TABLE
-        && (!use.isOfUrl() || IcebergUrl.is(requireNonNull(use.name)))
-        && now.uuid() != null
-        && upstream.stream().anyMatch(shows -> shows.test(use, now.receipts()));
-  }
-
   /** One name's uses, with each drop of its schema as a further one. */
   private static List<Use> withCascades(List<Use> own, List<Use> cascades) {
     Use any = own.getFirst();
@@ -335,7 +305,7 @@ public final class ScriptTraces {
     List<Use> cascades =
         uses.values().stream()
             .flatMap(List::stream)
-            .filter(use -> use.effect == Effect.CASCADES)
+            .filter(use -> use.effect == Effect.CASCADES && use.statement < done)
             .toList();
     try {
       for (List<Use> own : uses.values()) {
@@ -378,12 +348,11 @@ public final class ScriptTraces {
     return trusted.test(folderOf(url).orElse(url));
   }
 
-  private boolean isUnbroken(
+  private static boolean isUnbroken(
       List<Use> all, int done, NameHistory.@Nullable Pin pin, NameHistory now, String script) {
     List<Use> past = all.stream().filter(use -> use.statement < done).toList();
     List<Effect> coming = all.stream().skip(past.size()).map(Use::effect).toList();
-    boolean fromUpstream = isFromUpstream(all.getFirst(), now);
-    boolean expected = pin == null || pin.uuid() != null || fromUpstream;
+    boolean expected = pin == null || pin.uuid() != null;
     int drops = 0;
     for (Use use : past) {
       boolean removes = use.effect == Effect.REMOVES || use.effect == Effect.CASCADES;
@@ -399,24 +368,11 @@ public final class ScriptTraces {
     if (coming.stream().allMatch(Effect.ENSURES::equals)) {
       return true;
     }
-    if (coming.contains(Effect.CASCADES)) {
-      // One that stops half way leaves no receipt. Only in a schema that the script has made would
-      // that show, in what the script has put there.
-      return expected
-          && showsAny(
-              now.receipts().stream().limit(1).toList(),
-              script,
-              past.stream().filter(use -> use.effect != Effect.CHANGES).toList());
-    }
     return expected
-        && (fromUpstream
-            || (pin != null && now.continues(pin))
-            || showsAny(now.receipts(), script, past));
-  }
-
-  private static boolean showsAny(List<String> receipts, String script, List<Use> among) {
-    return numbersIn(receipts, script)
-        .anyMatch(number -> among.stream().anyMatch(use -> use.statement + 1 == number));
+        && !coming.contains(Effect.CASCADES)
+        && ((pin != null && now.continues(pin))
+            || numbersIn(now.receipts(), script)
+                .anyMatch(number -> past.stream().anyMatch(use -> use.statement + 1 == number)));
   }
 
   /** A statement's id is its script's, a hyphen and its number, and then perhaps more. */

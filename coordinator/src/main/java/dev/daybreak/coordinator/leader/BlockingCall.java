@@ -228,7 +228,6 @@ public sealed interface BlockingCall {
    * @param onlyRead whether all its statements so far are known to have changed nothing
    * @param look whether only to look for statements that a restore has forgotten
    * @param cleared whether the script's trail is whole, and has nothing that the log lacks
-   * @param upstream for a look, all that the script begins after, also through other jobs
    * @param mayBeRestored whether jobs that a restore has forgotten may have had the plain ids
    */
   record Bind(
@@ -243,7 +242,6 @@ public sealed interface BlockingCall {
       boolean onlyRead,
       boolean look,
       boolean cleared,
-      List<Change.Submitted> upstream,
       boolean mayBeRestored,
       Instant now)
       implements BlockingCall {

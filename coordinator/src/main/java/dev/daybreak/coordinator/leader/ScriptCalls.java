@@ -342,8 +342,7 @@ public final class ScriptCalls {
               start.pins() instanceof Blob pins
                   ? pins.decode(ScriptTraces.Pins.class)
                   : ScriptTraces.Pins.NONE,
-              call.cleared() ? call.script().trail() : null,
-              call.upstream());
+              call.cleared() ? call.script().trail() : null);
     } catch (JobException e) {
       if (e.codeAtLeader().fault() == ErrorCode.Fault.ENVIRONMENT) {
         throw e;

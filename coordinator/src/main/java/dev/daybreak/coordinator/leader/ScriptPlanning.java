@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.daybreak.api.Grants;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
-import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.TableDigest;
 import dev.daybreak.coordinator.log.Trail;
 import dev.daybreak.plan.JobException;
@@ -107,18 +106,14 @@ public interface ScriptPlanning {
     return Optional.empty();
   }
 
-  /**
-   * As {@link ScriptTraces#lastShown}. It takes the script's trail, if that has cleared it, and the
-   * jobs that it begins after.
-   */
+  /** As {@link ScriptTraces#lastShown}. It takes the script's trail, if that has cleared it. */
   int lastShown(
       Job job,
       String script,
       SessionState start,
       int done,
       ScriptTraces.Pins pins,
-      @Nullable Trail clear,
-      List<Change.Submitted> upstream);
+      @Nullable Trail clear);
 
   /** As {@link dev.daybreak.script.CatalogChanges#sweep}. */
   default boolean sweep(

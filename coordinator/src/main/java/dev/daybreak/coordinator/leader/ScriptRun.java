@@ -2,8 +2,6 @@ package dev.daybreak.coordinator.leader;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Streams;
-import com.google.common.graph.Traverser;
 import dev.daybreak.api.JobState;
 import dev.daybreak.coordinator.log.Action;
 import dev.daybreak.coordinator.log.Blob;
@@ -337,23 +335,8 @@ final class ScriptRun extends JobRun {
             !mayHaveActedBefore(statement),
             !accountedFor,
             cleared,
-            accountedFor || isVouchedFor() ? List.of() : upstreamOf(job),
             mayBeRestored,
             leader.now().wall()));
-  }
-
-  /** All that it begins after, also through other jobs, as far as the history has them. */
-  private List<Change.Submitted> upstreamOf(LoggedJob script) {
-    Traverser<String> waits =
-        Traverser.forGraph(
-            job ->
-                leader.log().find(job) instanceof LoggedJob found
-                    ? found.submission().after()
-                    : List.of());
-    return Streams.stream(waits.breadthFirst(script.submission().after()))
-        .flatMap(job -> Stream.ofNullable(leader.log().find(job)))
-        .map(LoggedJob::submitted)
-        .toList();
   }
 
   @Override

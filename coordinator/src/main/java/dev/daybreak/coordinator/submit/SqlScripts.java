@@ -7,11 +7,9 @@ import dev.daybreak.api.TableDefinition;
 import dev.daybreak.coordinator.leader.Planning;
 import dev.daybreak.coordinator.leader.ScriptCalls;
 import dev.daybreak.coordinator.leader.ScriptPlanning;
-import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.coordinator.log.Trail;
 import dev.daybreak.coordinator.results.Results;
-import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.OutputFormat;
@@ -152,35 +150,12 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
       SessionState start,
       int done,
       ScriptTraces.Pins pins,
-      @Nullable Trail clear,
-      List<Change.Submitted> upstream) {
+      @Nullable Trail clear) {
     ScriptTraces traces = tracesOf(job, statements(job), start);
     if (clear != null) {
       traces.trust(clear.vouchesForCatalog(), clear.imagedWithState(), clear::vouchesFor);
     }
-    upstream.forEach(earlier -> follow(traces, earlier, job));
     return traces.lastShown(script, done, job.begun() == null ? 0 : job.begun().done(), pins);
-  }
-
-  private void follow(ScriptTraces traces, Change.Submitted earlier, Job follower) {
-    Submission asked = earlier.submission();
-    if (!(earlier.script() instanceof Change.Submitted.Script script)) {
-      traces.follow(earlier.job(), asked.output());
-      return;
-    }
-    try {
-      var job = new Job(asked, earlier.at(), follower.namedTables(), follower.grants());
-      List<StatementText> statements = statements(job);
-      if (statements.size() == script.statements()) {
-        SessionState start = ScriptCalls.unpack(script.session(), asked.dialect());
-        traces.follow(earlier.job(), tracesOf(job, statements, start));
-      }
-    } catch (JobException e) {
-      // A script that this release refuses, or whose text the history has dropped, proves nothing.
-      if (e.codeAtLeader().fault() == ErrorCode.Fault.ENVIRONMENT) {
-        throw e;
-      }
-    }
   }
 
   @Override

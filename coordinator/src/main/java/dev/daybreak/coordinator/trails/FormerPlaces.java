@@ -16,10 +16,11 @@ import java.util.function.Supplier;
  * gone for good, so one is waited for only until its silence has lasted.
  */
 final class FormerPlaces {
-  private static final Duration PATIENCE = Duration.ofSeconds(15);
-
   private final TrailPlaces places;
-  private final Refusals silences = new Refusals();
+
+  // A store that is failing may answer one kind of call, and not the other.
+  private final Calls listings = new Calls(Duration.ofSeconds(15), TrailPlaces.PATIENCE);
+  private final Calls writes = new Calls(TrailPlaces.PATIENCE, Duration.ZERO);
 
   FormerPlaces(TrailPlaces places) {
     this.places = places;
@@ -28,17 +29,16 @@ final class FormerPlaces {
   <T> List<T> list(Function<Place, List<T>> listing) {
     return places
         .besideFormerStates()
-        .flatMap(place -> ask(place, TrailPlaces.PATIENCE, () -> listing.apply(place)).stream())
+        .flatMap(place -> listings.ask(place, () -> listing.apply(place)).stream())
         .toList();
   }
 
-  /** A place whose silence has lasted still gets the request, but holds up no commit. */
+  /** A place that has long been silent or slow still gets the request, but holds up no commit. */
   void tell(Consumer<Place> write) {
     for (Place place : places.besideFormerStates().toList()) {
       var _ =
-          ask(
+          writes.ask(
               place,
-              Duration.ZERO,
               () -> {
                 write.accept(place);
                 places.noteUseOf(place);
@@ -47,31 +47,41 @@ final class FormerPlaces {
     }
   }
 
-  private <T> List<T> ask(Place place, Duration patienceIfSilent, Supplier<List<T>> call) {
-    var answer = new AtomicReference<Optional<List<T>>>(Optional.empty());
-    BooleanSupplier attempt =
-        () -> {
-          Duration patience = silences.hasLasted(place) ? patienceIfSilent : PATIENCE;
-          answer.set(TrailPlaces.within(patience, () -> answerOf(place, call)));
-          return answer.get().isPresent();
-        };
-    if (!attempt.getAsBoolean()) {
-      silences.waitOut(place, attempt);
+  /** An answer that takes longer than the patience counts as silence. */
+  private record Calls(Duration patience, Duration patienceIfSilent, Refusals silences) {
+    Calls(Duration patience, Duration patienceIfSilent) {
+      this(patience, patienceIfSilent, new Refusals());
     }
-    return answer.get().orElse(List.of());
-  }
 
-  /** A refusal is an answer, as from a bucket that has been deleted. */
-  private <T> List<T> answerOf(Place place, Supplier<List<T>> call) {
-    List<T> answer = List.of();
-    try {
-      answer = call.get();
-    } catch (StoreException e) {
-      if (!e.refusesTheCall()) {
-        throw e;
+    <T> List<T> ask(Place place, Supplier<List<T>> call) {
+      var answer = new AtomicReference<Optional<List<T>>>(Optional.empty());
+      BooleanSupplier attempt =
+          () -> {
+            Duration limit = silences.hasLasted(place) ? patienceIfSilent : patience;
+            answer.set(TrailPlaces.within(limit, () -> answerOf(place, call)));
+            return answer.get().isPresent();
+          };
+      if (!attempt.getAsBoolean()) {
+        silences.waitOut(place, attempt);
       }
+      return answer.get().orElse(List.of());
     }
-    silences.ended(place);
-    return answer;
+
+    /** A refusal is an answer, as from a bucket that has been deleted. */
+    private <T> List<T> answerOf(Place place, Supplier<List<T>> call) {
+      long start = System.nanoTime();
+      List<T> answer = List.of();
+      try {
+        answer = call.get();
+      } catch (StoreException e) {
+        if (!e.refusesTheCall()) {
+          throw e;
+        }
+      }
+      if (System.nanoTime() - start < patience.toNanos()) {
+        silences.ended(place);
+      }
+      return answer;
+    }
   }
 }

@@ -199,7 +199,6 @@ class StoredScriptsTest {
             false,
             false,
             false,
-            List.of(),
             false,
             Instant.EPOCH);
     assertThat(new ScriptCalls(planning, null, null, null).bind(call, _ -> null))

@@ -13,7 +13,10 @@ import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,12 +29,16 @@ class FormerStatesTest {
 
   private final MemoryBuckets buckets = new MemoryBuckets();
   private volatile Runnable atEachCallToA = () -> {};
+  private volatile Consumer<String> atEachWriteToA = _ -> {};
   private final ObjectStore store =
       FaultyStore.of(
           ObjectStores.fromEnvironment(),
           (method, url, _) -> {
             if (url.startsWith("s3://a/")) {
               atEachCallToA.run();
+              if (method.equals("put")) {
+                atEachWriteToA.accept(url);
+              }
             }
             return buckets.answer(method, url);
           });
@@ -94,6 +101,28 @@ class FormerStatesTest {
     Trails moved = after("a", "b");
     moved.announce(queued.trail(), COMMIT);
     assertThat(moved.read(queued).announced()).containsExactly(COMMIT);
+  }
+
+  @Test
+  void oneThatTakesNoWritesIsWaitedForOnceThoughItAnswersListings() {
+    var back = new CountDownLatch(1);
+    var triesOfSecond = new Semaphore(0);
+    atEachWriteToA =
+        url -> {
+          triesOfSecond.release(url.endsWith(".second") ? 1 : 0);
+          Uninterruptibles.awaitUninterruptibly(back);
+        };
+    Trails moved = after("a", "b");
+    try {
+      moved.announce(queued.trail(), COMMIT);
+      assertThat(moved.read(queued).announced()).containsExactly(COMMIT);
+      moved.announce(queued.trail(), new Announcement("s-3", 1, "second"));
+      triesOfSecond.acquireUninterruptibly();
+      // A write that is waited for is tried again.
+      assertThat(triesOfSecond.availablePermits()).isZero();
+    } finally {
+      back.countDown();
+    }
   }
 
   @Test

@@ -6,7 +6,6 @@ import dev.daybreak.api.Grants;
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.JobStatus;
 import dev.daybreak.coordinator.leader.ScriptPlanning;
-import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Trail;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
@@ -184,8 +183,7 @@ final class SimScripts implements ScriptPlanning {
       SessionState start,
       int done,
       ScriptTraces.Pins pins,
-      @Nullable Trail clear,
-      List<Change.Submitted> upstream) {
+      @Nullable Trail clear) {
     return 0;
   }
 
