@@ -12,9 +12,12 @@ import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.StoreException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadataParser;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -130,6 +133,39 @@ class FolderRacesTest {
         after(rig, "ALTER TABLE lake.t " + change));
     assertThat(rig.run("SHOW COLUMNS IN lake.t")).containsExactly(columns.split(" "));
     assertThat(rig.run("SELECT count(*) FROM lake.t")).containsExactly("1");
+  }
+
+  /** Else a script that comments many columns would use up the statement's tries. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "CREATE OR REPLACE TABLE lake.t AS SELECT 2 AS n, s FROM lake.t | n | false",
+        "UPDATE lake.t SET n = 2 | n | true",
+        "INSERT OVERWRITE lake.t SELECT 2, s FROM lake.t | s.a | true"
+      })
+  void aCommentMakesNoStatementRunAgain(String statement, String column, boolean kept)
+      throws Exception {
+    start("ALTER TABLE lake.t ADD COLUMN s STRUCT<a: INT COMMENT 'old'>");
+    List<String> firstTry = new ArrayList<>();
+    Interrupted.run(
+        rig,
+        statement,
+        COMMIT,
+        put -> {
+          rig.stores
+              .list(rig.folder + "/lake/t/data/", 100)
+              .forEach(file -> firstTry.add(file.url()));
+          Interrupted.aside(
+              rig, "ALTER TABLE lake.t ALTER COLUMN %s COMMENT 'new'".formatted(column));
+          return put.call();
+        });
+    assertThat(rig.run("SELECT n FROM lake.t")).containsExactly("2");
+    String live = rig.run("SELECT file_path FROM lake.t.files").getFirst();
+    assertThat(firstTry).anyMatch(live::endsWith);
+    String last = Files.readString(Path.of(metadata("v4.metadata.json")));
+    Schema columns = TableMetadataParser.fromJson(last).schema();
+    assertThat(columns.findField(column).doc()).isEqualTo(kept ? "new" : null);
   }
 
   @Test

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Field;
@@ -47,6 +49,7 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.ReplacePartitions;
 import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SnapshotUpdate;
@@ -59,6 +62,7 @@ import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the version of a table that has a job's files, and writes its manifests. */
@@ -132,11 +136,12 @@ final class NextVersion {
         // A statement may have taken its rows out of older files, which is judged below.
         TableWrite.Mode mode = output.edit() == null ? output.mode() : TableWrite.Mode.APPEND;
         requireFit(Targets.describe(wider, root, mode, io), current.metadata());
+        requireSameColumns(wider.metadata());
       } else if (output.base() == null) {
         throw changed("whether it exists");
-      } else if (isRedefined(current.metadata().currentSchemaId())) {
-        // The replacement may have copied the old ones, and would undo that change.
-        throw changed("its columns");
+      } else {
+        // The replacement may have copied them, and would undo a change.
+        requireSameColumns(current.metadata());
       }
     }
     var standIn =
@@ -372,8 +377,7 @@ final class NextVersion {
         throw changed("column \"%s\"".formatted(column.name()));
       }
     }
-    if (isRedefined(table.version().schema())
-        || !unmatched.isEmpty()
+    if (!unmatched.isEmpty()
         || output.reads().stream().anyMatch(read -> read.otherColumns() && isOfTarget(read))) {
       throw changed("its columns");
     }
@@ -382,12 +386,22 @@ final class NextVersion {
     }
   }
 
-  /** A statement depends on all of the columns, even on their order and their defaults. */
-  private boolean isRedefined(@Nullable Integer schema) {
-    return output.edit() != null
+  /** A statement depends even on their order and their defaults, but not on their comments. */
+  private void requireSameColumns(TableMetadata table) {
+    if (output.edit() != null
         && output.base() instanceof TargetTable.Version base
-        && base.schema() instanceof Integer bound
-        && !bound.equals(schema);
+        && base.schema() instanceof Integer id
+        && id != table.currentSchemaId()
+        && !(table.schemasById().get(id) instanceof Schema bound
+            && withoutComments(bound).equals(withoutComments(table.schema())))) {
+      throw changed("its columns");
+    }
+  }
+
+  private static JsonNode withoutComments(Schema schema) {
+    ObjectNode tree = JsonUtil.parse(SchemaParser.toJson(schema), ObjectNode.class::cast);
+    tree.findParents("doc").forEach(field -> ((ObjectNode) field).remove("doc"));
+    return tree.without("schema-id");
   }
 
   private JobException changed(String what) {
