@@ -16,7 +16,7 @@ A place vouched for all that its path or its catalog spans, though a copy of the
 ## Fix
 
 An output on another disk gets a copy of the trail there. With a local trail and a REST catalog, a name whose table lies outside the trail's folder needs its own proof, as in 0.4.0. So does a `CASCADE` over such a table.
-That costs a look at each name after a stop of all coordinators, and such a script can be [doubted after a restart](local-restart-doubts-job.md). To trust no local root at all would doubt every script there.
+That costs a look at each name after a stop of all coordinators, and such a script can be [doubted after a restart](local-restart-doubts-job.md): always for a `CASCADE`, and otherwise after 100 commits or a new table. To trust no local root at all would doubt every script there.
 
 A disk that is mounted within a warehouse still counts as part of it, and a REST catalog's views and empty schemas as part of its root.
 

@@ -2,7 +2,7 @@
 
 - **Harm:** lost data
 - **Found by:** the author of the fix
-- **Test:** `ScriptRunTest.aForgottenScriptThatHadNoTrailIsFoundInItsTable`, `anIdleDropWhoseAnnouncementWasLostDropsNoNewerTable` and `norDoesOneWhoseAnnouncementWasRefused`. `aForgottenScriptThatHadNoTrailDropsNoNewerTable` is expected to fail
+- **Test:** `ScriptRunTest.aForgottenScriptThatHadNoTrailIsFoundInItsTable`, `anIdleDropWhoseAnnouncementWasLostDropsNoNewerTable` and `norDoesOneWhoseAnnouncementWasRefused`. `aForgottenScriptThatHadNoTrailDropsNoNewerTable` and `norIfItWasHiddenUntilAfterItsFirstChange` are expected to fail
 - **Open**
 
 ## How it showed
@@ -23,5 +23,7 @@ Only the [trail](../trails.md) told of the first run. There is none under 0.4.0,
 
 **What is left** is a first run that has no trail, and whose tables keep no key of it: it wrote no rows to a table, or those tables are gone.
 Let 0.4.0 run such a script after a backup, under the key `monday` in one history and `sunday` in the other. After the restore no byte holds either key. A script under `monday` must stop in the first, and run in the second.
+
+A trail is missed too if its place [refuses the listing](refusal-hides-forgotten-run.md) until the script's first change has been bound. A tester erased a row so. To list it again before each change would mend that once the refusal ends. That was not tried.
 
 If that note is refused too, or goes back with the state's folder, an idle `DROP` has left no byte, just like one that never ran.

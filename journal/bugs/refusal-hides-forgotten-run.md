@@ -16,4 +16,4 @@ A place that refuses a listing counts as having no [trails](../trails.md), and t
 
 It is looked for again once the script's first change has been bound, which that store must have allowed. That costs a keyed script that begins with reads one more look.
 
-A place that still hides the trail then leaves the script as [one that had none](no-trail-repeats-script.md).
+If the first change is elsewhere, as an export is, the place may still hide the trail. The script is then like [one that had none](no-trail-repeats-script.md).

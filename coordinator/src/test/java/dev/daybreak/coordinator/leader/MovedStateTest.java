@@ -1,6 +1,7 @@
 package dev.daybreak.coordinator.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.daybreak.coordinator.FakePlanning;
 import dev.daybreak.coordinator.FakeTable;
@@ -10,6 +11,8 @@ import dev.daybreak.coordinator.trails.OriginNote;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,6 +45,16 @@ class MovedStateTest {
     assertThat(append("again", callsIn("second").withOrigin(() -> originIn("second"))))
         .isEqualTo("OUTPUT_EXISTS");
     assertThat(FakeTable.jobsIn(store, "iceberg:" + root + "/t")).containsExactly("first");
+  }
+
+  @Test
+  void anUploadOfTheFormerBucketCountsAsGoneOnADisk() {
+    String id = "an-id-as-a-bucket-gives-it-which-is-longer-than-any-UUID";
+    Throwable failure = catchThrowable(() -> store.uploadPart(root + "/j.csv", id, 1, List.of()));
+    KnownIssue.shows(
+        "state-moved-to-disk-fails-query",
+        "UUID string too large",
+        () -> assertThat(failure).isInstanceOf(StoreException.class));
   }
 
   private Origin originIn(String state) {

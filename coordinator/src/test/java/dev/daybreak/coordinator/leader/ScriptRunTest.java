@@ -195,6 +195,23 @@ class ScriptRunTest {
     assertThat(run("check", "DROP TABLE t", null)).isEqualTo(ofCheck);
   }
 
+  @Test
+  void norIfItWasHiddenUntilAfterItsFirstChange() {
+    String sql = "CREATE OR REPLACE VIEW v AS SELECT 1 AS n; DROP TABLE IF EXISTS t";
+    Snapshot backup = world.backUp();
+    assertThat(run("first", sql, "monday")).isNull();
+    assertThat(run("newer", "CREATE TABLE t (n INT)", null)).isNull();
+    world.restore(backup);
+
+    warehouseHidesTrails = true;
+    world.propose(real.submitted("again", sql, "monday"));
+    world.runUntil(() -> world.logged("again").cursor().turn() != null);
+    warehouseHidesTrails = false;
+    world.runUntil(() -> world.status("again").state().ended());
+    String code = run("check", "DROP TABLE t", null);
+    KnownIssue.shows("no-trail-repeats-script", "NOT_FOUND", () -> assertThat(code).isNull());
+  }
+
   @ParameterizedTest
   @CsvSource({"true", "false"})
   void withoutItsTrailAScriptNeedsProofFromItsNames(boolean lost) throws IOException {
