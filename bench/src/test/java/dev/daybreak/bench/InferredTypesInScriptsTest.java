@@ -104,6 +104,50 @@ class InferredTypesInScriptsTest {
         .containsExactly("id", "1", "2");
   }
 
+  /** The table has the file's order of fields, which 0.4.0 gave it. */
+  private void giveLegs() throws IOException {
+    give(
+        "a.json",
+        """
+        {"leg": {"to": "LIM", "fr": "OSL"}, "legs": [{"to": "LIM", "fr": "OSL"}]}
+        """);
+    rig.run(Language.DUCKDB, "CREATE TABLE lake.t AS FROM f");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO lake.t SELECT leg, NULL FROM f",
+        "INSERT INTO lake.t (leg) SELECT leg FROM f",
+        "INSERT INTO lake.t SELECT NULL, legs FROM f",
+        "MERGE INTO lake.t t USING f ON t.leg = f.leg WHEN NOT MATCHED THEN INSERT (leg) VALUES (NULL)",
+        "SELECT count(*) FROM lake.t t JOIN f ON t.legs <=> f.legs"
+      })
+  void sparksOrderOfJsonFieldsSwapsNoneInSilence(String statement) throws IOException {
+    giveLegs();
+    rig.refuses(statement, "in another order");
+  }
+
+  @Test
+  void suchFieldsMayBeMatchedByName() throws IOException {
+    giveLegs();
+    String script =
+        """
+        INSERT INTO lake.t BY NAME SELECT leg FROM f;
+        INSERT INTO lake.t SELECT named_struct('to', leg.to, 'fr', leg.fr), NULL FROM f;
+        CREATE TABLE lake.u AS SELECT * FROM f; INSERT INTO lake.u SELECT * FROM f;
+        SELECT t.leg.to, count(*) FROM lake.t t, lake.u u JOIN f ON u.leg = f.leg GROUP BY 1""";
+    assertThat(rig.run(script)).containsExactly("LIM,6");
+  }
+
+  @Test
+  void aTableOfTheFilesOrderHasItsStructs() throws IOException {
+    giveLegs();
+    var rows = rig.run("SELECT count(*) FROM f JOIN lake.t USING (leg)");
+    KnownIssue.shows(
+        "json-fields-change-order", "\"0\"", () -> assertThat(rows).containsExactly("1"));
+  }
+
   @Test
   void aMergeOnAJsonTimeWithNanosecondsFindsItsRow() throws IOException {
     give("a.json", "{\"v\": \"2026-01-14T23:10:00.123456789Z\"}\n");

@@ -177,7 +177,11 @@ final class CallBinder {
       return clock.get();
     }
     if (context.spark) {
-      return context.dialect.call(name, nested.arguments(call, this::sparksArgument));
+      List<Expr> values = nested.arguments(call, this::sparksArgument);
+      if (COMPARE_ROWS.contains(name) && values.size() == 2) {
+        JsonFieldOrder.requireAlike(values.getFirst().type(), values.getLast().type(), context);
+      }
+      return context.dialect.call(name, values);
     }
     return DigitColumns.call(
         context,

@@ -42,6 +42,7 @@ record StoreAssignment(Context context, boolean lenient) {
       return context.cast(value, type);
     }
     Expr aligned = byName ? inOrderOf(type, value, column) : value;
+    JsonFieldOrder.requireAlike(aligned.type(), type, context);
     if (!lenient && !isSafe(aligned.type(), type)) {
       throw new JobException(
           ErrorCode.TYPE_MISMATCH,
@@ -73,6 +74,9 @@ record StoreAssignment(Context context, boolean lenient) {
    */
   static Expr withFieldsOf(Type type, Expr value, Context context) {
     Type renamed = withFieldsOf(type, value.type());
+    if (context.spark && !renamed.equals(value.type())) {
+      JsonFieldOrder.requireAlike(value.type(), type, context);
+    }
     return !context.spark || renamed.equals(value.type())
         ? value
         : Call.of(Function.REINTERPRET, renamed, value);
