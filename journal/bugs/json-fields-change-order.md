@@ -3,7 +3,7 @@
 - **Harm:** wrong answer
 - **Found by:** an independent tester (a model), who upgraded a warehouse from 0.4.0
 - **Test:** `InferredTypesInScriptsTest.sparksOrderOfJsonFieldsSwapsNoneInSilence`, and `aTableOfTheFilesOrderHasItsStructs`, which is expected to fail
-- **Open:** for a join by `USING`. Functions were not tried, and the statements below are refused where 0.4.0 ran them
+- **Open:** for a join by `USING`, and for a `CAST`, which the refusal of a `UNION` even advises. Functions were not tried, and the statements below are refused where 0.4.0 ran them
 
 ## How it showed
 
