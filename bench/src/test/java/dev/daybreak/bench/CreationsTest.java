@@ -236,6 +236,18 @@ REST | CREATE TABLE IF NOT EXISTS lake.Twin (n INT) | SHOW TABLES IN lake
     }
   }
 
+  @Test
+  void andACascadeThatHasOnlyEmptiedIt() throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.WAREHOUSE, scratch)) {
+      rig.run("CREATE TABLE lake.t (n INT)");
+      String drop = "DROP SCHEMA lake CASCADE";
+      Throwable end =
+          catchThrowable(
+              () -> Interrupted.run(rig, drop, "put .*_schema.json", Interrupted.after(rig, drop)));
+      KnownIssue.shows("two-cascades-succeed", "not to be null", () -> assertThat(end).isNotNull());
+    }
+  }
+
   /** If each rival could spoil the write of the one that is furthest on, none might end. */
   @ParameterizedTest
   @CsvSource({

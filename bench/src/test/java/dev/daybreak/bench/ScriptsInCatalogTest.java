@@ -110,6 +110,23 @@ class ScriptsInCatalogTest {
   }
 
   @Test
+  void soDoesAnInsertThatLosesToTenAlters() {
+    succeeds(submit("CREATE TABLE lake.wide (n INT)"));
+    var alters = new AtomicInteger();
+    proxy.follow(
+        request -> {
+          if (request.target().endsWith("/wide")
+              && new String(request.body(), UTF_8).contains("added-records")
+              && alters.incrementAndGet() <= 10) {
+            succeeds(submit("ALTER TABLE lake.wide ADD COLUMN c%s INT".formatted(alters)));
+          }
+          return request.pass();
+        });
+    JobStatus job = submit("INSERT INTO lake.wide (n) VALUES (1)");
+    KnownIssue.shows("alters-use-up-tries", "another writer changed", () -> succeeds(job));
+  }
+
+  @Test
   void theNextLeaderFinishesARenameThatWasGivenUp() throws Exception {
     succeeds(submit("CREATE TABLE lake.t (n INT)"));
     var away = new AtomicBoolean();
