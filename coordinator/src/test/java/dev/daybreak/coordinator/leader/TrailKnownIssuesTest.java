@@ -2,9 +2,11 @@ package dev.daybreak.coordinator.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.daybreak.api.JobState;
 import dev.daybreak.coordinator.FakeTable;
 import dev.daybreak.coordinator.FaultyStore;
 import dev.daybreak.coordinator.log.Snapshot;
+import dev.daybreak.coordinator.submit.RealScripts;
 import dev.daybreak.coordinator.trails.Trails;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.storage.store.ObjectStore;
@@ -76,6 +78,30 @@ class TrailKnownIssuesTest {
         "restored-elsewhere-forgets-keys",
         "but was: 2",
         () -> assertThat(FakeTable.jobsIn(store, table)).hasSize(1));
+  }
+
+  @Test
+  void aScriptThatHasFailedSinceTheBackupDropsNothing() throws IOException {
+    var real = RealScripts.in(root);
+    var world = new World(real.calls(), store);
+    world.propose(real.submitted("older", "CREATE TABLE t (n INT)"));
+    world.settle();
+    world.hangs = _ -> true;
+    world.propose(real.submitted("s", "SELECT * FROM u; DROP TABLE t"));
+    Snapshot backup = world.backUp();
+    world.hangs = _ -> false;
+    world.settle();
+    assertThat(world.status("s").errorCode()).isEqualTo("TABLE_NOT_FOUND");
+    world.propose(real.submitted("newer", "CREATE TABLE u (n INT)"));
+    world.settle();
+
+    world.reported.clear();
+    world.restore(backup);
+    world.runUntil(() -> world.status("s").state().ended());
+    KnownIssue.shows(
+        "restore-revives-failed-script",
+        "but was: succeeded",
+        () -> assertThat(world.status("s").state()).isEqualTo(JobState.FAILED));
   }
 
   private World failing(StoreException.Kind fault, Predicate<String> where) {
