@@ -3,6 +3,7 @@
 - **Harm:** unjust failure
 - **Found by:** an independent tester (a model)
 - **Test:** `test_gateway.py`, `test_every_date_arrives_as_spark_prints_it`; and `test_hives_jdbc_driver_reads_an_ancient_date`, expected to fail
+- **Open:** as `jdbc-cannot-read-bc-date`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Harm:** wrong answer
 - **Found by:** an independent tester (a model), with views that 0.4.0 had stored
-- **Test:** `ViewMeaningsTest.anOldViewKeepsTheDatesOfJson`, `anOldViewKeepsTheNestedStringsOfJson`, `TableUsesTest`, and `ViewMeaningsTest.anOldViewKeepsTheZerosOfAFolder`, which is expected to fail
+- **Test:** `ViewMeaningsTest.anOldViewKeepsTheDatesOfJson`, `anOldViewKeepsTheNestedStringsOfJson`, `SharedScanTypesTest`, and `ViewMeaningsTest.anOldViewKeepsTheZerosOfAFolder`, which is expected to fail
 - **Open:** for all but nested JSON, and JSON columns of dates or timestamps with the year first
 
 ## How it showed
