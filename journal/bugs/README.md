@@ -41,6 +41,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A coordinator deleted other programs' files, and another coordinator's live log](coordinator-deletes-raft-folder.md)
 - [A copy of a pool's folder changed the original's tables](copied-pool-changes-originals-tables.md)
 - [A new table that was renamed after a lost reply was created again, or lost its files](created-then-renamed.md)
+- [A CSV row's hash differed from that of its copy in a table](csv-hash-differs-from-its-copy.md)
 - [After a cut read of its list, the sweep deleted a job's live manifest](cut-list-tidies-live-manifest.md)
 - [An empty page ended a listing, and the answer was short](cut-listing-drops-files.md)
 - [A whole read with no stated length was taken for whole wherever it ended](cut-read-is-short.md)
@@ -66,6 +67,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A disk that was empty at the start stayed noted as empty](filled-disk-stays-noted-as-empty.md)
 - [An allowed folder below a mount point is not always noted](folder-on-a-disk-is-not-noted.md)
 - [A stray file on a follower moved the pool's outputs there](followers-stray-file-takes-outputs.md)
+- [Another engine's expiry deletes the files of a racing tag](foreign-expiry-empties-racing-tag.md) (open)
 - [A late commit took a freed number, and nobody read it](freed-version-number.md)
 - [In a bucket, Hadoop's copy replaced a version that a job had committed](hadoop-bucket-race.md)
 - [Hadoop's rename replaced a version that a job had committed](hadoop-local-race.md)
@@ -73,6 +75,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [One team's large jobs erased another team's key](history-evicts-keys.md)
 - [A statement committed under columns that it was not bound to](insert-commits-under-old-columns.md)
 - [A statement committed after its client had been interrupted](interrupted-pyhive-statement-commits.md)
+- [A JSON time with an offset did not equal its stored copy](json-offset-merge-doubles-rows.md)
 - [A late commit landed after its job had failed and deleted its files](late-commit-after-new-location.md)
 - [A late copy of a command brought back a revoked grant](late-retry-undoes-setting.md)
 - [A late tombstone dropped another table's versions](late-tombstone-drops-other-table.md)
@@ -80,11 +83,13 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Two `team limit` commands at once lost one limit](limits-undo-each-other.md)
 - [A link that failed for want of room gave success with no output](local-full-ext4-succeeds.md)
 - [A failed link and a chmod gave success with no output](local-success-without-file.md)
+- [A local trail vouched for what did not go back with it](local-trail-vouches-too-widely.md)
 - [A state that was brought up to date from an old backup ran a job again](lost-state-revives-old-job.md)
 - [A star in MERGE left out columns](merge-star-drops-values.md)
 - [A leader without the warehouse's disk saw an empty warehouse](missing-disk-reads-as-empty-warehouse.md)
 - [A missing input was read as a table of no rows](missing-input-wipes-table.md)
 - [A file whose record count is -1 was left out](negative-record-count.md)
+- [A reload by a nested JSON time lost or doubled rows](nested-time-reload-loses-rows.md)
 - [A night's job that appends replaced its output](night-ignores-write.md)
 - [A rename left its table under neither name in a catalog that keeps no properties](no-properties-strand-table.md)
 - [A script whose trail lacks its first run erases newer rows after a restore](no-trail-repeats-script.md) (open)
@@ -104,6 +109,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The Python client sent an enum's name for its value](python-enum-parameter.md)
 - [A quoted name with a dot dropped a field of a struct](quoted-name-drops-field.md)
 - [A restored job adds its rows again to a rebuilt table that it had created](rebuilt-new-table-doubles.md)
+- [A refused listing hid a script's forgotten run](refusal-hides-forgotten-run.md)
 - [A refused look at a data file counted as a free name](refused-look-overwrites-data-file.md)
 - [A remount during a commit left a table unreadable](remount-breaks-table.md)
 - [A racing tag was not put back if its table had just been renamed](rename-loses-racing-tag.md)
@@ -113,10 +119,12 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A repeated DROP dropped a newer table](repeated-key-drops-newer-table.md)
 - [A replacement committed metadata that nobody could read](replace-destroys-table.md)
 - [A replacement in format 1 swapped two columns](replace-in-version-1-swaps-columns.md)
+- [A replacement that read its own table undid a racing `ALTER`](replace-undoes-racing-alter.md)
 - [Overwriting partitions put back rows that CREATE OR REPLACE had removed](replaced-table-unnoticed.md)
 - [A replacement cut a view's history to one version](replaced-view-loses-history.md)
 - [A script that was sent again after a restore erased its own rows](resent-script-erases-its-rows.md)
 - [A new leader looked for a script's key in another folder](resent-script-misses-its-trail.md)
+- [A script that had failed runs on after a restore](restore-revives-failed-script.md) (open)
 - [A restored job succeeded on the catalog's old reply, with no table](restored-creation-succeeds-without-table.md)
 - [A state that is restored under another path forgets keys](restored-elsewhere-forgets-keys.md) (open)
 - [After a restore, a job overwrote its own committed file](restored-job-destroys-table.md)
@@ -139,6 +147,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A worker joined with a table that it had built for a lost plan](stale-join-table.md)
 - [A job that started over filtered a scan by its abandoned plan's keys](stale-key-filter.md)
 - [An expiry deleted live files on a stale reply](stale-reply-makes-expiry-delete-live-files.md)
+- [A stalled server's copies of a whole `DROP` drop a newer table](stalled-server-repeats-drop.md) (open)
 - [The first leader deleted a stranger's files under `plans` in its state folder](state-deletes-plans-folder.md)
 - [A state that was restored without its witness began an empty pool](state-without-witness-is-new-pool.md)
 - [A write had the clock of the declaration before it](statements-share-a-clock.md)
@@ -148,6 +157,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A failed job's sweep deleted files that an older snapshot had](sweep-deletes-tagged-files.md)
 - [A job succeeded though a sync of its table's folder had failed](table-names-not-synced.md)
 - [An unfinished table's files were read as plain Parquet](uncommitted-table-is-read.md)
+- [After a restore, an empty disk and a lagging member can erase the only whole log](unmarked-disk-erases-log.md) (open)
 - [A leader without the mount made its bare mount point look mounted](unmounted-leader-fills-mount-point.md)
 - [A leader without the shared mount read a table as empty](unmounted-leader-reads-nothing.md)
 - [A disk that was unmounted, and whose parent was then renamed, was left out of its table](unmounted-then-renamed-disk.md)
@@ -163,7 +173,6 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A worker that woke after a restore overwrote a committed data file](woken-worker-overwrites-restored-file.md)
 - [A new worker deleted strangers' files that were named like its own](worker-deletes-strangers-runs.md)
 - [A worker without the shared mount wrote a table's files to its own disk, and the commit succeeded](worker-without-mount.md)
-- [Another engine's expiry deletes the files of a racing tag](foreign-expiry-empties-racing-tag.md) (open)
 
 ## Wrong answers
 
@@ -194,10 +203,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A statement's own settings were ignored](conf-overlay-ignored.md)
 - [A connection's settings were pasted into SQL](connection-settings-pasted-into-sql.md)
 - [After a pool's whole folder was put back, an append could be committed twice](copied-folder-appends-twice.md)
+- [A copy of a table rounded values to its guessed type](copy-forgets-guessed-type.md)
 - [`CREATE TABLE AS` lost the length of a `VARCHAR(n)`](copy-loses-varchar-length.md)
 - [Two uses of a correlated WITH kept different rows](correlated-with.md)
 - [A disk that a later mount hid was not missed](covered-mount-drops-rows.md)
-- [In Spark's dialect, a small number of a CSV file is hashed as a `BIGINT`](csv-int-hashes-as-bigint.md)
+- [In Spark's dialect, a small number of a CSV file is hashed as a `BIGINT`](csv-int-hashes-as-bigint.md) (open)
 - [A file that Databricks replaced is read if it is named alone](databricks-file-named-alone.md)
 - [strptime took day 366 of a common year](day-366.md)
 - [dbt's retry was missed if its comment came last](dbt-appended-comment-doubles-rows.md)
@@ -228,6 +238,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A spreadsheet's empty rows at the end counted as rows](empty-rows.md)
 - [Two guarded inserts both committed](empty-target-under-second-name.md)
 - [A string with escapes changed later strings](escaped-string.md)
+- [Jobs acted twice when a moved state was restored at its first path](failback-acts-twice.md)
 - [A job succeeded alone, and failed beside other jobs](fails-beside-other-jobs.md)
 - [False bounds from fastparquet hid rows](fastparquet-categorical-bounds.md)
 - [fastparquet's NaT in an INT96 was read as a time in 1677](fastparquet-int96-nat.md)
@@ -271,9 +282,12 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [JDBC's repeated calls acted twice](jdbc-lost-reply-acts-twice.md)
 - [A join lost the order of a list's items](join-loses-list-order.md)
 - [`array_to_string` of an emptied list was null](joined-empty-list-is-null.md)
+- [In Spark's dialect, JSON's fields have another order than in a table of 0.4.0](json-fields-change-order.md) (open)
 - [Spark's JSON functions dropped or changed some values](json-functions-differ-from-spark.md)
 - [One use of a JSON array as text made it text for the whole query](json-list-read-as-text.md)
-- [A JSON column's time with an offset has the day of UTC](json-offset-moves-day.md)
+- [A JSON time with nanoseconds does not equal its stored copy](json-nanoseconds-miss-their-row.md) (open)
+- [A JSON column's time with an offset has the day of UTC](json-offset-moves-day.md) (open)
+- [A gateway's page in JSON was taken for a catalog's empty list](json-page-empties-catalog-list.md)
 - [`->>` parsed a string that lay among objects](json-string-read-as-object.md)
 - [JSON strings got other types than the dialect's engine gives](json-strings-inferred-unlike-the-engines.md)
 - [A null hid a key that came twice](json.md)
@@ -286,6 +300,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A field that came after the sample was dropped, or failed a query that did not need it](late-field-is-dropped.md)
 - [A column whose sample was all NA counted each as a value](late-numbers-count-na.md)
 - [A late `N/A` among padded ids was their maximum](late-stand-in-is-greatest.md)
+- [In a job with an output, a function did not see a later view](later-view-unseen-by-function.md)
 - [An ASOF join lost its right side's dependence on the left](lateral-asof.md)
 - [A condition with `text::TIMESTAMP::DATE` lost rows beside a join](lenient-cast-reads-its-flag.md)
 - [Five of Spark's functions gave other values on less common arguments](lesser-spark-functions.md)
@@ -310,10 +325,13 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Trino's formats read only one length of a month's name](name-of-a-month.md)
 - [A day's filter found no row in a column of nanoseconds](nanoseconds-in-sparks-dialect.md)
 - [`NOT` of a column that held `x IN (subquery)` kept rows whose test was null](negated-in-flag.md)
+- [A nested JSON time was spelt anew when it was cast to text](nested-json-time-is-respelt.md)
+- [A nested JSON time with `Z` or a fraction is text](nested-json-time-is-text.md) (open)
 - [A field's NOT NULL was dropped](nested-not-null-dropped.md)
 - [A field's name hid a column in `ORDER BY`, and three functions of nested values differed from DuckDB's](nested-values-differ-from-duckdb.md)
 - [Text within a nested value had no inference and no doubts](nested-values-lose-doubts.md)
 - [SQL clients got nested values rounded, or not at all](nested-values-rounded-for-clients.md)
+- [A new view in DuckDB's dialect was taken for one of 0.4.0](new-view-is-read-as-old.md)
 - [A night took a query for a script, and wrote nothing](night-query-writes-nothing.md)
 - [A file with no ETag that was written twice in a second kept its old footer](no-etag-keeps-old-footer.md)
 - [A `NOT` meets an `IN` in a few other plans than in Spark](not-meets-in-by-plan.md) (open)
@@ -325,6 +343,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [One irregular place made a whole JSON column text](odd-json-array-counts-characters.md)
 - [Text with an offset was cast to the wrong day](offset-moves-the-day.md)
 - [strptime read +530 as 53 hours](offset.md)
+- [Two `PIVOT` views of 0.4.0 broke in the upgrade](old-pivot-view-breaks.md)
+- [A view of 0.4.0 gets the types that are now inferred for its files](old-view-gets-new-file-types.md) (open)
 - [A view of 0.4.0 got the new rules for `VALUES` and `NATURAL JOIN`](old-view-gets-new-values-rules.md)
 - [A CSV file of only empty rows made a group for its partition](only-padding-counts.md)
 - [The items of a list lost their order](order-of-a-list.md)
@@ -366,6 +386,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A key that every file keeps as a range is taken from the outer query](range-key-is-no-column.md)
 - [More of Spark's functions differed on rare arguments](rare-arguments-of-spark-functions.md)
 - [After a lost reply, a job added its rows to a table that had been rebuilt from them](rebuilt-after-lost-reply.md)
+- [A script that was accepted during a fault had no trail for good](refused-job-never-gets-trail.md)
 - [A job that was refused gave its letter case to a later table](refused-job-spells-table.md)
 - [Keys that were refused for a moment let a Delta table be read as plain files](refused-keys-hide-log.md)
 - [Parentheses in a chain of `AND` decided whether it was a key](regrouped-and-under-rollup.md)
@@ -467,6 +488,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`INSERT … VALUES ('007'), (2)` stored 7 in Spark's dialect](values-mix-text-and-numbers.md)
 - [A decimal that was divided by an integer variable lost digits](variable-typed-as-numeral.md)
 - [A job with an output skipped a variable's check, and a view kept a variable's old value](variables-of-a-job-with-an-output.md)
+- [A view of plain files answers by its reader's dialect](view-answers-by-readers-dialect.md) (open)
 - [A view gave another column's values](view-columns-shift.md)
 - [A name in a view changed its meaning](view-names-captured.md)
 - [A view rounded a column that had been widened to `DOUBLE`](view-rounds-widened-float.md)
@@ -479,9 +501,6 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A cast to a date dropped a zone after AM or PM](zone-after-half-day.md)
 - [The pattern `z` printed `Z` for `UTC`](zone-loses-its-name.md)
 - [An answer depended on each worker's time zone rules](zone-rules-differ-by-worker.md)
-- [A nested JSON time is spelt anew when it is cast to text](nested-json-time-is-respelt.md) (open)
-- [Two `PIVOT` views of 0.4.0 broke in the upgrade](old-pivot-view-breaks.md) (open)
-- [A view of 0.4.0 gets the types that are now inferred for its files](old-view-gets-new-file-types.md) (open)
 
 ## The pool stops, or a closed right stays open
 
@@ -583,10 +602,12 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 ## A job hangs, kills a worker, or fails for no fault of its own
 
+- [A run that was marked failed left its dead task's job running](airflow-run-failed-after-death-publishes.md)
 - [A subquery that used another's alias was an internal error](alias-of-a-subquery.md)
 - [A clean file that ended in rows of `All` was read twice, and a cancel did not stop that](all-row-rereads-file.md)
 - [A split that had to run alone waited for ever, or shut other jobs out for ever](alone-behind-long-task.md)
 - [An append failed beside a widening or a new partitioning](alter-fails-append.md)
+- [A row of `ALTER`s uses up a statement's tries](alters-use-up-tries.md) (open)
 - [`->>` was refused after `DISTINCT`, `any_value` or a lateral `LIMIT`](arrow-refused-after-grouping.md)
 - [A row with a bad key is paired with every row, if a subquery that reads both tables guards the key](bad-key-meets-all-rows.md) (open)
 - [A worker without the shared mount called an upload gone](bare-mount-point-loses-upload.md)
@@ -603,6 +624,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A cast in the `ON` of a correlated subquery failed on rows that no outer row asks for](cast-below-correlation-unguarded.md)
 - [A cast key between two subqueries pairs all rows](cast-key-between-subqueries-pairs.md)
 - [Two cast keys made a join store all pairs of a key with few values](cast-keys-store-all-pairs.md)
+- [A catalog gateway's redirect to a page refused a job as `ACCESS_DENIED`](catalog-redirect-refuses-job.md)
 - [A catalog's secret that was refused for five seconds failed committing jobs](catalog-secret-fails-commits.md)
 - [A chain of steps that each have a cast in a subquery is refused as too large](chained-guards-too-large.md)
 - [Nine lateral items with casts, each reading the two before it, are refused as too large](chained-limits-too-large.md)
@@ -611,15 +633,19 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A script that had passed its look was doubted again](cleared-script-doubted-at-failover.md)
 - [Writes failed as BAD_DATA if any writer's clock had been ahead of the leader's](clock-behind-fails-tables.md)
 - [A jump of the wall clock failed jobs for `--time`](clock-jump-passes-time-limit.md)
+- [A statement's clock had microseconds, which Parquet's interval lacks](clock-microsecond-fails-age.md)
 - [A job waited for ever on a deleted bucket](committing-bucket-gone.md)
 - [A local output that did not fit twice filled the disk for ever](committing-disk-full.md)
 - [A name of over 255 bytes stayed committing](committing-for-ever.md)
 - [An output onto a named pipe was uploaded anew for ever](committing-onto-a-pipe.md)
 - [A compaction failed a job that overwrites, though no row had changed](compaction-fails-overwrite.md)
+- [`compare` lost a table that its script had renamed](compare-loses-renamed-table.md)
 - [A condition failed on a row that its join removes](conditions-fail-on-dropped-rows.md)
 - [A connection's variable could name only those that sort before it](connection-variable-unfilled.md)
 - [A coordinator exited with the code that is never retried, for a fault that would pass](coordinator-gives-up-on-temp-folder.md)
-- [Within a correlated subquery, a join's cast is unguarded in the copy that a lateral item makes](copied-join-unguarded.md) (open)
+- [A dropped table that is copied back stays hidden](copied-back-table-is-hidden.md) (open)
+- [Within a correlated subquery, a join's cast is unguarded in the copy that a lateral item makes](copied-join-unguarded.md)
+- [A copy of a pool shares its keys](copied-pool-shares-keys.md) (open)
 - [A column of Parquet dates and CSV numbers broke every query of its table](crash.md)
 - [After a failover, a creation waited for an unrelated table](creation-waits-for-other-table.md)
 - [A stage was made again though all its holders had drained](crossing-complaint-drops-copies.md)
@@ -642,6 +668,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`DROP TABLE` failed the jobs that had pinned the table](drop-fails-reader.md)
 - [A healthy duplicate was stopped because the task that it replaced still ran](duplicate-stopped-for-hung-twin.md)
 - [A dynamic overwrite was refused after a change of partitioning](dynamic-overwrite-after-new-partitioning.md)
+- [On an empty night, `year(day + INTERVAL 1 DAY)` was refused](empty-date-taken-for-interval.md)
 - [Many empty gzip members overflowed the stack](empty-gzip-members.md)
 - [Over HTTP, the second of two equal dbt hooks fails](equal-hooks-fail-over-http.md) (open)
 - [An EXISTS whose outer side was the smaller tried every pair of each key](exists-on-few-keys.md)
@@ -664,6 +691,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A cast in a subquery failed on rows that a CASE kept from it, under grouping sets](guard-under-grouping-sets.md)
 - [A subquery's column failed on rows that the outer query had excluded](guarded-column-fails.md)
 - [Four conditions with a `CASE` of subqueries before `NOT IN` were refused](guarded-ins-refused.md)
+- [A table from an empty column refuses a later fraction](guessed-type-refuses-fraction.md) (open)
 - [A healthy worker's quarantine was drawn out to a faulty one's](healthy-worker-serves-long-term.md)
 - [A part that the store takes in late can leave its upload open](held-part.md) (open)
 - [A mount below a hidden folder blocked its table for good](hidden-mount-blocks-table.md)
@@ -674,7 +702,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An earlier inequality does not guard the cast keys of a subquery over two tables](inequality-leaves-outer-cast-unguarded.md)
 - [An interrupted drop blocked its name and its schema](interrupted-drop-blocks-schema.md)
 - [A variable took no interval from a query](interval-variable.md)
-- [Hive's JDBC driver cannot read a date before year 0](jdbc-cannot-read-bc-date.md)
+- [Hive's JDBC driver cannot read a date before year 0](jdbc-cannot-read-bc-date.md) (open)
 - [A repeated close failed JDBC's next statement](jdbc-lost-close-fails.md)
 - [A join on a cast tried every pair if a subquery was written before it](join-key-after-subquery.md)
 - [A join of an integer to a double tried every pair](join-of-integer-and-double.md)
@@ -684,6 +712,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [One large footer made a pin read all other files one at a time](large-footer-ends-read-ahead.md)
 - [A large output of wide rows failed after its scan, for the size of its plan](large-output-plan-limit.md)
 - [Parquet pages of 10 MiB failed on workers of 256 MB](large-pages-fail-on-small-workers.md)
+- [A proxy's second copy of a creation left a hidden name in a REST catalog](late-copy-leaves-hidden-name.md) (open)
+- [A late creation outlived the job that wrote its rows](late-creation-leaves-twin-table.md)
 - [A late column failed a query that could not mean it](late-key-fails-unrelated-query.md)
 - [A late second PUT changed a data file's ETag under KMS, and failed a reader](late-put-changes-kms-etag.md)
 - [A lateral cast fails on a row that a comma join drops](lateral-cast-below-comma-join.md)
@@ -699,6 +729,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [With a local state, a restart puts a job in doubt](local-restart-doubts-job.md) (open)
 - [A split that had to run alone waited for as long as every worker had a long task](lone-split-waits-for-long-tasks.md)
 - [A chain of 1,000 terms was refused, and a shorter one could fill the stack](long-chain-refused.md)
+- [An expiry that took over five minutes could forget a job's plan](long-expiry-forgets-plans.md)
 - [A stream of short jobs kept a long one from its turn at the disks](long-job-never-gets-turn.md)
 - [A table of groups doubled its text unforeseen](long-keys.md)
 - [A chain of some hundreds of `LIKE`, `BETWEEN` or `::` terms is refused](long-like-chain-refused.md)
@@ -722,6 +753,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An `EXISTS` two levels down pairs its table with all the outermost rows](nested-exists-pairs.md)
 - [A lateral subquery with a `LIMIT` inside another pairs all rows](nested-lateral-pairs-rows.md)
 - [A new leader charged a shared exchange to each of its readers](new-leader-bills-shared-exchange.md)
+- [A night refused a check that followed `USE`](night-refuses-check-script.md)
+- [A night refuses a query after `USE`](night-refuses-query-after-setup.md) (open)
 - [In a catalog with no rename, creations and drops never ended](no-rename-hangs-creation.md)
 - [Two levels of subqueries with a `NOT IN` under an `OR` were refused](not-in-under-or-refused.md)
 - [A condition with a cast did not guard the next one](null-guard-passes-bad-row.md)
@@ -736,13 +769,16 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A job with `overwrite` failed for an output that was written before it was accepted](overwrite-after-409-fails.md)
 - [A job that was accepted just as its output's last job ended failed as `OUTPUT_EXISTS`](overwrite-race-fails.md)
 - [A script's own ALTER counted as a change of its input](own-alter-counts-as-change.md)
+- [A creation in a REST catalog ends as `OUTCOME_UNKNOWN` if another job drops it at once](own-drop-doubts-creation.md) (open)
 - [One machine's own `/mnt` was taken for a shared disk](own-parent-folder-refused.md)
 - [id-$n was read as one name](parameter-after-minus.md)
 - [A condition on a number parameter stayed above joins](parameter-filter-stays-above-join.md)
 - [A Parquet dictionary was held twice, and reserved once](parquet-dictionary-exhausts-heap.md)
+- [A Parquet table refused options that Parquet ignores](parquet-table-refuses-harmless-option.md)
 - [A worker's short pause failed its job as DISK_FULL, if the other disks were full](pause-beside-full-disk-fails-job.md)
 - [A worker that was once out of descriptors failed every local read](poisoned-class.md)
 - [A commit failed the jobs that read its table](racing-commit-fails-readers.md)
+- [Racing creations of one view stopped each other](racing-view-creations-livelock.md)
 - [Racing appends failed where a catalog draws its folders at random](random-folders-fail-appends.md)
 - [A rank of texts that begin alike grouped its rows again and again](rank-of-long-prefix.md)
 - [Reading ahead killed a small worker](read-ahead-exhausts-heap.md)
@@ -756,9 +792,13 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A replica's old reply was believed over a confirmed write](replica-fails-statements.md)
 - [A plain restart of all coordinators failed scripts](restart-fails-script.md)
 - [Restarts were blamed on planning, and crashes on nothing else](restarts-blamed-on-planning.md)
+- [A restored statement that had lost its race stood still](restored-loser-hangs.md)
+- [A restored statement stood still if its script had committed since](restored-loser-still-hangs.md)
 - [A disk that is retired while its parent has another name blocks its table](retired-disk-returns-with-parent.md)
+- [`compare` refused a script that had dropped its own schema](retry-refused-after-own-cascade.md)
 - [After a NOT IN of several columns, a join on a cast tried every pair](row-not-in-hides-pairs.md)
 - [NOT IN of several columns tried every pair](rows-not-in-subquery.md)
+- [`DROP SCHEMA` made a racing creation end as `OUTCOME_UNKNOWN`](schema-drop-doubts-creation.md)
 - [A script left its changes of a catalog half done](scripts-have-no-sweep.md)
 - [A job hung after one backup was restored twice](second-restore-hangs-jobs.md)
 - [A dbt seed of 6,000 rows was refused](seed-passes-limit-of-text.md)
@@ -771,6 +811,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A large job and a few small ones stood still on a full disk](small-jobs-lock-full-disk.md)
 - [A sort that could have spilled failed its job for lack of heap](sort-doubles-past-heap.md)
 - [A sort copied a repeated text once for each row, and killed its worker](sort-unpacks-repeated-text.md)
+- [Spark's dialect refused a filter on folders of times with offsets](spark-folder-with-offset-refused.md)
 - [In Spark's dialect, `hour` refused a CSV file's time of day](spark-hour-of-csv-time.md)
 - [Unnesting a text cost the square of its parts](split-into-many-parts.md)
 - [daybreak sql took a comment for an option](sql-command-takes-comment-for-option.md)
@@ -778,6 +819,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A rotation of keys failed jobs at once](stale-keys.md)
 - [Old keys on the leader alone failed a job for good](stale-leader-fails-jobs.md)
 - [A worker that was slow over an order was given up](starved-new-worker-given-up.md)
+- [A query fails or hangs once its state is moved from a bucket to a disk](state-moved-to-disk-fails-query.md) (open)
 - [Overwriting a colleague's file in a sticky folder stayed committing](sticky-folder-commits-for-ever.md)
 - [Three seconds of a gateway's 404 failed a job as INPUT_CHANGED](store-gateway-404.md)
 - [Three seconds of a gateway's 302 failed a job as ACCESS_DENIED](store-redirect-fails-job.md)
@@ -806,6 +848,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A task that stuck on two workers was never tried on a third](two-hung-disks-stall-job.md)
 - [A value that is too large fails a subquery in a row that no outer row asks for](unasked-value-too-large.md) (open)
 - [A month of tables under `UNION ALL BY NAME` could not be planned](union-by-name-chain-not-planned.md)
+- [A test wiped a member that the witness had never seen](unmarked-member-fails-joining-test.md)
 - [A local `state` that was away for seconds failed appends for good](unmounted-state-fails-append.md)
 - [An unnest after two tables kept them from being joined by a key](unnest-hides-join-key.md)
 - [The runs of a job whose plan was unread kept other jobs off a disk](unread-plan-holds-disk.md)
@@ -813,6 +856,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A summary that fitted no message was asked for again for ever](unsendable-summary-loops.md)
 - [Tasks in a full queue, and those that ran alone, were never tried elsewhere](unstarted-and-lone-tasks-never-late.md)
 - [A pool's own updates of one table failed each other](updates-fail-each-other.md)
+- [An upgrade from 0.4.0 ended scripts as `OUTCOME_UNKNOWN`](upgrade-doubts-scripts.md) (open)
 - [An upgrade failed a creation that had not committed, and spoke of a restore](upgrade-fails-creation.md)
 - [A job that waited during the upgrade failed on a row that its join drops](upgrade-fails-guarded-cast.md)
 - [New rules broke the views and functions that 0.4.0 had stored](upgrade-fails-partial-aliases.md)
@@ -834,20 +878,6 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A job failed at once if only the leader had its disk](workers-without-disk-fail-job.md)
 - [Most tables of a year's clean CSV files were refused](year-of-clean-csv-refused.md)
 - [Text from `zstd --long` took a worker far past `--memory`](zstd-window-passes-memory.md)
-- [A run that was marked failed left its dead task's job running](airflow-run-failed-after-death-publishes.md)
-- [A catalog gateway's redirect to a page refused a job as `ACCESS_DENIED`](catalog-redirect-refuses-job.md)
-- [A statement's clock had microseconds, which Parquet's interval lacks](clock-microsecond-fails-age.md)
-- [`compare` lost a table that its script had renamed](compare-loses-renamed-table.md)
-- [A proxy's second copy of a creation left a hidden name in a REST catalog](late-copy-leaves-hidden-name.md) (open)
-- [A late creation outlived the job that wrote its rows](late-creation-leaves-twin-table.md)
-- [An expiry that takes over five minutes can forget a job's plan](long-expiry-forgets-plans.md) (open)
-- [A night refused a check that followed `USE`](night-refuses-check-script.md) (open)
-- [A Parquet table refused options that Parquet ignores](parquet-table-refuses-harmless-option.md)
-- [A restored statement that had lost its race stood still](restored-loser-hangs.md)
-- [`compare` refused a script that had dropped its own schema](retry-refused-after-own-cascade.md)
-- [`DROP SCHEMA` made a racing creation end as `OUTCOME_UNKNOWN`](schema-drop-doubts-creation.md)
-- [An upgrade from 0.4.0 ended scripts as `OUTCOME_UNKNOWN`](upgrade-doubts-scripts.md) (open)
-- [An empty date column is taken for an interval](empty-date-taken-for-interval.md) (open)
 
 ## False statements
 
@@ -914,6 +944,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An overwrite left a sound table that was then refused](overwrite-makes-table-unreadable.md)
 - [A script's own ALTER hid another job's](own-alter-hides-others-alter.md)
 - [A script's own write hides another job's `ALTER` from `compare`](own-write-hides-others-alter.md)
+- [A version that stopped a creation stayed after one failed delete](placeholder-version-stays.md)
 - [A pool of three spoke of "a majority of the 1 coordinators"](pool-of-one-between-generations.md)
 - [Progress fell to nothing at a failover, and no worker was said to be up](progress-jumps-at-failover.md)
 - [Python's query raised Refused after it had acted](python-query-refused-after-acting.md)
@@ -928,7 +959,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [After a restore, a job that found its own object left its second upload open](restored-job-leaves-upload.md)
 - [A restored job failed though the bucket kept its version](restored-replaced-output-fails.md)
 - [A chain of NOT INs of three columns was refused as too large](row-in-chain-too-large.md)
-- [Two drops of one schema both succeeded](schema-dropped-twice.md)
+- [Two drops of one schema both succeeded](schema-dropped-twice.md) (open)
 - [A script's forecast was last time's clock](script-forecast-follows-the-clock.md)
 - [A script's page showed little of what its jobs did](script-page-ignores-its-jobs.md)
 - [A script's status misstated its effects](script-status-misstates-effects.md)
