@@ -15,4 +15,4 @@ A dropped or a renamed column changes those, so the tester's first script, with 
 A replacement requires that schema too, as the manual says, and is otherwise run again. That costs a second run also to one that does not read its table.
 
 A tester of the fix (a model) found that a script of 40 `ALTER COLUMN … COMMENT`, as dbt sends, then used up a replacement's ten tries. An `UPDATE` failed so too, by the older rule. Both succeeded in 0.4.0.
-Now a comment is no change of the columns: no row depends on it, and a replacement copies none (`aCommentMakesNoStatementRunAgain`).
+Now a comment is no change of the columns: no row depends on it, and a query copies none (`aCommentMakesNoStatementRunAgain`).

@@ -9,6 +9,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.script.CatalogChanges;
 import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.script.Resources;
+import dev.daybreak.storage.iceberg.Attempt;
 import dev.daybreak.storage.iceberg.TableNeeds;
 import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Files;
@@ -214,6 +215,28 @@ REST | CREATE TABLE IF NOT EXISTS lake.Twin (n INT) | SHOW TABLES IN lake
       CatalogChanges.apply(drop, "a", false, leader);
       second.join();
       assertThat(failure.get()).hasMessageContaining("Another writer has dropped");
+    }
+  }
+
+  @Test
+  void aLeaderThatIsDeposedBeforeItsTurnDropsNothing() throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
+      CatalogIntent drop = rig.intent("DROP SCHEMA lake");
+      var noted = new AtomicBoolean();
+      var deposed = new AtomicBoolean();
+      rig.proxy.follow(
+          request -> {
+            noted.compareAndSet(false, request.method().equals("POST"));
+            return request.pass();
+          });
+      // It leads until it has been asked once after its note.
+      var attempt = new Attempt("job", false, () -> !deposed.getAndSet(noted.get()));
+      assertThatThrownBy(
+              () ->
+                  CatalogChanges.apply(
+                      drop, attempt, rig.resourcesOver(rig.stores), _ -> TableNeeds.NONE))
+          .hasMessageContaining("Another leader");
+      assertThat(rig.run("SHOW SCHEMAS")).contains("lake");
     }
   }
 

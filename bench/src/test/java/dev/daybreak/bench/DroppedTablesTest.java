@@ -253,6 +253,7 @@ class DroppedTablesTest {
     rig.refuses("SELECT * FROM lake.t", "The catalog has no table");
     copyBack.run();
     rig.refuses("SELECT * FROM lake.t", "delete metadata/dropped-*");
+    assertThatThrownBy(() -> rig.run("SELECT * FROM lake.t")).hasMessageNotContaining(rig.folder);
     rig.tables.put("p", TableSpec.of("iceberg:" + metadata.getParent()));
     rig.refuses("SELECT * FROM p", "delete metadata/dropped-*");
 

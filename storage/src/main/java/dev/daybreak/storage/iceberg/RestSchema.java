@@ -306,6 +306,7 @@ final class RestSchema implements Slot<Map<String, String>> {
       var others = new HashMap<>(PropertyUtil.propertiesWithPrefix(properties, SENT));
       others.remove(attempt.job());
       client.lateRequests.remember(others);
+      attempt.confirm();
       drop(key);
     }
   }

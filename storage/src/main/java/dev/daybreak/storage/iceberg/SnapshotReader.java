@@ -130,7 +130,7 @@ public final class SnapshotReader {
           }
           var home = new TableFolder(io, root);
           TableMetadata table =
-              home.current().orElseThrow(() -> home.absent(noTable(root))).metadata();
+              home.current().orElseThrow(() -> home.absent("at " + root, noTable(root))).metadata();
           return use.apply(
               new SnapshotReader(io, PastVersion.of(table, AsOf.in(versioned), url, io), versioned)
                   .found(root, beforeFiles));

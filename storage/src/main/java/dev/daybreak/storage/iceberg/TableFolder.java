@@ -225,12 +225,12 @@ final class TableFolder implements TableHome {
   }
 
   /** Why the last look has found no table, if it has passed over a dropped one's versions. */
-  JobException absent(JobException otherwise) {
+  JobException absent(String table, JobException otherwise) {
     return marks.uuids().stream().anyMatch(this::hasStrayOf)
         ? new JobException(
             ErrorCode.TABLE_NOT_FOUND,
-            "The table at %s has been dropped. If you have copied it back, delete metadata/dropped-* there."
-                .formatted(root))
+            "The table %s has been dropped. If you have copied it back, delete metadata/dropped-* in its folder."
+                .formatted(table))
         : otherwise;
   }
 

@@ -47,7 +47,7 @@ record Warehouse(ObjectStore store, String url) implements Directory {
   /** For a reader that has not found this table. */
   JobException absent(String table) {
     var home = new TableFolder(unchecked(), StoreIo.plain(folderOf(table)));
-    return home.hasTable() ? Catalog.noTable(table) : home.absent(Catalog.noTable(table));
+    return home.hasTable() ? Catalog.noTable(table) : home.absent(table, Catalog.noTable(table));
   }
 
   @Override
