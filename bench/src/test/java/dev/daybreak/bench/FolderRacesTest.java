@@ -10,6 +10,7 @@ import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.JudgedFiles;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -133,6 +134,20 @@ class FolderRacesTest {
         after(rig, "ALTER TABLE lake.t " + change));
     assertThat(rig.run("SHOW COLUMNS IN lake.t")).containsExactly(columns.split(" "));
     assertThat(rig.run("SELECT count(*) FROM lake.t")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ALTER COLUMN n COMMENT 'news'", "ADD COLUMN news INT"})
+  void norDoesOneThatIsLikeItself(String change) throws Exception {
+    start("");
+    Interrupted.run(
+        rig,
+        "CREATE OR REPLACE TABLE lake.t LIKE lake.t",
+        COMMIT,
+        after(rig, "ALTER TABLE lake.t " + change));
+    String columns = rig.run("DESCRIBE lake.t").toString();
+    KnownIssue.shows(
+        "like-itself-undoes-alter", "to contain", () -> assertThat(columns).contains("news"));
   }
 
   /** Else a script that comments many columns would use up the statement's tries. */
