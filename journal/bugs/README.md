@@ -119,7 +119,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A repeated DROP dropped a newer table](repeated-key-drops-newer-table.md)
 - [A replacement committed metadata that nobody could read](replace-destroys-table.md)
 - [A replacement in format 1 swapped two columns](replace-in-version-1-swaps-columns.md)
-- [A replacement that read its own table undid a racing `ALTER`](replace-undoes-racing-alter.md)
+- [A replacement that read its own table undid a racing `ALTER`](replace-undoes-racing-alter.md) (open)
 - [Overwriting partitions put back rows that CREATE OR REPLACE had removed](replaced-table-unnoticed.md)
 - [A replacement cut a view's history to one version](replaced-view-loses-history.md)
 - [A script that was sent again after a restore erased its own rows](resent-script-erases-its-rows.md)
