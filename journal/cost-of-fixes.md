@@ -53,7 +53,7 @@ The same was run with seed 80309. Every answer was right.
 
 The makespans differ by less than the runs do. The small jobs' p95 was higher in all six pairs, by 0.6 to 1.6 s; the cause was not looked for. Scripts were not timed.
 
-## All the fixes of 0.5.0
+## The fixes of 0.5.0, up to `d8678bc1`
 
 The same was run with seed 80409. Every answer was right. The host was busy during the second run of `d8678bc1`.
 
@@ -68,3 +68,20 @@ The median makespan is 2% higher clean, and 9% with losses. The median CPU time 
 
 After each night, a new pool of two workers ran one script, which creates, fills, updates, deletes from, checks and drops 20 tables of three rows in a local warehouse.
 It took 19.3, 20.4 and 18.5 s at `ea6dbdd6`, and 22.8, 22.6 and 21.7 s at `d8678bc1`. That is 18% more, or 28 ms for each of its 121 statements.
+
+## All the fixes of 0.5.0
+
+The same was run with seed 80509. Every answer was right.
+
+| The night | Commit | Makespan, s | CPU, s | Small jobs' p95, s |
+|---|---|---|---|---|
+| Clean | `ea6dbdd6` | 12.3, 14.3, 13.9 | 223, 252, 234 | 3.4, 4.3, 4.1 |
+| | `62c89510` | 13.6, 13.7, 13.6 | 243, 243, 238 | 4.2, 4.2, 4.4 |
+| With three losses | `ea6dbdd6` | 17.5, 18.1, 15.5 | 300, 302, 259 | 4.1, 4.2, 2.7 |
+| | `62c89510` | 19.3, 16.9, 16.1 | 312, 297, 271 | 5.9, 4.3, 4.3 |
+
+The makespans differ by less than the runs do. With losses, the small jobs' p95 was higher in all three pairs.
+The script of small statements took 20.6, 19.8 and 18.8 s at `ea6dbdd6`, and 23.1, 27.4 and 20.7 s at `62c89510`. The median is 17% higher.
+
+In availability, trails cost the most. With a local `state`, a submission is accepted only once its output's bucket answers a write, where
+0.4.0 accepted it at once: with a bucket that never answered, `submit` was still waiting after 250 s. Other teams were not held up.

@@ -944,7 +944,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An overwrite left a sound table that was then refused](overwrite-makes-table-unreadable.md)
 - [A script's own ALTER hid another job's](own-alter-hides-others-alter.md)
 - [A script's own write hides another job's `ALTER` from `compare`](own-write-hides-others-alter.md)
-- [A version that stopped a creation stayed after one failed delete](placeholder-version-stays.md)
+- [A version that stopped a creation stayed after one failed delete](placeholder-version-stays.md) (open)
 - [A pool of three spoke of "a majority of the 1 coordinators"](pool-of-one-between-generations.md)
 - [Progress fell to nothing at a failover, and no worker was said to be up](progress-jumps-at-failover.md)
 - [Python's query raised Refused after it had acted](python-query-refused-after-acting.md)

@@ -3,6 +3,7 @@
 - **Harm:** misleads
 - **Found by:** an independent tester (a model), of the promises
 - **Test:** `StoppedCreationsTest`. Both of its cases fail without the fix
+- **Open:** for racing creations of a view, as `view-race-leaves-placeholder` (`soDoesOneThatFindsAnothersView`)
 
 ## How it showed
 
@@ -16,3 +17,8 @@ The statement's next try saw that the number was used up, and so had nothing to 
 
 A try that finds such a version finishes its drop. Tombstones of real tables are left to their own jobs.
 If the statement is not tried again, the version stays until the next one that stops creations in that folder.
+
+## What is left
+
+The check of scripts, with seed 96104, found the same version beside a view. One of two creators got a 504 on its mark, and its next try found
+the other's view, so it had nothing to stop. Nothing sweeps after a warehouse's view. No fix was tried.

@@ -33,6 +33,9 @@ A sweep after every drop was built (6b1d0edc) and undone. An independent tester 
 Sparing a version whose manifests are there would not do: a copy that begins with a version puts the same bytes at the same key as the proxy does (`aSweepLeavesATableThatIsCopiedBack`).
 Each waiting sweep also held a list of recent jobs, so 1,024 drops took the leader's heap to 104 MiB.
 
+A copy of the hint's write stays in the same way, since MinIO takes a PUT with `If-Match` on a deleted key. Other readers then fail on a version that is gone.
+The check of scripts met that with seed 96102, and an independent tester (a model), of the promises, repeated it 3 of 3 times. No fix was tried.
+
 ## A statement that was overtaken
 An independent tester (a model), of the part "core", found that a `CREATE TABLE`, an `ALTER TABLE` or an expiry left its version if that landed, with a reply, after a drop or a `CREATE VIEW` had used its number up.
 Only jobs that write rows were swept after a plain failure. Now the statement deletes the stray that its next look finds (`aStatementThatIsOvertakenLeavesNoVersion`).

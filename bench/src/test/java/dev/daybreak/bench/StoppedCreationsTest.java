@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,6 +37,36 @@ class StoppedCreationsTest {
 
       rig.run(rival);
       assertThat(rig.files("U")).singleElement().asString().startsWith("dropped-1-");
+    }
+  }
+
+  @Test
+  void soDoesOneThatFindsAnothersView() throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.WAREHOUSE, scratch)) {
+      String creation = "CREATE VIEW IF NOT EXISTS lake.v AS SELECT 1 AS n";
+      Interrupted.Fault timeout =
+          _ -> {
+            throw new StoreException(StoreException.Kind.TRY_AGAIN, "Status 504", null);
+          };
+      Runnable firstTry =
+          () ->
+              assertThatThrownBy(() -> Interrupted.run(rig, creation, "put .*/dropped-.*", timeout))
+                  .hasMessageContaining("Status 504");
+      Interrupted.run(
+          rig,
+          creation,
+          "put .*/view.json",
+          2,
+          publication -> {
+            CompletableFuture.runAsync(firstTry, Thread::startVirtualThread).join();
+            return publication.call();
+          });
+
+      rig.run(creation);
+      KnownIssue.shows(
+          "view-race-leaves-placeholder",
+          "v2.metadata.json",
+          () -> assertThat(rig.files("v")).noneMatch(name -> name.endsWith(".metadata.json")));
     }
   }
 }
