@@ -890,6 +890,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`airflow tasks test` reported an old job's success](airflow-tasks-test-runs-nothing.md)
 - [A task that timed out while submitting left its job to publish](airflow-timeout-leaves-job.md)
 - [A script's cancellation was answered as too late, and then worked](cancel-reply-says-too-late.md)
+- [A creation that loses its schema leaves its data files](cascade-keeps-creations-files.md) (open)
 - [A `chown` or `chmod` of the coordinators' folders was taken for a restore](chown-taken-for-restore.md)
 - [A job that only the leader had left to publish was said to wait for workers](committing-job-awaits-workers.md)
 - [A job that was shown as committing was then cancelled](committing-then-cancelled.md)

@@ -1,10 +1,12 @@
 package dev.daybreak.bench;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import dev.daybreak.bench.faults.StoreRequest;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.script.Bound;
 import dev.daybreak.storage.store.ObjectStore;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The open bugs of tables and catalogs. */
 class CatalogKnownIssuesTest {
@@ -144,6 +147,37 @@ class CatalogKnownIssuesTest {
           });
       KnownIssue.shows(
           "own-drop-doubts-creation", "may have (been committed|changed)", () -> rig.run(creation));
+    }
+  }
+
+  /** The control makes the schema again before the creation is swept. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCreationThatLosesItsSchemaLeavesNoData(boolean control) throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
+      var dropped = new AtomicBoolean();
+      rig.proxy.follow(
+          request -> {
+            if (!new String(request.body(), UTF_8).contains("assert-create")
+                || dropped.getAndSet(true)) {
+              return request.pass();
+            }
+            rig.run("DROP SCHEMA lake CASCADE");
+            byte[] refusal = request.pass();
+            if (control) {
+              rig.run("CREATE SCHEMA lake");
+            }
+            return refusal;
+          });
+      assertThatThrownBy(() -> rig.run("CREATE TABLE lake.t AS SELECT 1 AS n"))
+          .isInstanceOf(JobException.class);
+
+      Runnable noData = () -> assertThat(rig.files("t")).noneMatch(n -> n.endsWith(".parquet"));
+      if (control) {
+        noData.run();
+      } else {
+        KnownIssue.shows("cascade-keeps-creations-files", "parquet", noData::run);
+      }
     }
   }
 }
