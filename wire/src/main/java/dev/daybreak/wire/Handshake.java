@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Handshake extends ByteToMessageDecoder {
   /** Raised whenever a message, a block, the hash of a key or a kernel's answer changes. */
-  static final int VERSION = 7;
+  static final int VERSION = 8;
 
   /** The release of the JDK's time zone rules, such as 2026a. Answers depend on it too. */
   static final int ZONE_RULES = numberOf(ZoneRulesProvider.getVersions("UTC").lastKey());

@@ -26,7 +26,7 @@ public final class Stored {
    * Raised by every release that stores a new field. An older one would pass over the field, and
    * then write the state back without it.
    */
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
 
   private static final int VERSION_OF_0_4 = 3;
   private static final int OLDEST_VERSION = 1;
