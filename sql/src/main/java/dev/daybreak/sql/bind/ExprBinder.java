@@ -387,6 +387,7 @@ final class ExprBinder {
       case Name name -> columnOrField(name);
       case Null _ -> Literals.NULL;
       case Truth truth -> Literal.of(truth.value());
+      case Expression.Value constant -> constant.value();
       case Numeral number -> context.dialect.number(number.written());
       case Text string -> string(string);
       case Invocation call -> calls.call(call);

@@ -180,6 +180,7 @@ final class FromBinder {
       case Source.Renamed(var _, var source, var alias, var columns) ->
           aliased(item(source, scope), alias.last(), columns, context);
       case Source.Join join -> bind(join, scope);
+      case Source.Bound step -> FrameBinder.read(step);
       case Source.Pivot pivot ->
           text.at(item, () -> new Pivots(context).pivot(item(pivot.source(), scope), pivot, scope));
       case Source.Unpivot unpivot ->

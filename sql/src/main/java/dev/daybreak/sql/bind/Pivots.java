@@ -73,16 +73,18 @@ final class Pivots {
             .flatMap(part -> columnsIn(part, Scope.EMPTY.nested(source.columns()), Set.of()))
             .collect(Collectors.toSet());
     List<Name> keys =
-        source.columns().stream()
-            .filter(column -> !column.qualifiedOnly() && !used.contains(column))
-            .map(
-                column ->
-                    new Name(
-                        at,
-                        column.table().isEmpty()
-                            ? List.of(column.name())
-                            : List.of(column.table(), column.name())))
-            .toList();
+        pivot.keys() != null
+            ? pivot.keys()
+            : source.columns().stream()
+                .filter(column -> !column.qualifiedOnly() && !used.contains(column))
+                .map(
+                    column ->
+                        new Name(
+                            at,
+                            column.table().isEmpty()
+                                ? List.of(column.name())
+                                : List.of(column.table(), column.name())))
+                .toList();
     List<Expression> items = new ArrayList<>(keys);
     for (Expression entry : pivot.entries()) {
       List<Expression> values = valuesOf(entry, axes.size());

@@ -20,6 +20,7 @@ import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.Query.SetOperator;
 import dev.daybreak.sql.syntax.Script;
+import dev.daybreak.sql.syntax.Source;
 import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.TableNames;
 import java.util.ArrayDeque;
@@ -105,7 +106,9 @@ public final class QueryBinder {
     return switch (query) {
       case Query.Ordered ordered -> !ordered.order().isEmpty();
       case Query.With with -> hasOrderBy(with.body());
-      case Query.Changed _ -> true;
+      case Query.Changed _, Query.Frame _ -> true;
+      case Query.Block select ->
+          select.from() instanceof Source.Derived rows && rows.query() instanceof Query.Frame;
       default -> false;
     };
   }
@@ -134,6 +137,7 @@ public final class QueryBinder {
               case Query.Ordered ordered -> bind(ordered.query(), ordered, scope);
               case Query.SetOperation operation -> setOperation(operation, scope);
               case Query.Changed changed -> ChangeBinder.bind(changed, scope, context);
+              case Query.Frame frame -> FrameBinder.bind(frame, scope, context);
               case Query.Values values ->
                   context.dialect.equals(Dialect.DUCKDB)
                       ? values(values.rows(), scope)

@@ -191,6 +191,16 @@ final class SparkColumnNames {
     };
   }
 
+  private String printValue(Literal value) {
+    return value instanceof Literal.Null
+        ? "NULL"
+        : value.type().moment()
+            ? printConstant(value)
+            : value.type().equals(Type.BINARY)
+                ? "X'%s'".formatted(textOf(dialect.call("hex", List.of(value))))
+                : textOf(value);
+  }
+
   private boolean isVariantPath(Expression node) {
     return (node instanceof Member
             || (node instanceof Invocation call && call.name().equals(Operators.SUBSCRIPT)))
@@ -237,6 +247,7 @@ final class SparkColumnNames {
           "%s '%s'".formatted(printType(dialect.type(cast.type())), textOf(literal(cast)));
       case Cast cast when !(cast.type() instanceof TypeName.Simple) -> print(cast.value());
       case Text text -> text.value();
+      case Expression.Value constant -> printValue(constant.value());
       case Numeral number -> textOf(dialect.number(number.written()));
       case Truth truth -> Boolean.toString(truth.value());
       case Null _ -> "NULL";
@@ -349,7 +360,7 @@ final class SparkColumnNames {
     if (name.equals(Operators.INTERVAL_FUNCTION)) {
       return printInterval(call);
     }
-    if (name.equals("unhex") && !isWritten(call, "unhex")) {
+    if (name.equals("unhex") && isWritten(call, "X")) {
       return "X'%s'".formatted(textOf(dialect.call("hex", List.of(literal(call)))));
     }
     List<String> args =

@@ -122,6 +122,10 @@ final class CallReader {
    * call.
    */
   Expression orName(Invocation call) {
+    if (terminals.spark()
+        && DataFrames.columnOf(call, terminals.text()).orElse(null) instanceof Expression column) {
+      return column;
+    }
     if (!terminals.spark() || !call.name().equals("identifier") || call.args().size() != 1) {
       return call;
     }

@@ -41,6 +41,7 @@ public final class ColumnNames {
     return switch (node) {
       case Name name -> name.toString();
       case Text text -> "'" + text.value().replace("'", "''") + "'";
+      case Expression.Value constant -> constant.value().toString();
       case Numeral number -> printNumber(number.written());
       case Truth truth -> truth.value() ? "TRUE" : "FALSE";
       case Null _ -> "NULL";

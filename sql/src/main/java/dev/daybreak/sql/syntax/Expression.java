@@ -1,5 +1,6 @@
 package dev.daybreak.sql.syntax;
 
+import dev.daybreak.plan.Literal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,9 @@ public sealed interface Expression extends GroupingItem
   sealed interface Constant extends Expression {}
 
   record Null(Position at) implements Constant {}
+
+  /** A value of any type, as a DataFrame brings it. */
+  record Value(Position at, Literal value) implements Constant {}
 
   record Truth(Position at, boolean value) implements Constant {}
 

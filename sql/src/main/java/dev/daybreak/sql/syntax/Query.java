@@ -4,6 +4,7 @@ import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.sql.syntax.Expression.Name;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A statement, or a part of one, that gives rows. */
@@ -51,6 +52,14 @@ public sealed interface Query extends Statement {
   record SetOperation(
       Position at, SetOperator operator, boolean all, boolean byName, Query left, Query right)
       implements Query {}
+
+  /**
+   * A DataFrame.
+   *
+   * @param parts its tables, queries and values, for those who look for names. They are not bound
+   * @param steps binds all but its last step, and gives that
+   */
+  record Frame(Position at, List<Syntax> parts, Function<Frames, Query> steps) implements Query {}
 
   enum SetOperator {
     UNION,

@@ -13,6 +13,12 @@ public sealed interface Source extends Syntax {
 
   record Generated(Position at, Invocation call) implements Source {}
 
+  /** Some columns of a DataFrame's earlier step. */
+  record Bound(Position at, Frames.Rows rows, List<Label> columns) implements Source {}
+
+  /** The names by which the column at one place is known. */
+  record Label(int place, String table, String name, boolean qualifiedOnly) {}
+
   /** A source under an alias, with new names for its first columns. */
   record Renamed(Position at, Source source, Name alias, List<Name> columns) implements Source {}
 
@@ -48,14 +54,28 @@ public sealed interface Source extends Syntax {
     ANTI
   }
 
-  /** Each aggregate and each entry may have an alias. With several axes, an entry is a row. */
+  /**
+   * Each aggregate and each entry may have an alias. With several axes, an entry is a row.
+   *
+   * @param keys if null, the columns that it does not name
+   */
   record Pivot(
       Position at,
       Source source,
       List<Expression> aggregates,
       List<Name> axes,
-      List<Expression> entries)
-      implements Source {}
+      List<Expression> entries,
+      @Nullable List<Name> keys)
+      implements Source {
+    Pivot(
+        Position at,
+        Source source,
+        List<Expression> aggregates,
+        List<Name> axes,
+        List<Expression> entries) {
+      this(at, source, aggregates, axes, entries, null);
+    }
+  }
 
   /** Each entry has a column for each measure. One that has no label goes by their names. */
   record Unpivot(

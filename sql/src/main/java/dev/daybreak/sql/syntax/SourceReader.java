@@ -150,6 +150,10 @@ final class SourceReader {
 
   private Source generated(CallContext rule) {
     Invocation call = exprs.calls.call(rule, null);
+    if (terminals.spark()
+        && DataFrames.relationOf(call, terminals.text()).orElse(null) instanceof Query frame) {
+      return new Source.Derived(call.at(), frame);
+    }
     return exprs.calls.orName(call) instanceof Name name
         ? new Source.Named(name.at(), name)
         : new Source.Generated(call.at(), call);

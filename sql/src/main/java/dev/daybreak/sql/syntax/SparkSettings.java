@@ -26,6 +26,7 @@ public record SparkSettings(boolean ansi, ZoneId zone, boolean lastKeyWins) {
               + "|autoBroadcastJoinThreshold|broadcastTimeout|constraintPropagation\\.enabled|debug\\.maxToStringFields"
               + "|(execution|planChangeLog|sources\\.(bucketing|v2\\.bucketing))\\..*|hive\\.(convertMetastore.*|metastorePartitionPruning|manageFilesourcePartitions)"
               + "|legacy\\.(createHiveTableByDefault|allowNonEmptyLocationInCTAS)|catalogImplementation|warehouse\\.dir"
+              + "|(repl|pyspark|connect|session\\.localRelation[^.]*)(\\..*)?"
               + "|(csv|sources)\\.compression.*|pivotMaxValues|subexpressionElimination\\..*"
               + "|iceberg\\.(vectorization\\.enabled|planning\\.preserve-data-grouping|distribution-mode|compression-.*|advisory-partition-size)|parquet\\.writeLegacyFormat|maxPlanStringLength"
               + "|files\\.(maxPartitionBytes|maxRecordsPerFile|openCostInBytes|m..PartitionNum)"

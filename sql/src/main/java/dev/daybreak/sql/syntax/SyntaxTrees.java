@@ -41,6 +41,7 @@ public final class SyntaxTrees {
               Constant _,
               EveryColumn _,
               Window.Reference _,
+              Source.Bound _,
               Statement.Command _,
               Statement.Setting _,
               Statement.Reset _,
@@ -96,6 +97,7 @@ public final class SyntaxTrees {
                   .add(n.having())
                   .add(n.windows().stream().map(Window.Declaration::window).toList())
                   .add(n.qualify());
+          case Query.Frame n -> parts.add(n.parts());
           case Query.Changed n -> parts.add(n.change().parts());
           case Query.Values n -> parts.add(n.rows().stream().flatMap(List::stream).toList());
           case Query.SetOperation n -> parts.add(n.left()).add(n.right());

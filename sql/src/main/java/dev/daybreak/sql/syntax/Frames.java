@@ -1,0 +1,27 @@
+package dev.daybreak.sql.syntax;
+
+import dev.daybreak.plan.Field;
+import java.util.List;
+
+/**
+ * Binds the steps of a {@link Query.Frame}. A step such as {@code withColumn} can be written as
+ * syntax only once the columns of its input are known, so each reads the last as a {@link
+ * Source.Bound}.
+ */
+public interface Frames {
+
+  /** A step that has been bound. It may be read once. */
+  interface Rows {
+    List<Field> fields();
+
+    /** Equal for a column that a step only passes on, and its source. */
+    Object valueOf(int column);
+  }
+
+  Rows bind(Query step);
+
+  /** The same for a query that has a text of its own, into which its errors point. */
+  Rows bind(Query query, SqlText text);
+
+  boolean isAggregate(String function);
+}
