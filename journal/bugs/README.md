@@ -877,6 +877,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [One slow plan kept all workers from a new leader for 5 s](workers-join-new-leader-late.md)
 - [A job failed at once if only the leader had its disk](workers-without-disk-fail-job.md)
 - [Most tables of a year's clean CSV files were refused](year-of-clean-csv-refused.md)
+- [A job that fitted the pool failed as `DISK_FULL` while one worker was being replaced](wiped-worker-fails-job-that-fits.md)
 - [Text from `zstd --long` took a worker far past `--memory`](zstd-window-passes-memory.md)
 
 ## False statements

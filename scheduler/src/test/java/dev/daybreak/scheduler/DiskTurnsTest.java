@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.scheduler.Rig.Held;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +80,74 @@ class DiskTurnsTest {
     rig.finishWhile(task -> task.worker().equals("w1"));
 
     assertThat(rig.commands(Command.StageFailed.class)).isEmpty();
+  }
+
+  /** The others have long been full, and the last is wiped just after it has refused a task too. */
+  @ParameterizedTest
+  @ValueSource(strings = {"w1", "another-name"})
+  void aJobWaitsForTheReplacementOfAWipedWorker(String replacement) {
+    Rig rig = new Rig(2, 1);
+    rig.submit("job", Rig.scan(0, 4));
+    rig.forEachTask(55, task -> rig.refuse(task, Map.of()));
+    rig.kill("w1");
+    rig.forEachTask(180, task -> rig.refuse(task, Map.of()));
+
+    rig.start(replacement);
+    rig.forEachTask(
+        40,
+        task -> {
+          if (task.worker().equals(replacement)) {
+            rig.finish(task);
+          } else {
+            rig.refuse(task, Map.of());
+          }
+        });
+
+    assertThat(rig.commands(Command.StageFailed.class)).isEmpty();
+    assertThat(rig.commands(Command.StageComplete.class)).hasSize(1);
+  }
+
+  /**
+   * The disks hold two stages, and a loss needs the first again beside the second and the third.
+   */
+  @Test
+  void aRepairThatDoesNotFitBesideLaterStagesMakesThemAgainToo() {
+    Rig rig = new Rig(2, 1);
+    Stage scan = Rig.scan(0, 4);
+    Stage second = Rig.shuffle(1, 4, scan);
+    Stage third = Rig.shuffle(2, 4, second);
+    rig.submit("job", scan);
+    rig.finishAll();
+    rig.tell(Rig.stages("job", second));
+    rig.finishAll();
+    rig.tell(Rig.stages("job", third));
+    rig.finish(rig.on("w0").getFirst());
+    rig.kill("w1");
+    rig.disks.remove("w1");
+    rig.start("w1");
+    Set<Held> complained = new HashSet<>();
+
+    rig.forEachTask(
+        180,
+        task -> {
+          if (task.stage() == 0
+              && rig.disks.get("w0").stream().anyMatch(run -> run.stage().stage() == 2)) {
+            rig.refuse(task, Map.of());
+          } else if ((task.stage() == 0
+              || rig.disks.values().stream()
+                      .flatMap(Set::stream)
+                      .filter(run -> run.stage().stage() == task.stage() - 1)
+                      .distinct()
+                      .count()
+                  == 4)) {
+            rig.finish(task);
+          } else if (complained.add(task)) {
+            rig.complain(task, task.stage() - 1, new Range(0, 4));
+          }
+        });
+
+    assertThat(rig.commands(Command.StageFailed.class)).isEmpty();
+    assertThat(rig.commands(Command.StageComplete.class)).hasSize(3);
   }
 
   @Test

@@ -201,7 +201,7 @@ class WhoseFaultTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void theOneWorkerWithRoomHasAMinuteToComeBack(boolean drained) {
+  void theOneWorkerWithRoomHasTenMinutesToComeBack(boolean drained) {
     Rig rig = new Rig(2, 1);
     rig.submit("job", Rig.scan(0, 100));
     Consumer<Rig.Held> fitsOnlyOnW0 =
@@ -217,10 +217,9 @@ class WhoseFaultTest {
     } else {
       rig.kill("w0");
     }
-    rig.forEachTask(50, fitsOnlyOnW0);
+    rig.forEachTask(590, fitsOnlyOnW0);
     assertThat(rig.commands(Command.StageFailed.class)).isEmpty();
-
-    rig.forEachTask(60, fitsOnlyOnW0);
+    rig.forEachTask(20, fitsOnlyOnW0);
     assertThat(rig.commands(Command.StageFailed.class))
         .extracting(Command.StageFailed::code)
         .containsExactly(ErrorCode.DISK_FULL);

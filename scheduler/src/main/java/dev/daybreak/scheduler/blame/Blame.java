@@ -39,6 +39,7 @@ public final class Blame {
     attempt.stage.suspects.succeeded(attempt.range);
     attempt.worker.failuresInRow = 0;
     storeBlame.succeeded(attempt);
+    attempt.job().disk.finishedOn(attempt.worker, state.now);
     if (attempt.stage.satisfied()) {
       attempt.job().disk.widen();
     }

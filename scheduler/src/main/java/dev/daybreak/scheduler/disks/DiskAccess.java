@@ -43,6 +43,9 @@ public final class DiskAccess {
   /** The disks that were surely too small for even one more of its splits. */
   final Set<Worker> exhausted = new HashSet<>();
 
+  /** The pool's version when it last gave up its later stages for a repair. */
+  long rewoundAtVersion = -1;
+
   private final Job job;
   private final Map<Worker, Narrowed> narrowed = new HashMap<>();
 
@@ -102,10 +105,22 @@ public final class DiskAccess {
     fullUntil.values().removeIf(until -> until <= now);
   }
 
-  public void forget(Worker worker) {
+  /** What the worker has refused says nothing of the room that it has now. */
+  void foundRoomOn(Worker worker) {
     fullUntil.remove(worker);
-    narrowed.remove(worker);
     exhausted.remove(worker);
+  }
+
+  /** A repair is no progress, but shows that its worker has room. */
+  public void finishedOn(Worker worker, long now) {
+    if (fullUntil.getOrDefault(worker, now) <= now) {
+      foundRoomOn(worker);
+    }
+  }
+
+  public void forget(Worker worker) {
+    foundRoomOn(worker);
+    narrowed.remove(worker);
   }
 
   /** One that waits for lost inputs must not keep out their repair. */

@@ -9,6 +9,7 @@ import dev.daybreak.scheduler.lineage.Attempt;
 import dev.daybreak.scheduler.lineage.Job;
 import dev.daybreak.scheduler.lineage.Run;
 import dev.daybreak.scheduler.lineage.Runs;
+import dev.daybreak.scheduler.lineage.StageState;
 import dev.daybreak.scheduler.membership.Worker;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,7 +25,8 @@ import java.util.stream.Collectors;
  * Makes room on a worker whose disk is full, and finds the jobs that can never fit.
  *
  * <p>Invariant: needed runs are evicted only from a job that waits for its {@linkplain DiskTurns
- * turn}, and a job fails only for disks that it has filled by itself.
+ * turn}, and a job fails only if it has filled the {@link WholePool} by itself, with no more than
+ * it would hold had nothing been lost.
  */
 public final class DiskPressure {
 
@@ -54,6 +56,7 @@ public final class DiskPressure {
   private final Runs runs;
   private final Quarantine quarantine;
   private final DiskTurns turns;
+  private final WholePool wholePool = new WholePool();
 
   public DiskPressure(State state, Runs runs, Quarantine quarantine, DiskTurns turns) {
     this.state = state;
@@ -76,8 +79,8 @@ public final class DiskPressure {
                 .filter(run -> isSpent(run) && run.stage.copies.checkpoint == null)
                 .toList());
       }
-      measure(worker);
     }
+    measurePool();
     for (Job job : state.jobs.all()) {
       if (job.disk.aloneSince != null && seemsToFitSomewhere(job)) {
         job.disk.aloneSince = state.now;
@@ -150,8 +153,44 @@ public final class DiskPressure {
     }
     long aloneSince = Objects.requireNonNullElse(job.disk.aloneSince, state.now);
     job.disk.aloneSince = aloneSince;
-    return !((filledAlone && surelyTooLarge(worker, job, use))
-        || fitsNowhereSince(attempt, aloneSince));
+    measurePool();
+    return !wholePool.isPresent()
+        || !((filledAlone && surelyTooLarge(worker, job, use))
+            || fitsNowhereSince(attempt, aloneSince))
+        || tryRewindTo(attempt.stage);
+  }
+
+  private void measurePool() {
+    wholePool.measured(
+        state.pool.live.stream()
+            .filter(w -> !w.member.draining)
+            .mapToDouble(DiskPressure::measure)
+            .sum(),
+        state.now);
+  }
+
+  /**
+   * A repair's stage did fit once, before the later ones were there. So those are given up, and the
+   * job goes on from it as it did then. That is tried once for each change of the pool.
+   */
+  private boolean tryRewindTo(StageState repair) {
+    Job job = repair.job;
+    if (!repair.isRepair() || job.disk.rewoundAtVersion == state.pool.version) {
+      return false;
+    }
+    job.disk.rewoundAtVersion = state.pool.version;
+    boolean dropped = false;
+    for (Worker worker : state.pool.live) {
+      if (tryDrop(
+          worker,
+          worker.runs.stream()
+              .filter(run -> run.stage.job == job && run.stage.plan.id() > repair.plan.id())
+              .toList())) {
+        job.disk.foundRoomOn(worker);
+        dropped = true;
+      }
+    }
+    return dropped;
   }
 
   private boolean tryContendWithLarge(Job job, Use use) {
@@ -220,7 +259,8 @@ public final class DiskPressure {
     boolean everywhere =
         state.pool.live.stream().allMatch(w -> w.member.draining || job.disk.exhausted.contains(w));
     return (everywhere || (oneSplit && job.disk.exhausted.size() >= Tuning.STRIKES))
-        && !state.pool.isDepleted(state.now);
+        // A new leader cannot tell at once whether a worker went just before it came.
+        && !job.inherited;
   }
 
   /**
