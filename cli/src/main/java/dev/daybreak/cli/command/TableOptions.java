@@ -12,7 +12,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Reads a table's {@code --option}s, which have the names that they have in JSON. */
 final class TableOptions {
   private static final String KNOWN =
-      "header=true|false, delimiter, quote, escape, null_text, date_order=mdy|dmy, decimal_mark, empty_rows=skip|keep and may_be_empty=true|false";
+      "header=true|false, delimiter, quote, escape, null_text, date_order=mdy|dmy, decimal_mark, quoted_empty=null|text, empty_rows=skip|keep and may_be_empty=true|false";
   static final String HELP = "Say how a table's text files are written: " + KNOWN + ".";
 
   private TableOptions() {}

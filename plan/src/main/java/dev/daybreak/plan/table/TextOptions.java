@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param decimalMark a point or a comma; the other may then group thousands
  * @param emptyRows what a CSV record of only delimiters is
  * @param mayBeEmpty whether a path with nothing at it is a table of no rows, in any format
+ * @param quotedEmpty what a CSV field of two quotes is. If it is not declared, the dialect decides
  * @param spark set by a job in Spark's dialect, whose files are read as Spark reads them
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -32,7 +33,8 @@ public record TextOptions(
     @Nullable String decimalMark,
     @Nullable EmptyRows emptyRows,
     @Nullable Boolean mayBeEmpty,
-    @Nullable Boolean spark) {
+    @Nullable Boolean spark,
+    @Nullable QuotedEmpty quotedEmpty) {
   public static final TextOptions NONE =
       new TextOptions(null, null, null, null, List.of(), null, null, null);
 
@@ -46,6 +48,12 @@ public record TextOptions(
   public enum EmptyRows {
     SKIP,
     KEEP
+  }
+
+  /** Null, as Spark reads it, or the empty string, as Daybreak writes that. */
+  public enum QuotedEmpty {
+    NULL,
+    TEXT
   }
 
   /** A tab is hard to type, so it may be written {@code \t}. */
@@ -63,7 +71,18 @@ public record TextOptions(
       @Nullable DateOrder dateOrder,
       @Nullable String decimalMark,
       @Nullable EmptyRows emptyRows) {
-    this(header, delimiter, quote, escape, nullText, dateOrder, decimalMark, emptyRows, null, null);
+    this(
+        header,
+        delimiter,
+        quote,
+        escape,
+        nullText,
+        dateOrder,
+        decimalMark,
+        emptyRows,
+        null,
+        null,
+        null);
   }
 
   public TextOptions withEscape(String character) {
@@ -77,7 +96,8 @@ public record TextOptions(
         decimalMark,
         emptyRows,
         mayBeEmpty,
-        spark);
+        spark,
+        quotedEmpty);
   }
 
   public TextOptions forSpark() {
@@ -91,11 +111,16 @@ public record TextOptions(
         decimalMark,
         emptyRows,
         mayBeEmpty,
-        true);
+        true,
+        quotedEmpty);
   }
 
   public boolean readBySpark() {
     return Boolean.TRUE.equals(spark);
+  }
+
+  public boolean readsQuotedEmptyAsNull() {
+    return quotedEmpty == null ? readBySpark() : quotedEmpty == QuotedEmpty.NULL;
   }
 
   /** Refuses options by which no file could be read. */

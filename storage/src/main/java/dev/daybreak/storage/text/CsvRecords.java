@@ -48,6 +48,7 @@ final class CsvRecords implements Records {
   private final boolean checksRepeats;
   private final boolean sampling;
   private final boolean skipsEmpty;
+  private final boolean emptyIsNull;
 
   /** Whether the escape is unknown, and either is being inferred or may well be Spark's. */
   private final boolean judgesQuoting;
@@ -97,6 +98,7 @@ final class CsvRecords implements Records {
             && (sampling
                 || file.options().readBySpark()
                 || SPARKS_NAME.matcher(file.file().url()).find());
+    emptyIsNull = file.options().readsQuotedEmptyAsNull();
     skipsEmpty = file.options().emptyRows() == TextOptions.EmptyRows.SKIP;
     // In a file of one column, a blank line is the usual way to write a null.
     refusesEmptyEnd = columns.refusesEmptyEnd() && header.names().size() > 1;
@@ -278,7 +280,10 @@ final class CsvRecords implements Records {
         judgeQuoting(field);
       }
       int length = tokens.unescape(text.bytes(), field);
-      boolean isNull = spelling.isDeclaredNull(text.bytes(), tokens.start(field), length);
+      boolean isNull =
+          length == 0
+              ? emptyIsNull
+              : spelling.isDeclaredNull(text.bytes(), tokens.start(field), length);
       cells.lengths.get(column)[row] = isNull ? Cells.NULL : length;
     }
   }

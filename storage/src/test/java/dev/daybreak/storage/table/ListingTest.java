@@ -43,7 +43,7 @@ class ListingTest {
         null,
         List.of(new Field("n", Type.BIGINT)),
         List.of(),
-        new TextOptions(null, null, null, null, List.of(), null, null, null, true, null));
+        new TextOptions(null, null, null, null, List.of(), null, null, null, true, null, null));
   }
 
   private List<String> files(String url) {
