@@ -67,7 +67,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A disk that was empty at the start stayed noted as empty](filled-disk-stays-noted-as-empty.md)
 - [An allowed folder below a mount point is not always noted](folder-on-a-disk-is-not-noted.md)
 - [A stray file on a follower moved the pool's outputs there](followers-stray-file-takes-outputs.md)
-- [Another engine's expiry deletes the files of a racing tag](foreign-expiry-empties-racing-tag.md) (open)
+- [Another engine's expiry deletes the files of a racing tag](foreign-expiry-empties-racing-tag.md) (now an assumption)
 - [A late commit took a freed number, and nobody read it](freed-version-number.md)
 - [In a bucket, Hadoop's copy replaced a version that a job had committed](hadoop-bucket-race.md)
 - [Hadoop's rename replaced a version that a job had committed](hadoop-local-race.md)
@@ -119,7 +119,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A repeated DROP dropped a newer table](repeated-key-drops-newer-table.md)
 - [A replacement committed metadata that nobody could read](replace-destroys-table.md)
 - [A replacement in format 1 swapped two columns](replace-in-version-1-swaps-columns.md)
-- [A replacement that read its own table undid a racing `ALTER`](replace-undoes-racing-alter.md) (open)
+- [A replacement that read its own table undid a racing `ALTER`](replace-undoes-racing-alter.md)
 - [Overwriting partitions put back rows that CREATE OR REPLACE had removed](replaced-table-unnoticed.md)
 - [A replacement cut a view's history to one version](replaced-view-loses-history.md)
 - [A script that was sent again after a restore erased its own rows](resent-script-erases-its-rows.md)
@@ -147,7 +147,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A worker joined with a table that it had built for a lost plan](stale-join-table.md)
 - [A job that started over filtered a scan by its abandoned plan's keys](stale-key-filter.md)
 - [An expiry deleted live files on a stale reply](stale-reply-makes-expiry-delete-live-files.md)
-- [A stalled server's copies of a whole `DROP` drop a newer table](stalled-server-repeats-drop.md) (open)
+- [A stalled server's copies of a whole `DROP` drop a newer table](stalled-server-repeats-drop.md) (now an assumption)
 - [The first leader deleted a stranger's files under `plans` in its state folder](state-deletes-plans-folder.md)
 - [A state that was restored without its witness began an empty pool](state-without-witness-is-new-pool.md)
 - [A write had the clock of the declaration before it](statements-share-a-clock.md)
@@ -456,7 +456,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A job's total depended on whether other jobs read its table](ties-break-on-unread-fields.md)
 - [Hive's timestamps were shifted, and pandas' last nanosecond was infinity](time.md)
 - [Three functions of time differed from Spark's outside UTC](times-at-a-clock-change.md)
-- [A `TIMESTAMP(0)` column keeps fractions of a second](timestamp-column-keeps-fraction.md) (open)
+- [A `TIMESTAMP(0)` column keeps fractions of a second](timestamp-column-keeps-fraction.md)
 - [A title as wide as the table was taken for the header](title-as-wide-as-table.md)
 - [A total was summed if it came first, or if a footer followed it](total-above-footer-or-first.md)
 - [A last `Total` row below subtotals of the same label was summed](total-of-all-is-summed.md)

@@ -12,7 +12,7 @@ The drop deleted every file at once. Only an expiry asked what unfinished jobs n
 
 ## Fix
 The drop asks too, once its tombstone is there. It lists the pinned files in `metadata/spared-DIGITS`, and deletes the rest. The script's sweeps delete those once no job has one, and never one that a newer table names.
-So a drop now waits for plans that are being made, and reads those of unfinished jobs. It does not know other pools' jobs, and `PURGE` in a REST catalog still deletes at once.
+So a drop now waits for plans that are being made, and reads those of unfinished jobs. It does not know other pools' jobs.
 
 | Option | Why not |
 |---|---|

@@ -23,7 +23,7 @@ A request with no reply could also land after the statement had ended, and take 
 | Move the table through a transit | Every reader would fail meanwhile |
 
 So the tag has a new snapshot, with the same list of manifests, and is absent between two commits.
-Still lost is the tag, but not its files, if the metadata files are out of reach (`unseen-tag-expires`). With no such file, the catalog answers alike whether or not there was a tag. [Another expiry between them](second-expiry-empties-racing-tag.md) did not know the tag.
+Still lost is the tag, but not its files, if the metadata files are out of reach, which is an [assumption](../../docs/promises.md#what-they-assume-of-the-store). With no such file, the catalog answers alike whether or not there was a tag. [Another expiry between them](second-expiry-empties-racing-tag.md) did not know the tag.
 It costs one listing of the metadata folder.
 
 A wrong guess: that the test server writes metadata files. It keeps them in memory, so the test copies them to the folder.

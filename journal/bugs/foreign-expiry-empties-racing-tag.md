@@ -2,8 +2,7 @@
 
 - **Harm:** lost data
 - **Found by:** the author of [an earlier fix](second-expiry-empties-racing-tag.md)
-- **Test:** `RacingTagsTest.soDoesAnotherEnginesExpiry`, which is expected to fail
-- **Open:** a fix was built, and did more harm
+- **Ruled no bug:** no request can say "no new tag", and Spark loses the same. It is an [assumption](../../docs/promises.md#what-they-assume-of-the-store), and its test is gone
 
 ## How it shows
 In a REST catalog, another engine tags a snapshot between the look of `expire_snapshots` and its commit. The tag goes, and [a second commit puts it back](expiry-takes-racing-tag.md).

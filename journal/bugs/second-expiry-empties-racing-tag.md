@@ -3,7 +3,7 @@
 - **Harm:** lost data
 - **Found by:** an independent tester (a model), of the part "names"
 - **Test:** `RacingTagsTest.aSecondExpiryLeavesTheFilesOfATagThatIsBeingPutBack`, and the one after it
-- **Open:** for another engine's expiry, which reads no note, as [`foreign-expiry-empties-racing-tag`](foreign-expiry-empties-racing-tag.md)
+- **Assumed away:** for another engine's expiry, which reads no note, as [`foreign-expiry-empties-racing-tag`](foreign-expiry-empties-racing-tag.md)
 
 ## How it showed
 In a REST catalog, a tag that another engine makes just as `expire_snapshots` removes its snapshot is put back. If an overwrite and a second expiry came in between, its files were deleted, and it could not be read.

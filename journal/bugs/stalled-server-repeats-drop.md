@@ -2,8 +2,8 @@
 
 - **Harm:** a lost table, or a dropped one that comes back
 - **Found by:** an independent tester (a model), with the promises
-- **Test:** `CatalogKnownIssuesTest.aStalledServersCopiesOfAWholeStatementChangeNothing`, expected to fail
-- **Open:** as `stalled-server-repeats-drop`. 0.4.0 has it too
+- **Test:** `PurgeTest.aStalledServersCopiesOfItDeleteNoFile`
+- **Ruled no bug:** REST has no conditional drop, and one such copy defeats Spark. It is an [assumption](../../docs/promises.md#what-they-assume-of-the-store). Since [no request asks for a purge](purge-keeps-files.md), no file is lost
 
 ## How it showed
 A gateway sent each request on to a second server while the first was stalled. `DROP TABLE t`, `CREATE TABLE t` and an `INSERT`

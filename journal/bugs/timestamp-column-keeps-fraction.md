@@ -2,8 +2,7 @@
 
 - **Harm:** wrong answer
 - **Found by:** an independent tester (a model), of users' answers
-- **Test:** `CoarseTimestampsTest.aValueIsRounded`, expected to fail
-- **Open**
+- **Test:** `CoarseTimestampsTest`
 
 Two times within a second are distinct in such a column, and are one in DuckDB. Iceberg has no coarser type than microseconds, and the table forgets what was declared. 0.4.0 has this too.
 
@@ -23,3 +22,7 @@ That mended `=`, `>`, `IN`, `BETWEEN` and `USING`, also through groups, unions, 
 
 It was not kept. Each place that drops or keeps a mark wrongly changes rows in silence, and today a value at least equals the text that it was written as.
 A fix needs `TIMESTAMP_S` and `TIMESTAMP_MS` as types of their own, in plans, tables and outputs. Spark's dialect has no such type, so its comparisons with text would need a rule too.
+
+## Fix
+
+Such a type is refused wherever a type is named (`Coercion.named`): in tables, declared files, variables, functions and nested casts. Only a cast of one value takes it, and gives a plain `TIMESTAMP`.

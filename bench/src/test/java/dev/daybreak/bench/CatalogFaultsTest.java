@@ -271,25 +271,6 @@ class CatalogFaultsTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"'',false", "PURGE,true"})
-  void onlyPurgeAsksTheCatalogToDeleteFiles(String word, boolean purges) throws Exception {
-    try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
-      rig.run(SETUP);
-      var asked = new AtomicBoolean();
-      rig.proxy.follow(
-          request -> {
-            if (request.target().contains("purgeRequested=true")) {
-              asked.set(true);
-            }
-            return request.pass();
-          });
-      rig.run("DROP TABLE lake.t " + word);
-      assertThat(asked.get()).isEqualTo(purges);
-      assertThat(rig.server.tables().tableExists(TableIdentifier.parse("lake.t"))).isFalse();
-    }
-  }
-
   /** Runs this just before the next rename reaches the catalog. */
   private static void beforeRename(ScriptRig rig, Runnable other) {
     var due = new AtomicBoolean(true);

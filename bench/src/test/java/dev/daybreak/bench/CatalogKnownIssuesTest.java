@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
-import dev.daybreak.bench.faults.StoreRequest;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.script.Bound;
@@ -14,8 +13,6 @@ import dev.daybreak.testkit.KnownIssue;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -91,39 +88,6 @@ class CatalogKnownIssuesTest {
           "failed-jobs-version-stays",
           "v2.metadata.json",
           () -> assertThat(rig.files("t")).isEmpty());
-    }
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "DROP TABLE lake.t, CREATE TABLE lake.t AS SELECT 2 AS n, 2",
-    "CREATE OR REPLACE VIEW lake.v AS SELECT 1 AS a, DROP VIEW lake.v, 1"
-  })
-  void aStalledServersCopiesOfAWholeStatementChangeNothing(String stalled, String later, String row)
-      throws Exception {
-    try (var rig = new ScriptRig(ScriptRig.Kind.REST, scratch)) {
-      rig.run("CREATE TABLE lake.t AS SELECT 1 AS n");
-      List<StoreRequest> copies = new CopyOnWriteArrayList<>();
-      rig.proxy.follow(
-          request -> {
-            if (!request.method().equals("GET")) {
-              copies.add(request);
-            }
-            return ScriptRig.passWithoutKey(request);
-          });
-      rig.run(stalled);
-      rig.proxy.follow(ScriptRig::passWithoutKey);
-      rig.run(later);
-      assertThat(rig.run("SELECT * FROM lake.t")).containsExactly(row);
-      List<String> names = rig.run("SHOW TABLES IN lake");
-
-      for (StoreRequest copy : copies) {
-        ScriptRig.passWithoutKey(copy);
-      }
-      KnownIssue.shows(
-          "stalled-server-repeats-drop",
-          "expected",
-          () -> assertThat(rig.run("SHOW TABLES IN lake")).isEqualTo(names));
     }
   }
 

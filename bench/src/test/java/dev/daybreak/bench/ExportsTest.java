@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.storage.store.Condition;
+import dev.daybreak.testkit.DuckDb;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -51,6 +55,42 @@ class ExportsTest {
       rig.refuses(into.formatted("c", "USING csv OPTIONS (lineSep ';') SELECT 1"), "lineSep");
       rig.refuses(into.formatted("c", "SELECT 1"), "USING parquet");
       assertThat(text.apply("/c/part-00000.csv")).isEqualTo("1.0E7,2026-01-31\n");
+    }
+  }
+
+  @Test
+  void whatShapesTheFileIsObeyedOrRefused(@TempDir Path scratch) throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.WAREHOUSE, scratch);
+        DuckDb duck = DuckDb.open()) {
+      String into = "INSERT OVERWRITE DIRECTORY '" + rig.folder + "/p' USING ";
+      String file = "'" + rig.folder + "/p/part-00000.parquet'";
+      String snappy = "SET spark.sql.parquet.compression.codec = snappy;";
+      String rows = " SELECT id, 's' || id AS s FROM range(600000)";
+      for (var each :
+          Map.of(
+                  into + "parquet OPTIONS (compression 'snappy')" + rows, "SNAPPY",
+                  snappy + into + "parquet" + rows, "SNAPPY",
+                  snappy + into + "parquet OPTIONS (compression 'ZSTD')" + rows, "ZSTD")
+              .entrySet()) {
+        rig.run(each.getKey());
+        assertThat(duck.rows("SELECT DISTINCT compression FROM parquet_metadata(" + file + ")"))
+            .containsExactly(List.of(each.getValue()));
+        assertThat(duck.rows("SELECT count(DISTINCT id) FROM " + file + " WHERE s = 's' || id"))
+            .containsExactly(List.of("600000"));
+      }
+
+      String int96 = "SET spark.sql.parquet.outputTimestampType = INT96;";
+      rig.run(int96 + into + "parquet SELECT 1");
+      rig.refuses(int96 + into + "parquet SELECT array(now())", "outputTimestampType = INT96");
+      rig.refuses(into + "parquet OPTIONS (compression 'lz4') SELECT 1", "compression lz4");
+      rig.refuses(
+          "SET spark.sql.parquet.writeLegacyFormat = true;" + into + "parquet SELECT 1.5",
+          "writeLegacyFormat");
+      rig.refuses(
+          "SET spark.sql.files.maxRecordsPerFile = 9;" + into + "parquet SELECT 1", "maxRecords");
+      rig.refuses(
+          "SET hive.exec.compress.output = true;" + into.replace("/p'", "/c'") + "csv SELECT 1",
+          "hive.exec.compress.output");
     }
   }
 }

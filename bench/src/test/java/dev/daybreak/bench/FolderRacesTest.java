@@ -10,7 +10,6 @@ import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.JudgedFiles;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.StoreException;
-import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -137,17 +136,21 @@ class FolderRacesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"ALTER COLUMN n COMMENT 'news'", "ADD COLUMN news INT"})
-  void norDoesOneThatIsLikeItself(String change) throws Exception {
+  @CsvSource({
+    "ALTER COLUMN n COMMENT 'news',news",
+    "ADD COLUMN news INT,news",
+    "ALTER COLUMN n TYPE BIGINT,bigint",
+    "ADD PARTITION FIELD n,Partition"
+  })
+  void norDoesOneThatIsLikeItself(String change, String shown) throws Exception {
     start("");
     Interrupted.run(
         rig,
         "CREATE OR REPLACE TABLE lake.t LIKE lake.t",
         COMMIT,
         after(rig, "ALTER TABLE lake.t " + change));
-    String columns = rig.run("DESCRIBE lake.t").toString();
-    KnownIssue.shows(
-        "like-itself-undoes-alter", "to contain", () -> assertThat(columns).contains("news"));
+    assertThat(rig.run("DESCRIBE lake.t").toString()).contains(shown);
+    assertThat(rig.run("SELECT count(*) FROM lake.t")).containsExactly("0");
   }
 
   /** Else a script that comments many columns would use up the statement's tries. */

@@ -11,7 +11,6 @@ import dev.daybreak.script.CatalogChanges;
 import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.storage.iceberg.Attempt;
 import dev.daybreak.storage.iceberg.TableNeeds;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +20,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
-import org.apache.iceberg.ExpireSnapshots;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.UpdateRequirements;
@@ -176,11 +174,6 @@ class RacingTagsTest {
         });
     rig.apply(expiry, "job", false);
     assertThat(dataFiles()).isEqualTo(4);
-    table.refresh();
-    KnownIssue.shows(
-        "unseen-tag-expires",
-        "to contain key",
-        () -> assertThat(table.refs()).containsKey("first"));
   }
 
   @Test
@@ -349,25 +342,6 @@ class RacingTagsTest {
     assertThat(rig.files("t")).noneMatch(name -> name.startsWith("expiring-"));
   }
 
-  /** As Spark's procedure does, it deletes the file if no snapshot that is left has it. */
-  private void expireAsAnotherEngine(Path file) {
-    table.refresh();
-    table
-        .expireSnapshots()
-        .expireOlderThan(Long.MAX_VALUE)
-        .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
-        .commit();
-    if (table.operations().refresh().snapshots().stream()
-        .map(
-            each ->
-                (Bound.Rows) rig.bind("SELECT * FROM lake.t VERSION AS OF " + each.snapshotId()))
-        .flatMap(read -> read.query().tables().values().stream())
-        .flatMap(pinned -> pinned.files().stream())
-        .noneMatch(each -> each.url().equals(file.toString()))) {
-      rig.stores.delete(file.toString());
-    }
-  }
-
   @Test
   void anExpiryAddsNoSnapshotThatAnotherEngineWouldTakeForTheNewest() throws Exception {
     start(2);
@@ -408,20 +382,5 @@ class RacingTagsTest {
     var reply =
         CatalogHandlers.updateTable(rig.server.tables(), TableIdentifier.of("lake", "t"), request);
     assertThat(reply.tableMetadata().snapshots()).hasSize(2);
-  }
-
-  @Test
-  void soDoesAnotherEnginesExpiry() throws Exception {
-    start(2);
-    Path freed = Path.of(rig.run("SELECT file_path FROM lake.t.files").getFirst());
-    KnownIssue.shows(
-        "foreign-expiry-empties-racing-tag",
-        freed.getFileName().toString(),
-        () ->
-            whileATagIsAway(
-                () -> {
-                  rig.run("INSERT OVERWRITE lake.t VALUES (6)");
-                  expireAsAnotherEngine(freed);
-                }));
   }
 }

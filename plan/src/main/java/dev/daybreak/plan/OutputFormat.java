@@ -7,6 +7,8 @@ import java.util.Locale;
 /** The formats that a job can write. */
 public enum OutputFormat {
   PARQUET,
+  /** Parquet for older readers: snappy in place of zstd, and no delta encodings. */
+  SNAPPY_PARQUET,
   CSV,
   /**
    * The values of one text column, a line each. The column's name comes first, unless it is empty.

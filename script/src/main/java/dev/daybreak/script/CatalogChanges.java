@@ -104,6 +104,7 @@ public final class CatalogChanges {
                   table.name(),
                   table.url(),
                   table.uuid(),
+                  table.purge(),
                   () -> use.apply(IcebergUrl.place(table.url())));
       case CatalogIntent.DropStored stored ->
           waits =
@@ -112,6 +113,7 @@ public final class CatalogChanges {
                   stored.name(),
                   stored.folder(),
                   stored.uuid(),
+                  false,
                   () -> TableNeeds.NONE);
       case CatalogIntent.RenameTable table ->
           sweep.afterRename(null, table.name(), table.to(), table.uuid());
@@ -148,8 +150,9 @@ public final class CatalogChanges {
               var uuid,
               var receipt,
               var replaces,
-              var edits) ->
-          writer.alterTable(url, uuid, receipt, replaces, edits);
+              var edits,
+              var copied) ->
+          writer.alterTable(url, uuid, receipt, replaces, edits, copied);
       case CatalogIntent.DropTable(var name, var url, var uuid, var purge) ->
           writer.dropTable(name, url, uuid, purge, () -> use.apply(IcebergUrl.place(url)));
       case CatalogIntent.RenameTable(var name, var uuid, var receipt, var to) ->

@@ -24,14 +24,20 @@ public sealed interface CatalogIntent {
   record CreateTable(String name, String url, IfTaken ifTaken, List<TableEdit> definition)
       implements CatalogIntent {}
 
-  /** If it replaces the table, its edits are a whole new definition. */
+  /**
+   * If it replaces the table, its edits are a whole new definition.
+   *
+   * @param copied if the edits may repeat the table's own definition, the digest that it must still
+   *     have
+   */
   record AlterTable(
       String name,
       String url,
       String uuid,
       @Nullable String receipt,
       boolean replaces,
-      List<TableEdit> edits)
+      List<TableEdit> edits,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String copied)
       implements CatalogIntent {}
 
   record DropTable(

@@ -135,7 +135,8 @@ final class CatalogStatements {
             old.uuid(),
             old.receipt(),
             true,
-            new TableDefinitions(binding).definitionOf(create, old.declared()));
+            new TableDefinitions(binding).definitionOf(create, old.declared()),
+            create.like() == null ? null : old.definitionDigest());
       }
     };
   }
@@ -290,6 +291,12 @@ final class CatalogStatements {
   }
 
   private CatalogIntent dropOf(TableInfo table, boolean purge) {
+    if (purge && !Boolean.parseBoolean(table.properties().getOrDefault("gc.enabled", "true"))) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Cannot purge %s: its gc.enabled is false, so other tables may have its files. Leave PURGE out."
+              .formatted(table.name()));
+    }
     return new CatalogIntent.DropTable(
         table.name(), resources.writable(table.url()), table.uuid(), purge);
   }
@@ -339,7 +346,8 @@ final class CatalogStatements {
           table.uuid(),
           table.receipt(),
           false,
-          new TableFormats(binding).altered(table, alter.edits(), bind));
+          new TableFormats(binding).altered(table, alter.edits(), bind),
+          null);
     }
     CatalogLookup.Stored view =
         lookup.stored(StoredSql.Kind.VIEW, name).orElseThrow(() -> missing(alter.kind(), name));

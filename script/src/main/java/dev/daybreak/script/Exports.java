@@ -84,16 +84,13 @@ public record Exports(Binding binding, Statement.Export export) {
   private Query formatted(Query rows) {
     Map<String, String> options = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     options.putAll(export.options());
-    String compression = requireNonNullElse(options.remove("compression"), "none");
+    var settings = new ExportSettings(binding, export);
+    settings.requireOneFile();
     if (export.format().equals("parquet")) {
-      if (!options.isEmpty()) {
-        throw binding.text().unsupported(export, "For Parquet, an option other than compression");
-      }
-      return rows;
+      return new Query(
+          rows.select(), rows.tables(), settings.parquetFormat(options, rows.select().fields()));
     }
-    if (!compression.matches("(?i)none|uncompressed")) {
-      throw binding.text().unsupported(export, "Compressed text");
-    }
+    settings.requirePlainText(options.remove("compression"));
     String asked = requireNonNullElse(options.remove("header"), "false");
     if (!asked.matches("(?i)true|false")) {
       throw new JobException(ErrorCode.INVALID_ARGUMENT, "The option header is true or false.");

@@ -31,13 +31,29 @@ public final class Coercion {
           "([A-Z0-9_]+)(?: PRECISION| VARYING)? *(?:\\( *([0-9]{1,9}) *(?:, *([0-9]{1,9}) *)?\\))?(?: WITHOUT TIME ZONE|( WITH(?: LOCAL)? TIME ZONE))?");
 
   private static final int FLOAT_BITS = 24;
+  private static final int MILLISECOND_DIGITS = 3;
   private static final int MICROSECOND_DIGITS = 6;
   private static final int NANOSECOND_DIGITS = 9;
 
   private Coercion() {}
 
-  /** The type that a name in a cast means. */
+  /**
+   * The type that a name means. One such as {@code TIMESTAMP(3)} is refused: no type remembers its
+   * digits, so only a {@linkplain #written cast of one value} can round to them.
+   */
   public static Type named(String written) {
+    Type type = withAllDigits(written);
+    int digits = digitsOf(written);
+    if (type.kind() == Type.Kind.TIMESTAMP && digits >= 0 && digits <= MILLISECOND_DIGITS) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          "The type %s is supported only in a cast of one value. Declare %s, and round values with such a cast."
+              .formatted(written, type));
+    }
+    return type;
+  }
+
+  private static Type withAllDigits(String written) {
     Matcher parts = TYPE_NAME.matcher(written.strip().toUpperCase(Locale.ROOT));
     String name = parts.matches() ? Objects.requireNonNull(parts.group(1)) : "";
     if (!name.isEmpty() && parts.group(4) != null) {
@@ -66,7 +82,7 @@ public final class Coercion {
       case "VARCHAR", "NVARCHAR", "CHAR", "CHARACTER", "BPCHAR", "TEXT", "STRING" -> Type.VARCHAR;
       case "BLOB", "BYTEA", "BINARY", "VARBINARY" -> Type.BINARY;
       case "DATE" -> Type.DATE;
-      case "TIME" -> Type.TIME;
+      case "TIME" -> time(written);
       case "TIMESTAMP", "TIMESTAMP_NTZ", "DATETIME" -> timestamp(false, written);
       case "TIMESTAMPTZ", "TIMESTAMP_LTZ" -> timestamp(true, written);
       case "TIMESTAMP_NS" -> Type.TIMESTAMP_NS;
@@ -82,6 +98,15 @@ public final class Coercion {
                           ? " Use TIMESTAMPTZ, or TIME."
                           : written.matches("U.*INT.*") ? " Use a wider signed type." : ""));
     };
+  }
+
+  private static Type time(String written) {
+    if (digitsOf(written) >= 0 && digitsOf(written) < MICROSECOND_DIGITS) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          "A TIME has 6 digits after the point. To round, cast a timestamp to TIMESTAMP(0) or TIMESTAMP(3) first.");
+    }
+    return Type.TIME;
   }
 
   private static Type timestamp(boolean zoned, String written) {
@@ -104,18 +129,11 @@ public final class Coercion {
    * CAST or TRY_CAST, to a type as the query names it. The value may be an interval with months.
    */
   public static Expr written(Function function, Expr value, String typeName) {
-    Type type = named(typeName);
+    Type type = withAllDigits(typeName);
     if (typeName.equals("BYTE") && !value.type().whole()) {
       throw new JobException(
           ErrorCode.NOT_SUPPORTED,
           "Spark's BYTE takes integers only here. Use TINYINT, which rounds a fraction.");
-    }
-    if (type.equals(Type.TIME)
-        && digitsOf(typeName) >= 0
-        && digitsOf(typeName) < MICROSECOND_DIGITS) {
-      throw new JobException(
-          ErrorCode.NOT_SUPPORTED,
-          "A TIME has 6 digits after the point. To round, cast a timestamp to TIMESTAMP(0) or TIMESTAMP(3) first.");
     }
     if (type.interval() && value instanceof Literal.Text text) {
       Optional<WrittenInterval> written = WrittenInterval.of(text.value());

@@ -47,12 +47,15 @@ public record CatalogSweep(Catalog catalog, ObjectStore store, Consumer<String> 
       String name,
       String url,
       String uuid,
+      boolean purge,
       Supplier<TableNeeds> use) {
     if (catalog.directory(name) instanceof RestDirectory(var client)) {
-      String note = DropNote.urlInCatalog(folderOf(url), uuid);
-      new NameChange(kindOf(kind), nameOf(kind, name), null, uuid, job)
-          .finish(
-              client.get(), last -> new DropNote(job, last).write(new StoreIo(store, check), note));
+      String root = folderOf(url);
+      StoreIo io = purge ? StoreIo.below(root, store, check) : new StoreIo(store, check);
+      var drop =
+          new RestDrop(new RestNames(client.get(), kindOf(kind)), io, root, uuid, job, purge);
+      new NameChange(kindOf(kind), nameOf(kind, name), null, uuid, job).finish(client.get(), drop);
+      return drop.purge(new CatalogEntry(client, name), use);
     } else if (kind == null) {
       String root = folderOf(url);
       return new FolderDrop(StoreIo.below(root, store, check), root, uuid, use).sweep();

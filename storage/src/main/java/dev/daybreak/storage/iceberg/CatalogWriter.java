@@ -1,5 +1,7 @@
 package dev.daybreak.storage.iceberg;
 
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableEdit;
 import dev.daybreak.storage.store.ObjectStore;
@@ -36,18 +38,30 @@ public record CatalogWriter(
    * @param receipt the table's newest when the statement was bound
    * @param replaces whether they define it anew, with no rows. It keeps its history and its
    *     properties, as in Spark
+   * @param copied the {@link TableInfo#definitionDigest} that they were made from, if any
    */
   public void alterTable(
-      String url, String uuid, @Nullable String receipt, boolean replaces, List<TableEdit> edits) {
+      String url,
+      String uuid,
+      @Nullable String receipt,
+      boolean replaces,
+      List<TableEdit> edits,
+      @Nullable String copied) {
     StoreIo io = below(url);
     new DefinitionCommit(catalog, io, url, attempt)
         .change(
             uuid,
             receipt,
-            base ->
-                replaces
-                    ? TableEdits.define(edits, base, base.location(), io)
-                    : TableEdits.apply(edits, base, io));
+            base -> {
+              if (copied != null
+                  && !copied.equals(TableInfo.of(url, url, base).definitionDigest())) {
+                throw new JobException(
+                    ErrorCode.WRITE_CONFLICT, "Another writer has altered %s.".formatted(url));
+              }
+              return replaces
+                  ? TableEdits.define(edits, base, base.location(), io)
+                  : TableEdits.apply(edits, base, io);
+            });
   }
 
   /** Takes what unfinished jobs need of the table. */

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.RESTUtil;
@@ -25,34 +24,22 @@ import org.jspecify.annotations.Nullable;
  * moves. So of any two tries, of any jobs, one has stopped the other's request before its own.
  *
  * @param to null for a drop
- * @param purge whether the catalog is asked to delete the files of what is dropped
  */
 record NameChange(
     RestNames.Kind kind,
     TableIdentifier from,
     @Nullable TableIdentifier to,
     String uuid,
-    String job,
-    boolean purge) {
-  private static final String PURGE = "daybreak.purge";
+    String job) {
   private static final String KIND = "daybreak.kind";
   private static final String FROM = "daybreak.from";
   private static final String TO = "daybreak.to";
   private static final String ID = "daybreak.uuid";
 
-  NameChange(
-      RestNames.Kind kind,
-      TableIdentifier from,
-      @Nullable TableIdentifier to,
-      String uuid,
-      String job) {
-    this(kind, from, to, uuid, job, false);
-  }
-
   Map<String, String> properties() {
     return RESTUtil.merge(
         Map.of(KIND, kind.name(), FROM, from.toString(), ID, uuid, NextVersion.JOB_KEY, job),
-        to != null ? Map.of(TO, to.toString()) : purge ? Map.of(PURGE, "true") : Map.of());
+        to != null ? Map.of(TO, to.toString()) : Map.of());
   }
 
   /** Empty unless these are a transit's properties. */
@@ -67,8 +54,7 @@ record NameChange(
                 TableIdentifier.parse(from),
                 properties.get(TO) instanceof String to ? TableIdentifier.parse(to) : null,
                 uuid,
-                job,
-                properties.containsKey(PURGE)))
+                job))
         : Optional.empty();
   }
 
@@ -77,13 +63,10 @@ record NameChange(
    * still act. The caller then looks whose doing that was.
    *
    * @param due whether a table with these receipts has yet to be moved
-   * @param beforeDrop as for {@link Transit#close}
+   * @param drop as for {@link Transit#close}
    */
   void run(
-      CatalogClient client,
-      Attempt attempt,
-      Predicate<Receipts> due,
-      @Nullable Consumer<Receipts> beforeDrop) {
+      CatalogClient client, Attempt attempt, Predicate<Receipts> due, @Nullable RestDrop drop) {
     BooleanSupplier isDue =
         () ->
             new RestNames(client, kind)
@@ -93,7 +76,7 @@ record NameChange(
     Races.until(
         from.toString(),
         () -> {
-          JobException refusal = move(client, attempt, isDue, beforeDrop);
+          JobException refusal = move(client, attempt, isDue, drop);
           if (!isDue.getAsBoolean()) {
             return true;
           }
@@ -106,22 +89,17 @@ record NameChange(
   }
 
   /** For a job that has ended: finishes a move that has begun, and begins none. */
-  void finish(CatalogClient client, @Nullable Consumer<Receipts> beforeDrop) {
+  void finish(CatalogClient client, @Nullable RestDrop drop) {
     for (Transit transit : Transit.beside(client, this)) {
-      if (transit
-          .change()
-          .equals(new NameChange(kind, from, to, uuid, job, transit.change().purge))) {
-        var _ = transit.close(beforeDrop);
+      if (transit.change().equals(this)) {
+        var _ = transit.close(drop);
       }
     }
   }
 
   /** Null unless the catalog has refused a step. */
   private @Nullable JobException move(
-      CatalogClient client,
-      Attempt attempt,
-      BooleanSupplier isDue,
-      @Nullable Consumer<Receipts> beforeDrop) {
+      CatalogClient client, Attempt attempt, BooleanSupplier isDue, @Nullable RestDrop drop) {
     Transit own = Transit.forTry(client, this);
     StoreException unopened = Races.refusalOf(own::open);
     try {
@@ -141,7 +119,7 @@ record NameChange(
     for (Transit other : open) {
       boolean same = other.change().equals(this);
       if (!other.namespace().equals(own.namespace())
-          && other.close(same ? beforeDrop : null).stuck()
+          && other.close(same ? drop : null).stuck()
           && same) {
         stuck = other;
       }
@@ -170,7 +148,7 @@ record NameChange(
             && unmoved != null
             && unmoved.kind() == StoreException.Kind.REFUSED
             && own.isOpen();
-    Transit.Closed closed = own.close(beforeDrop);
+    Transit.Closed closed = own.close(drop);
     if (closed.stuck() || stuck != null) {
       throw requireNonNullElse(stuck, own).stuck();
     }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -184,7 +183,11 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
       StoreIo io,
       Attempt attempt) {
     var name = TableIdentifier.parse(requireNonNull(IcebergUrl.catalogName(url)));
-    drop(RestNames.Kind.TABLE, name, IcebergUrl.place(url), uuid, purge, io, attempt);
+    RestDrop drop =
+        drop(RestNames.Kind.TABLE, name, IcebergUrl.place(url), uuid, purge, io, attempt);
+    if (drop.purge(entry(name.toString()), use)) {
+      attempt.askForSweep();
+    }
   }
 
   @Override
@@ -196,11 +199,18 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
       @Nullable String receipt,
       StoreIo io,
       Attempt attempt) {
-    drop(RestNames.Kind.VIEW, viewOf(kind, name), StoreIo.plain(folder), uuid, false, io, attempt);
+    var _ =
+        drop(
+            RestNames.Kind.VIEW,
+            viewOf(kind, name),
+            StoreIo.plain(folder),
+            uuid,
+            false,
+            io,
+            attempt);
   }
 
-  /** That a table is gone does not say who dropped it, so its job first leaves a note beside it. */
-  private void drop(
+  private RestDrop drop(
       RestNames.Kind kind,
       TableIdentifier name,
       String folder,
@@ -208,25 +218,16 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
       boolean purge,
       StoreIo io,
       Attempt attempt) {
-    var noted = new AtomicBoolean();
-    String note = io.urlOf(DropNote.urlInCatalog(folder, uuid));
-    Supplier<Optional<String>> dropper = () -> DropNote.at(io, note).map(DropNote::job);
-    new NameChange(kind, name, null, uuid, attempt.job(), purge)
-        .run(
-            client.get(),
-            attempt,
-            _ -> true,
-            last -> {
-              new DropNote(attempt.job(), last).write(io, note);
-              noted.set(true);
-            });
-    // A purge may take the whole folder, and the note with it.
-    if (dropper.get().map(attempt.job()::equals).orElse(purge && noted.get())) {
-      return;
+    var drop =
+        new RestDrop(new RestNames(client.get(), kind), io, folder, uuid, attempt.job(), purge);
+    new NameChange(kind, name, null, uuid, attempt.job())
+        .run(client.get(), attempt, _ -> true, drop);
+    if (drop.dropper().filter(attempt.job()::equals).isPresent()) {
+      return drop;
     }
     throw attempt.mayHaveActed()
             && find(kind, uuid, Namespace.empty()).isEmpty()
-            && dropper.get().isEmpty()
+            && drop.dropper().isEmpty()
         ? Attempt.unknown(name.toString())
         : Attempt.conflict(name.toString());
   }

@@ -87,15 +87,14 @@ record RestNames(CatalogClient client, Kind kind) {
     client.awaitSight(() -> load(from).isEmpty() || load(to).isPresent());
   }
 
-  /** The same holds for a drop, which leaves all files. */
+  /**
+   * The same holds for a drop. It leaves all files, since a copy of it may meet another table: see
+   * {@link RestDrop}.
+   */
   void drop(TableIdentifier name) {
-    drop(name, false);
-  }
-
-  void drop(TableIdentifier name, boolean purge) {
     client.delete(
         pathOf(name),
-        kind == Kind.TABLE ? Map.of("purgeRequested", String.valueOf(purge)) : Map.of(),
+        kind == Kind.TABLE ? Map.of("purgeRequested", "false") : Map.of(),
         UUIDUtil.generateUuidV7());
     client.awaitSight(() -> load(name).isEmpty());
   }

@@ -8,6 +8,7 @@ import dev.daybreak.plan.table.DeclaredFormat;
 import dev.daybreak.plan.table.GuessedTypes;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.Transform;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -150,6 +151,19 @@ public record TableInfo(
                     each.comment,
                     each.otherwise))
         .toList();
+  }
+
+  /** Of all that a table which is made like this one takes from it. */
+  public String definitionDigest() {
+    return RestNames.digitsOf(
+        Arrays.asList(
+                columnsAsWritten(),
+                guessed,
+                partitioning,
+                declared.name(),
+                declared.overwriteMode(),
+                new TreeMap<>(declared.limits()))
+            .toString());
   }
 
   static List<Column> columnsOf(Schema schema) {

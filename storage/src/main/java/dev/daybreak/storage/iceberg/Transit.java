@@ -14,7 +14,6 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
@@ -164,10 +163,10 @@ record Transit(CatalogClient client, Namespace namespace, NameChange change, boo
   /**
    * Sends on whatever it holds, and returns once a look has shown the namespace gone or spent.
    *
-   * @param beforeDrop notes that the job has got its table. Without it, a table that is to be
-   *     dropped stays for its own job, and keeps any other out meanwhile
+   * @param drop of the job that the transit is for. Without it, a table that is to be dropped stays
+   *     for its own job, and keeps any other out meanwhile
    */
-  Closed close(@Nullable Consumer<Receipts> beforeDrop) {
+  Closed close(@Nullable RestDrop drop) {
     var closed = new AtomicReference<>(new Closed(null, false, false));
     var refusals = new AtomicInteger();
     Races.until(
@@ -175,11 +174,10 @@ record Transit(CatalogClient client, Namespace namespace, NameChange change, boo
         () -> {
           if (names().load(place()).orElse(null) instanceof RestNames.Entry held) {
             boolean another = spent || !held.uuid().equals(change.uuid());
-            if (!another && change.to() == null && beforeDrop == null) {
+            if (!another && change.to() == null && drop == null) {
               return true;
             }
-            StoreException refusal =
-                another ? null : Races.refusalOf(() -> forward(held, beforeDrop));
+            StoreException refusal = another ? null : Races.refusalOf(() -> forward(held, drop));
             boolean stuck =
                 (another || refusal != null)
                     && staysAt(place(), another && !spent ? change.from() : wayBack());
@@ -218,10 +216,9 @@ record Transit(CatalogClient client, Namespace namespace, NameChange change, boo
         && names().load(here).isPresent();
   }
 
-  private void forward(RestNames.Entry held, @Nullable Consumer<Receipts> beforeDrop) {
+  private void forward(RestNames.Entry held, @Nullable RestDrop drop) {
     if (!(change.to() instanceof TableIdentifier to)) {
-      requireNonNull(beforeDrop).accept(held.receipts());
-      names().drop(place(), change.purge());
+      requireNonNull(drop).dropAt(place(), held.receipts());
       return;
     }
     if (!held.receipts().has(change.job())) {

@@ -27,6 +27,7 @@ public sealed interface OutputEncoder permits ParquetEncoder, CsvEncoder {
   static OutputEncoder of(OutputFormat format, List<Field> fields, int version) {
     return switch (format) {
       case PARQUET -> new ParquetEncoder(fields, version);
+      case SNAPPY_PARQUET -> ParquetEncoder.withSnappy(fields, version);
       case CSV, LINES, ROWS -> new CsvEncoder(fields, format);
     };
   }

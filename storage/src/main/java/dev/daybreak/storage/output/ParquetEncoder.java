@@ -43,18 +43,26 @@ final class ParquetEncoder implements OutputEncoder {
   /** A table's files have no delta encodings, which Iceberg's reader in Spark long refused. */
   private final boolean deltas;
 
+  private final boolean snappy;
+
   ParquetEncoder(List<Field> fields, int version) {
-    this(TableOutput.numbered(fields), version, false);
+    this(TableOutput.numbered(fields), version, false, false);
   }
 
   ParquetEncoder(TableOutput table, int version) {
-    this(table.columns(), version, true);
+    this(table.columns(), version, true, false);
   }
 
-  private ParquetEncoder(List<TableOutput.Column> columns, int version, boolean ofTable) {
+  static ParquetEncoder withSnappy(List<Field> fields, int version) {
+    return new ParquetEncoder(TableOutput.numbered(fields), version, false, true);
+  }
+
+  private ParquetEncoder(
+      List<TableOutput.Column> columns, int version, boolean ofTable, boolean snappy) {
     this.columns = columns;
     this.version = version;
-    deltas = !ofTable;
+    this.snappy = snappy || version == 1;
+    deltas = !ofTable && !snappy;
     fields = columns.stream().map(column -> new Field(column.name(), column.type())).toList();
     elements =
         columns.stream().flatMap(column -> ParquetSchema.treeOf(column, ofTable).stream()).toList();
@@ -89,7 +97,7 @@ final class ParquetEncoder implements OutputEncoder {
   }
 
   private final class RowGroupBuilder implements ChunkWriter.Builder {
-    private final PageCodec codec = version == 1 ? new SnappyEncoder() : new ZstdEncoder();
+    private final PageCodec codec = snappy ? new SnappyEncoder() : new ZstdEncoder();
     private final List<ColumnSink> sinks = new ArrayList<>();
     private final List<ColumnChunkBuilder> builders = new ArrayList<>();
     private final ByteSink page = new ByteSink();
