@@ -280,9 +280,10 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`INTERVAL (1.5) HOUR` was one hour](interval-drops-fraction.md)
 - [A JDBC request that arrived over 32 calls late ran again](jdbc-late-request-inserts-twice.md)
 - [JDBC's repeated calls acted twice](jdbc-lost-reply-acts-twice.md)
+- [A struct within a list, a map or a struct was converted by position](inner-struct-fields-swap.md)
 - [A join lost the order of a list's items](join-loses-list-order.md)
 - [`array_to_string` of an emptied list was null](joined-empty-list-is-null.md)
-- [In Spark's dialect, JSON's fields have another order than in a table of 0.4.0](json-fields-change-order.md) (open)
+- [In Spark's dialect, JSON's fields have another order than in a table of 0.4.0](json-fields-change-order.md)
 - [Spark's JSON functions dropped or changed some values](json-functions-differ-from-spark.md)
 - [One use of a JSON array as text made it text for the whole query](json-list-read-as-text.md)
 - [A JSON time with nanoseconds does not equal its stored copy](json-nanoseconds-miss-their-row.md) (open)

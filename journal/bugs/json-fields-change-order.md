@@ -2,8 +2,7 @@
 
 - **Harm:** wrong answer
 - **Found by:** an independent tester (a model), who upgraded a warehouse from 0.4.0
-- **Test:** `InferredTypesInScriptsTest.sparksOrderOfJsonFieldsSwapsNoneInSilence`, and `aTableOfTheFilesOrderHasItsStructs`, which is expected to fail
-- **Open:** for a join by `USING`, and for a `CAST`, which the refusal of a `UNION` even advises. Functions were not tried, and the statements below are refused where 0.4.0 ran them
+- **Test:** `InferredTypesInScriptsTest.sparksOrderOfJsonFieldsSwapsNoneInSilence`
 
 ## How it showed
 
@@ -15,6 +14,6 @@ The fields are now in order of their names, as in Spark, and structs are matched
 
 ## Fix
 
-An assignment or a comparison is refused if it has such a struct in both orders (`JsonFieldOrder`). Matching by name would give 0.4.0's answer and not Spark's, so either may be meant.
+Any conversion of such a struct into the other order is refused (`JsonFieldOrder`). The first fix asked only in assignments and comparisons, and missed `USING` and `CAST`. Now `SparkCasts` asks, which every conversion passes. Matching by name would give 0.4.0's answer and not Spark's, so either may be meant.
 
 **Cost:** a statement that Spark runs, with those fields swapped, is refused.

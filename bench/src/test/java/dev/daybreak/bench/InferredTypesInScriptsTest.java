@@ -121,11 +121,33 @@ class InferredTypesInScriptsTest {
         "INSERT INTO lake.t (leg) SELECT leg FROM f",
         "INSERT INTO lake.t SELECT NULL, legs FROM f",
         "MERGE INTO lake.t t USING f ON t.leg = f.leg WHEN NOT MATCHED THEN INSERT (leg) VALUES (NULL)",
-        "SELECT count(*) FROM lake.t t JOIN f ON t.legs <=> f.legs"
+        "SELECT count(*) FROM lake.t t JOIN f ON t.legs <=> f.legs",
+        "SELECT count(*) FROM f JOIN lake.t USING (leg)",
+        "SELECT CAST(leg AS STRUCT<to: STRING, fr: STRING>) FROM f",
+        "SELECT CAST(map(1, legs) AS MAP<INT, ARRAY<STRUCT<to: STRING, fr: STRING>>>) FROM f",
+        "SELECT legs FROM f UNION ALL SELECT legs FROM lake.t",
+        "SELECT nullif(t.leg, f.leg) FROM f, lake.t",
+        "SELECT map(t.leg, 1)[f.leg] FROM f, lake.t",
+        "CREATE TEMPORARY FUNCTION aim(s STRUCT<to: STRING, fr: STRING>) RETURN s.to; SELECT aim(leg) FROM f"
       })
   void sparksOrderOfJsonFieldsSwapsNoneInSilence(String statement) throws IOException {
     giveLegs();
     rig.refuses(statement, "in another order");
+  }
+
+  @Test
+  void innerStructsAreStoredAndFoundByName() throws IOException {
+    give("a.json", "{\"id\": 1, \"legs\": [{\"b\": 2, \"a\": 1}]}\n");
+    String script =
+        """
+        CREATE TABLE lake.t (id BIGINT, legs STRUCT(a BIGINT, b BIGINT)[]);
+        INSERT INTO lake.t FROM f; INSERT INTO lake.t VALUES (2, [{a: 2, b: 1}]), (3, [{b: 6, a: 5}]);
+        UPDATE lake.t SET legs = [{b: l.b + 10, a: l.a} FOR l IN legs] WHERE id = 3;
+        DELETE FROM lake.t WHERE legs = [{b: 1, a: 2}];
+        MERGE INTO lake.t USING f ON t.legs = f.legs
+        WHEN MATCHED THEN UPDATE SET legs = [{b: 8, a: f.legs[1].a}] WHEN NOT MATCHED THEN INSERT *;
+        SELECT id, legs[1].a AS a, legs[1].b AS b FROM lake.t""";
+    assertThat(rig.run(Language.DUCKDB, script)).containsExactly("id,a,b", "1,1,8", "3,5,16");
   }
 
   @Test
@@ -138,14 +160,6 @@ class InferredTypesInScriptsTest {
         CREATE TABLE lake.u AS SELECT * FROM f; INSERT INTO lake.u SELECT * FROM f;
         SELECT t.leg.to, count(*) FROM lake.t t, lake.u u JOIN f ON u.leg = f.leg GROUP BY 1""";
     assertThat(rig.run(script)).containsExactly("LIM,6");
-  }
-
-  @Test
-  void aTableOfTheFilesOrderHasItsStructs() throws IOException {
-    giveLegs();
-    var rows = rig.run("SELECT count(*) FROM f JOIN lake.t USING (leg)");
-    KnownIssue.shows(
-        "json-fields-change-order", "\"0\"", () -> assertThat(rows).containsExactly("1"));
   }
 
   @Test

@@ -133,9 +133,14 @@ public final class NestedExprs {
     return a.nested() && a.kind() == b.kind() && a.children().size() == b.children().size();
   }
 
-  /** A nested value as a type that is {@link #alike}. Its children are cast by position. */
+  /**
+   * A nested value as a type that is {@link #alike}. Its own children are matched by position.
+   *
+   * <p>Invariant: an inner struct whose fields have other names, or another order, is always given
+   * to {@code cast}. Only the dialect knows whether such fields match by name or by position.
+   */
   public static Expr convert(Expr value, Type type, BiFunction<Expr, Type, Expr> cast) {
-    if (heldAlike(value.type(), type)) {
+    if (childrenHeldAlike(value.type(), type)) {
       return value.type().equals(type) ? value : Call.of(Function.REINTERPRET, type, value);
     }
     return switch (type.kind()) {
@@ -163,11 +168,15 @@ public final class NestedExprs {
                 new Literal.Null(type)));
   }
 
+  private static boolean childrenHeldAlike(Type from, Type to) {
+    return IntStream.range(0, to.children().size())
+        .allMatch(i -> heldAlike(from.child(i), to.child(i)));
+  }
+
   /** Whether every part of the first type is, byte for byte, the same value of the second. */
   private static boolean heldAlike(Type from, Type to) {
     if (alike(from, to)) {
-      return IntStream.range(0, to.children().size())
-          .allMatch(i -> heldAlike(from.child(i), to.child(i)));
+      return from.childNames().equals(to.childNames()) && childrenHeldAlike(from, to);
     }
     return from.equals(to)
         || from.equals(Type.UNTYPED)

@@ -334,6 +334,10 @@ public record Type(Kind kind, int precision, int scale, Variant variant, List<Fi
     return children.get(position).type();
   }
 
+  public List<String> childNames() {
+    return children.stream().map(Field::name).toList();
+  }
+
   /** The same nested type, with other types for its children. */
   public Type holding(List<Type> types) {
     return withChildren(

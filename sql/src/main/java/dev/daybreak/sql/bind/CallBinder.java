@@ -177,11 +177,7 @@ final class CallBinder {
       return clock.get();
     }
     if (context.spark) {
-      List<Expr> values = nested.arguments(call, this::sparksArgument);
-      if (COMPARE_ROWS.contains(name) && values.size() == 2) {
-        JsonFieldOrder.requireAlike(values.getFirst().type(), values.getLast().type(), context);
-      }
-      return context.dialect.call(name, values);
+      return context.dialect.call(name, nested.arguments(call, this::sparksArgument));
     }
     return DigitColumns.call(
         context,

@@ -24,6 +24,7 @@ import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Nested;
 import dev.daybreak.sql.scalar.TimeFunctions;
 import dev.daybreak.sql.scalar.Unrounded;
+import dev.daybreak.sql.scalar.spark.JsonFieldOrder;
 import dev.daybreak.sql.scalar.spark.SparkDialect;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Name;
@@ -45,6 +46,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -170,7 +172,8 @@ final class Context {
     dialect =
         settings == null
             ? Dialect.DUCKDB
-            : new SparkDialect(settings.ansi(), settings.zone(), lastKeyWins);
+            : new SparkDialect(
+                settings.ansi(), settings.zone(), lastKeyWins, new JsonFieldOrder(tables.values()));
     now = settings == null ? now : now.withZoneSameInstant(settings.zone());
   }
 
@@ -218,17 +221,27 @@ final class Context {
    */
   List<Expr> unify(List<Expr> values, boolean ofSets) {
     if (spark && !values.stream().allMatch(Literals::isKeywordNull)) {
-      return ofSets ? unifyInTurn(values) : dialect.unify(values);
+      return ofSets
+          ? unifyInTurn(values, (first, second) -> dialect.unify(List.of(first, second)).getLast())
+          : dialect.unify(values);
     }
     Type type = Coercion.common(values, ofSets);
     return values.stream().map(value -> Unrounded.to(type, value)).toList();
   }
 
+  /** As {@link #unify}, for the sides of a UNION. */
+  List<Expr> unite(List<Expr> values) {
+    return dialect instanceof SparkDialect session
+            && !values.stream().allMatch(Literals::isKeywordNull)
+        ? unifyInTurn(values, session::unitedWith)
+        : unify(values, true);
+  }
+
   /** Spark widens one UNION after another, so 1, 2.50 and 'x' meet as '1.00', '2.50' and 'x'. */
-  private List<Expr> unifyInTurn(List<Expr> values) {
+  private List<Expr> unifyInTurn(List<Expr> values, BinaryOperator<Expr> widen) {
     List<Expr> done = new ArrayList<>(List.of(Nested.part(values.getFirst())));
     for (Expr value : values.subList(1, values.size())) {
-      Expr next = dialect.unify(List.of(done.getLast(), value)).getLast();
+      Expr next = widen.apply(done.getLast(), value);
       done.replaceAll(
           earlier -> earlier.type().equals(next.type()) ? earlier : cast(earlier, next.type()));
       done.add(next);

@@ -43,7 +43,12 @@ final class SetOperations {
         IntStream.range(0, width)
             .mapToObj(i -> inputs.stream().map(input -> input.columns().get(i).value()).toList())
             .toList();
-    List<List<Expr>> typed = columns.stream().map(values -> context.unify(values, true)).toList();
+    List<List<Expr>> typed =
+        columns.stream()
+            .map(
+                values ->
+                    kind == SetOperator.UNION ? context.unite(values) : context.unify(values, true))
+            .toList();
     List<Node> nodes =
         IntStream.range(0, inputs.size())
             .mapToObj(

@@ -1,6 +1,5 @@
 package dev.daybreak.sql.bind;
 
-import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Field;
@@ -42,7 +41,6 @@ record StoreAssignment(Context context, boolean lenient) {
       return context.cast(value, type);
     }
     Expr aligned = byName ? inOrderOf(type, value, column) : value;
-    JsonFieldOrder.requireAlike(aligned.type(), type, context);
     if (!lenient && !isSafe(aligned.type(), type)) {
       throw new JobException(
           ErrorCode.TYPE_MISMATCH,
@@ -74,12 +72,7 @@ record StoreAssignment(Context context, boolean lenient) {
    */
   static Expr withFieldsOf(Type type, Expr value, Context context) {
     Type renamed = withFieldsOf(type, value.type());
-    if (context.spark && !renamed.equals(value.type())) {
-      JsonFieldOrder.requireAlike(value.type(), type, context);
-    }
-    return !context.spark || renamed.equals(value.type())
-        ? value
-        : Call.of(Function.REINTERPRET, renamed, value);
+    return !context.spark || renamed.equals(value.type()) ? value : context.cast(value, renamed);
   }
 
   private static Type withFieldsOf(Type type, Type own) {
@@ -99,7 +92,7 @@ record StoreAssignment(Context context, boolean lenient) {
 
   Dialect caster() {
     return context.dialect instanceof SparkDialect session
-        ? new SparkDialect(!lenient, session.zone())
+        ? session.withAnsi(!lenient)
         : context.dialect;
   }
 

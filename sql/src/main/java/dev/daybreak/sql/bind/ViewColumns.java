@@ -40,8 +40,7 @@ record ViewColumns(Context context, Statement.View view, Shape shape) {
         if (DeclaredValues.rounds(column.value().type(), type)) {
           throw changed("column \"%s\" would be rounded to %s".formatted(column.name(), type));
         }
-        Expr cast =
-            new SparkDialect(true, session.zone()).cast(Function.CAST, column.value(), type);
+        Expr cast = session.withAnsi(true).cast(Function.CAST, column.value(), type);
         columns.set(i, column.with(rows.compute(List.of(cast)).getFirst()));
       }
     }

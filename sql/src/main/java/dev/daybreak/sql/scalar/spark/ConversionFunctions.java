@@ -29,7 +29,7 @@ final class ConversionFunctions {
     functions.define(
         SparkDialect.ASSIGN,
         "any any",
-        c -> new SparkDialect(true, c.session().zone()).cast(Function.CAST, c.get(0), c.type(1)));
+        c -> c.session().withAnsi(true).cast(Function.CAST, c.get(0), c.type(1)));
     functions.define(
         "to_number,try_to_number",
         "string string",

@@ -60,7 +60,7 @@ record SparkCasts(Mode mode, SparkDialect session) {
     }
     Expr cast =
         NestedExprs.alike(from, to)
-            ? NestedExprs.convert(value, to, this::cast)
+            ? betweenNested(value, to)
             : to.equals(Type.VARCHAR)
                 ? print(value)
                 : from.equals(Type.VARCHAR)
@@ -81,6 +81,12 @@ record SparkCasts(Mode mode, SparkDialect session) {
               .formatted(SparkTypes.name(from), SparkTypes.name(to)));
     }
     return cast;
+  }
+
+  /** Fields match by position, at any depth. */
+  private Expr betweenNested(Expr value, Type to) {
+    session.jsonOrder().requireSame(value.type(), to);
+    return NestedExprs.convert(value, to, this::cast);
   }
 
   private static boolean isNumeric(Type type) {

@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * @param ansi whether a bad value fails the job, where it would otherwise give null or wrap round
  * @param lastKeyWins whether a map takes the last value of a repeated key, where it would fail
  */
-public record SparkDialect(boolean ansi, ZoneId zone, boolean lastKeyWins) implements Dialect {
+public record SparkDialect(boolean ansi, ZoneId zone, boolean lastKeyWins, JsonFieldOrder jsonOrder)
+    implements Dialect {
   /** The function that casts a value to another's type, as SET VAR does. */
   public static final String ASSIGN = "cast for a variable";
 
@@ -42,6 +43,14 @@ public record SparkDialect(boolean ansi, ZoneId zone, boolean lastKeyWins) imple
 
   public SparkDialect(boolean ansi, ZoneId zone) {
     this(ansi, zone, false);
+  }
+
+  public SparkDialect(boolean ansi, ZoneId zone, boolean lastKeyWins) {
+    this(ansi, zone, lastKeyWins, JsonFieldOrder.NONE);
+  }
+
+  public SparkDialect withAnsi(boolean other) {
+    return new SparkDialect(other, zone, lastKeyWins, jsonOrder);
   }
 
   boolean isUtc() {
@@ -116,6 +125,17 @@ public record SparkDialect(boolean ansi, ZoneId zone, boolean lastKeyWins) imple
             .map(SparkTypes::of)
             .reduce(Type.UNTYPED, (a, b) -> SparkTypes.wider(a, b, ansi));
     return values.stream().map(value -> to(type, value)).toList();
+  }
+
+  /**
+   * The second side of a UNION, cast to the type in which it meets the first. Unlike elsewhere, the
+   * fields of structs may have other names there, as long as no type is widened.
+   */
+  public Expr unitedWith(Expr first, Expr second) {
+    Type type = SparkTypes.of(first);
+    return type.nested() && SparkTypes.namedAs(type, second.type()).equals(type)
+        ? to(type, second)
+        : unify(List.of(first, second)).getLast();
   }
 
   @Override
