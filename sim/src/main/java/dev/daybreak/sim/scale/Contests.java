@@ -27,8 +27,10 @@ public final class Contests {
     switch (arguments[0]) {
       case "losses" -> losses(seeds);
       case "deep" -> DeepContest.run(seeds);
+      case "steady" -> FaultContests.steady(seeds);
+      case "grey" -> FaultContests.grey(seeds);
+      case "stores" -> FaultContests.slowStores(seeds);
       case "crews" -> crews(seeds);
-
       case "small" -> smallPool(seeds);
       case "sharing" -> sharing(seeds);
       case "night" ->
@@ -38,7 +40,7 @@ public final class Contests {
       case "predict" -> Predictions.run(seeds);
       default ->
           throw new IllegalArgumentException(
-              "The contests are losses, deep, crews, small, sharing, night, load, rate and predict.");
+              "The contests are losses, deep, steady, grey, stores, crews, small, sharing, night, load, rate and predict.");
     }
   }
 

@@ -45,12 +45,16 @@ record Hardware(
     }
   }
 
-  /** A worker's disk. Reads and writes share both limits. */
-  record Disk(double rate, double operationsPerSecond) {
+  /** A worker's disk. Reads and writes share both rates. */
+  record Disk(double rate, double operationsPerSecond, long capacityBytes) {
     static final Disk LOCAL = new Disk(1e9, 20_000);
     static final Disk CAPPED = new Disk(125 * MIB, 750);
 
     private static final double LONGEST_OPERATION_BYTES = 512 << 10;
+
+    Disk(double rate, double operationsPerSecond) {
+      this(rate, operationsPerSecond, Long.MAX_VALUE);
+    }
 
     /** The time that it takes over these bytes, which lie in so many places. */
     double micros(double bytes, double places) {
@@ -109,6 +113,18 @@ record Hardware(
         4 * GIB);
   }
 
+  /** One core and a small, capped disk, for each of several workers on one machine. */
+  static Hardware cramped(long diskBytes) {
+    return new Hardware(
+        new Cpu(1, 1, 1, 0.0005, 0.0005, 100),
+        1.25e9,
+        new Disk(200 * MIB, 20_000, diskBytes),
+        new Store(1, 900e6, 370e6),
+        Leader.LOOPBACK,
+        512 * MIB,
+        64 * MIB);
+  }
+
   /** Only slots and links limit anything. */
   static Hardware ample(double linkRate) {
     return new Hardware(
@@ -140,7 +156,11 @@ record Hardware(
   }
 
   Hardware tight() {
-    return new Hardware(cpu, linkRate, disk, store, leader, 1600 * MIB, 500 * MIB);
+    return withMemory(1600 * MIB, 500 * MIB);
+  }
+
+  Hardware withMemory(long bytes, long beyondBytes) {
+    return new Hardware(cpu, linkRate, disk, store, leader, bytes, beyondBytes);
   }
 
   /** The memory that holds runs. */

@@ -71,6 +71,37 @@ record JobSpec(
       return moving(splitOutputBytes, splitScanBytes, splitBytes);
     }
 
+    StageSpec reading(Input... named) {
+      return new StageSpec(
+          splits,
+          splitMicros,
+          splitOutputBytes,
+          hotFactor,
+          splitScanBytes,
+          splitUploadBytes,
+          List.of(named),
+          digest);
+    }
+
+    /** With so many times the work and the bytes in each split. */
+    StageSpec times(double factor) {
+      List<Input> scaled =
+          inputs == null
+              ? null
+              : inputs.stream()
+                  .map(in -> new Input(in.stage, (long) (factor * in.bytes), in.inPlace))
+                  .toList();
+      return new StageSpec(
+          splits,
+          (long) Math.ceil(factor * splitMicros),
+          (long) (factor * splitOutputBytes),
+          hotFactor,
+          (long) (factor * splitScanBytes),
+          (long) (factor * splitUploadBytes),
+          scaled,
+          digest);
+    }
+
     private StageSpec moving(long output, long scan, long upload) {
       return new StageSpec(splits, splitMicros, output, hotFactor, scan, upload, inputs, digest);
     }
@@ -109,6 +140,10 @@ record JobSpec(
 
   JobSpec of(String otherId, List<StageSpec> otherStages) {
     return new JobSpec(otherId, team, submitMicros, deadlineMicros, estimateError, otherStages);
+  }
+
+  JobSpec times(double factor) {
+    return of(id, stages.stream().map(stage -> stage.times(factor)).toList());
   }
 
   JobSpec dueAt(long micros) {

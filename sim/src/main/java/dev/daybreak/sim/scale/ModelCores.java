@@ -14,6 +14,7 @@ final class ModelCores {
   private final Hardware.Cpu cpu;
   private final NavigableSet<Work> underWay =
       new TreeSet<>(Comparator.comparingDouble(Work::endsAt).thenComparingLong(Work::order));
+  private double share = 1;
   private double served;
   private long servedUntil;
   private long begun;
@@ -40,8 +41,15 @@ final class ModelCores {
     return Math.max(0, work.endsAt - served);
   }
 
+  /** From now on, the machine runs for only this part of the time. */
+  void runFor(double part) {
+    catchUp();
+    share = part;
+    lookAgain();
+  }
+
   private double speed() {
-    return cpu.speed() * Math.min(1, (double) cpu.cores() / Math.max(1, underWay.size()));
+    return share * cpu.speed() * Math.min(1, (double) cpu.cores() / Math.max(1, underWay.size()));
   }
 
   private void catchUp() {

@@ -1,12 +1,13 @@
 package dev.daybreak.sim.scale;
 
+import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.sim.Timeline;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
 /**
  * Where one worker's runs lie: in its memory, in the page cache or on its disk. The rules are those
- * of docs/scaling.md, "Runs on disk". The disk never fills.
+ * of docs/scaling.md, "Runs on disk". All three count against its capacity.
  */
 final class ModelDisk {
   private static final double WRITTEN_ABOVE = 0.75;
@@ -27,6 +28,11 @@ final class ModelDisk {
     Holding(ModelWorker worker) {
       this.worker = worker;
     }
+
+    /** How much of so many of its bytes the disk must read. */
+    double onDiskOf(double wanted) {
+      return onDisk == 0 ? 0 : wanted * onDisk / bytes;
+    }
   }
 
   private final Hardware hardware;
@@ -40,12 +46,21 @@ final class ModelDisk {
   private double inMemory;
   private double cached;
   private double writtenAt;
+  private double usedBytes;
 
   ModelDisk(ModelPool pool) {
     hardware = pool.scenario.hardware();
     tally = pool.tally;
     time = pool.time;
     reads = new ModelQueue(time);
+  }
+
+  ToLeader.Disk report() {
+    return new ToLeader.Disk((long) usedBytes, hardware.disk().capacityBytes());
+  }
+
+  boolean hasRoomFor(double bytes) {
+    return usedBytes + bytes <= (double) hardware.disk().capacityBytes();
   }
 
   /** How long a new run must wait for memory, which the last write has yet to free. */
@@ -68,6 +83,7 @@ final class ModelDisk {
   }
 
   private void keep(Holding holding, double bytes) {
+    use(bytes);
     holding.bytes += bytes;
     holding.inMemory += bytes;
     inMemory += bytes;
@@ -96,6 +112,7 @@ final class ModelDisk {
   /** It is not known where one run lies, so each place gives up its part. */
   void remove(Holding holding, double bytes) {
     double part = bytes >= holding.bytes ? 1 : bytes / holding.bytes;
+    use(-part * holding.bytes);
     inMemory -= part * holding.inMemory;
     cached -= part * holding.cached;
     holding.bytes *= 1 - part;
@@ -105,6 +122,11 @@ final class ModelDisk {
     if (part == 1) {
       unwritten.remove(holding);
     }
+  }
+
+  private void use(double bytes) {
+    usedBytes += bytes;
+    tally.useDisk(bytes);
   }
 
   /** Reads this part of every run, and returns how long that takes. */

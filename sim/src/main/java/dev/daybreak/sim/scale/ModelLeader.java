@@ -177,10 +177,12 @@ final class ModelLeader {
             time.after(delays.stepMicros(), () -> advance(job, stage));
           }
         }
-        case Command.Notice notice when notice.kind() == Command.Notice.Kind.LOST ->
-            tally.jobsTouched.add(notice.jobs().size());
-        case Command.StageFailed failed -> throw new IllegalStateException(failed.toString());
-        case Command.Notice _, Command.HandOver _, Command.StopSharing _ -> {}
+        case Command.Notice notice -> note(notice);
+        case Command.StageFailed failed -> {
+          tally.failures.put(failed.job(), failed.code() + ": " + failed.message());
+          end(failed.job());
+        }
+        case Command.HandOver _, Command.StopSharing _ -> {}
       }
     }
     if (!sends.isEmpty()) {
@@ -188,6 +190,15 @@ final class ModelLeader {
     }
     if (polls) {
       links.poll(inThisTerm(() -> events.add(new Event.LinksPolled())));
+    }
+  }
+
+  private void note(Command.Notice notice) {
+    if (notice.kind() == Command.Notice.Kind.LOST) {
+      tally.jobsTouched.add(notice.jobs().size());
+    }
+    if (notice.kind() != Command.Notice.Kind.JOINED) {
+      tally.notices.add(new Tally.Noticed(time.now(), pool.worker(notice.worker()).place, notice));
     }
   }
 

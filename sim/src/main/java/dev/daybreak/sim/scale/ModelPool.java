@@ -4,7 +4,6 @@ import static dev.daybreak.sim.Timeline.HOUR;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.protocol.StageId;
-import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.scheduler.Event;
 import dev.daybreak.scheduler.lineage.SharedStages;
 import dev.daybreak.sim.Timeline;
@@ -19,7 +18,8 @@ final class ModelPool {
   /** One way, between any two machines. */
   static final long LATENCY = 400;
 
-  static final ToLeader.Disk AMPLE_DISK = new ToLeader.Disk(0, Long.MAX_VALUE);
+  /** One of the store's servers. */
+  record Server(ModelQueue queue, ModelThrottle throttle) {}
 
   final Timeline time = new Timeline();
   final Tally tally = new Tally();
@@ -28,22 +28,33 @@ final class ModelPool {
   private final Map<String, ModelWorker> byName = new HashMap<>();
   private final List<ModelWorker> places = new ArrayList<>();
   private final Map<StageId, ModelStage> stages = new HashMap<>();
-  private final List<ModelQueue> servers;
+  private final List<Server> servers;
 
   private ModelPool(Scenario scenario) {
     this.scenario = scenario;
     servers =
-        Stream.generate(() -> new ModelQueue(time))
+        Stream.generate(() -> new Server(new ModelQueue(time), new ModelThrottle(time)))
             .limit(scenario.hardware().store().servers())
             .toList();
     leader = new ModelLeader(this);
   }
 
   static Tally run(Scenario scenario) {
-    return new ModelPool(scenario).run();
+    Tally tally = attempt(scenario, 48 * HOUR);
+    if (!tally.allSucceeded()) {
+      throw new IllegalStateException(
+          "After 48 hours %d jobs had not ended, and these had failed: %s"
+              .formatted(tally.unfinished, tally.failures));
+    }
+    return tally;
   }
 
-  private Tally run() {
+  /** Jobs may fail, or be unfinished when the time is up. */
+  static Tally attempt(Scenario scenario, long limitMicros) {
+    return new ModelPool(scenario).runFor(limitMicros);
+  }
+
+  private Tally runFor(long limitMicros) {
     for (int place = 0; place < scenario.workers(); place++) {
       places.add(newWorker(place));
     }
@@ -53,19 +64,17 @@ final class ModelPool {
     scenario.losses().forEach(loss -> time.after(loss.micros(), () -> lose(loss)));
     scenario.leaderDeaths().forEach(micros -> time.after(micros, leader::die));
     leader.start();
-    if (!time.runUntil(48 * HOUR, () -> tally.finishedMicros.size() == scenario.jobs().size())) {
-      throw new IllegalStateException(
-          "The jobs had not ended after 48 hours. Are there too few workers?");
-    }
+    scenario.greyFaults().forEach(this::schedule);
+    time.runUntil(limitMicros, () -> tally.finishedMicros.size() == scenario.jobs().size());
+    tally.unfinished = scenario.jobs().size() - tally.finishedMicros.size();
+    tally.progress(time.now(), 0);
     leader.closeAccounts();
     tally.makespanMicros = time.now();
     return tally;
   }
 
   private ModelWorker newWorker(int place) {
-    var worker =
-        new ModelWorker(
-            this, "w%05d-%d".formatted(place, byName.size()), "r" + place / Scenario.RACK_SIZE);
+    var worker = new ModelWorker(this, "w%05d-%d".formatted(place, byName.size()), place);
     byName.put(worker.peer.name(), worker);
     return worker;
   }
@@ -76,6 +85,7 @@ final class ModelPool {
       return;
     }
     victim.die();
+    workers().forEach(worker -> worker.giveUpOn(victim));
     if (!loss.silent()) {
       leader.hear(new Event.WorkerDisconnected(victim.peer.name()));
     }
@@ -88,8 +98,22 @@ final class ModelPool {
         });
   }
 
+  private void schedule(GreyFault fault) {
+    for (int place : fault.places()) {
+      if (fault.symptom() instanceof GreyFault.SlowStore(double share)) {
+        ModelThrottle throttle = servers.get(place).throttle;
+        double rate = share * scenario.hardware().store().readRate();
+        time.after(fault.fromMicros(), () -> throttle.limitTo(rate));
+        time.after(fault.untilMicros(), () -> throttle.limitTo(Double.POSITIVE_INFINITY));
+      } else {
+        time.after(fault.fromMicros(), () -> places.get(place).health.suffer(fault.symptom()));
+        time.after(fault.untilMicros(), () -> places.get(place).health.recover());
+      }
+    }
+  }
+
   /** The store's server that holds this object. */
-  ModelQueue server(int object) {
+  Server server(int object) {
     return servers.get(Math.floorMod(object, servers.size()));
   }
 

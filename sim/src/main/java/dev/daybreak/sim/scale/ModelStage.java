@@ -28,6 +28,7 @@ final class ModelStage {
 
   private final int[] copies;
   private final BitSet absent = new BitSet();
+  private final BitSet everDone = new BitSet();
 
   ModelStage(StageId id, JobSpec job, int number) {
     this.id = id;
@@ -40,6 +41,16 @@ final class ModelStage {
 
   long bytes(Range range) {
     return range.size() * spec.splitOutputBytes();
+  }
+
+  /** Returns the planned time of those of the splits that had never been done. */
+  long done(Range range) {
+    long micros = 0;
+    for (int split = range.start(); split < range.end(); split++) {
+      micros += everDone.get(split) ? 0 : spec.micros(split);
+    }
+    everDone.set(range.start(), range.end());
+    return micros;
   }
 
   void count(ModelWorker holder, Range range, int change) {
@@ -63,10 +74,29 @@ final class ModelStage {
     var run = new RunId(id, range);
     return reader.holds(run)
         ? holdings.get(reader)
-        : holdings.values().stream().filter(h -> h.worker.holds(run)).findFirst().orElse(null);
+        : holdings.values().stream()
+            .filter(h -> h.worker.holds(run) && reader.asks(h.worker, id))
+            .findFirst()
+            .orElse(null);
   }
 
-  List<Range> gaps(Range among) {
+  /** The splits that none of the holders has which the reader would ask. */
+  List<Range> gaps(Range among, ModelWorker reader) {
+    return reader.asksAllOf(this) ? gaps(among, absent) : gaps(among, absentFor(reader));
+  }
+
+  private BitSet absentFor(ModelWorker reader) {
+    var lacking = new BitSet();
+    lacking.set(0, copies.length);
+    for (ModelWorker holder : holdings.keySet()) {
+      if (reader.asks(holder, id)) {
+        holder.runsOf(id).forEach(run -> lacking.clear(run.start(), run.end()));
+      }
+    }
+    return lacking;
+  }
+
+  private static List<Range> gaps(Range among, BitSet absent) {
     List<Range> gaps = new ArrayList<>();
     for (int start = absent.nextSetBit(among.start()); start >= 0 && start < among.end(); ) {
       int end = Math.min(among.end(), absent.nextClearBit(start));

@@ -4,12 +4,45 @@ import static dev.daybreak.sim.Timeline.SECOND;
 
 import dev.daybreak.protocol.Range;
 import dev.daybreak.sim.scale.ModelDisk.Holding;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Books one transfer to or from a worker on every link, disk and server that it passes. It ends
- * when the slowest of them has done its part.
+ * when the slowest of them has done its part, and each of its legs has ended.
  */
 final class ModelTransfer {
+  /** A worker waits so long for a peer that sends nothing. */
+  private static final long SILENCE = 4 * SECOND;
+
+  /** So many bytes of a stage, from one holder. */
+  record Fetch(ModelWorker holder, ModelStage stage, double bytes) {}
+
+  /** A part that a grey fault holds up. Unlike what is booked, it can be given up. */
+  static final class Leg {
+    /** Null if the bytes do not come from a peer. */
+    final @Nullable Fetch fetch;
+
+    private final List<ModelThrottle.Passage> passages = new ArrayList<>();
+    private int unpassed;
+
+    private Leg(@Nullable Fetch fetch) {
+      this.fetch = fetch;
+    }
+  }
+
+  /** When it began. */
+  final long since;
+
+  /** Those that have not ended. */
+  final List<Leg> legs = new ArrayList<>();
+
+  /** The fetches that were given up. */
+  final List<Fetch> failed = new ArrayList<>();
+
   private final ModelPool pool;
   private final Hardware hardware;
   private final ModelWorker worker;
@@ -17,12 +50,14 @@ final class ModelTransfer {
   private long waitMicros;
   private double coreMicros;
   private double peerBytes;
+  private @Nullable Runnable afterLegs;
 
   ModelTransfer(ModelPool pool, ModelWorker worker, boolean urgent) {
     this.pool = pool;
     this.hardware = pool.scenario.hardware();
     this.worker = worker;
     this.urgent = urgent;
+    since = pool.time.now();
   }
 
   long waitMicros() {
@@ -40,12 +75,15 @@ final class ModelTransfer {
 
   /** Fetches these bytes from all of a stage's holders, by how much each has. */
   void fromAll(ModelStage input, double bytes) {
+    boolean asksAll = worker.asksAllOf(input);
     double held = 0;
     for (Holding holding : input.holdings.values()) {
-      held += holding.bytes;
+      held += asksAll || worker.asks(holding.worker, input.id) ? holding.bytes : 0;
     }
     for (Holding holding : input.holdings.values()) {
-      from(holding, bytes * holding.bytes / held);
+      if (asksAll || worker.asks(holding.worker, input.id)) {
+        from(input, holding, bytes * holding.bytes / held);
+      }
     }
   }
 
@@ -53,19 +91,43 @@ final class ModelTransfer {
   void fromHolders(ModelStage input, Range splits, double bytes) {
     for (int split = splits.start(); split < splits.end(); split++) {
       if (input.holdingOf(new Range(split, split + 1), worker) instanceof Holding holding) {
-        from(holding, bytes / splits.size());
+        from(input, holding, bytes / splits.size());
       }
     }
   }
 
-  void copy(Holding holding, double runBytes) {
-    await(holding.worker.disk.readRun(holding, runBytes));
-    send(holding.worker, runBytes);
+  void copy(ModelStage stage, Holding holding, double runBytes) {
+    if (reaches(stage, holding, runBytes)) {
+      await(holding.worker.disk.readRun(holding, runBytes));
+      send(holding.worker, runBytes);
+    }
   }
 
-  private void from(Holding holding, double bytes) {
-    await(holding.worker.disk.read(holding, bytes / holding.bytes, urgent));
-    send(holding.worker, bytes);
+  private void from(ModelStage stage, Holding holding, double bytes) {
+    if (reaches(stage, holding, bytes)) {
+      await(holding.worker.disk.read(holding, bytes / holding.bytes, urgent));
+      send(holding.worker, bytes);
+    }
+  }
+
+  /** Starts the leg that these bytes need, if any. Returns false if none of them will come. */
+  private boolean reaches(ModelStage stage, Holding holding, double bytes) {
+    ModelWorker holder = holding.worker;
+    if (bytes == 0 || !(holder.mayAil || worker.mayAil)) {
+      return true;
+    }
+    var leg = new Leg(holder == worker ? null : new Fetch(holder, stage, bytes));
+    if (holder.health.cutFrom.contains(worker.place)) {
+      legs.add(leg);
+      pool.time.after(SILENCE, () -> giveUp(other -> other == leg));
+      return false;
+    }
+    pass(leg, holder.health.diskReads, holding.onDiskOf(bytes));
+    if (holder != worker) {
+      pass(leg, holder.health.sending, bytes);
+      pass(leg, worker.health.receiving, bytes);
+    }
+    return true;
   }
 
   private void send(ModelWorker holder, double bytes) {
@@ -79,21 +141,90 @@ final class ModelTransfer {
     }
   }
 
+  /** Reads back the blocks that a task has fetched. */
+  void readBack(Holding fetched) {
+    pass(new Leg(null), worker.health.diskReads, fetched.onDiskOf(fetched.bytes));
+    await(worker.disk.read(fetched, 1, urgent));
+  }
+
   void download(int object, double bytes) {
-    useStore(object, bytes, hardware.store().readRate(), worker.receiving);
+    useStore(object, bytes, hardware.store().readRate(), worker.receiving, worker.health.receiving);
   }
 
   void upload(int object, double bytes) {
-    useStore(object, bytes, hardware.store().uploadRate(), worker.sending);
+    useStore(object, bytes, hardware.store().uploadRate(), worker.sending, worker.health.sending);
   }
 
-  private void useStore(int object, double bytes, double rate, ModelQueue link) {
-    await(pool.server(object).book(bytes / rate * SECOND, urgent));
+  private void useStore(
+      int object, double bytes, double rate, ModelQueue link, ModelThrottle linkLimit) {
+    await(pool.server(object).queue().book(bytes / rate * SECOND, urgent));
     await(link.book(hardware.linkMicros(bytes), urgent));
     coreMicros += bytes * hardware.cpu().storeMicrosPerByte();
+    var leg = new Leg(null);
+    pass(leg, pool.server(object).throttle(), bytes);
+    pass(leg, linkLimit, bytes);
   }
 
   private void await(long micros) {
     waitMicros = Math.max(waitMicros, micros);
+  }
+
+  private void pass(Leg leg, ModelThrottle throttle, double bytes) {
+    if (throttle.isOn() && bytes > 0) {
+      if (leg.unpassed++ == 0) {
+        legs.add(leg);
+      }
+      leg.passages.add(
+          throttle.pass(
+              bytes,
+              urgent,
+              () -> {
+                if (--leg.unpassed == 0) {
+                  end(other -> other == leg, _ -> {});
+                }
+              }));
+    }
+  }
+
+  /** Runs the action once no leg is left, which may be now. */
+  void afterLegs(Runnable then) {
+    if (legs.isEmpty()) {
+      then.run();
+    } else {
+      afterLegs = then;
+    }
+  }
+
+  void giveUpOn(ModelWorker holder) {
+    giveUp(leg -> leg.fetch != null && leg.fetch.holder == holder);
+  }
+
+  private void giveUp(Predicate<Leg> which) {
+    end(
+        which,
+        leg -> {
+          if (leg.fetch instanceof Fetch fetch) {
+            failed.add(fetch);
+            worker.stopAsking(fetch.holder, fetch.stage.id);
+          }
+        });
+  }
+
+  /** Nothing waits for it any more. */
+  void cancel() {
+    afterLegs = null;
+    end(_ -> true, _ -> {});
+  }
+
+  private void end(Predicate<Leg> which, Consumer<Leg> each) {
+    for (Leg leg : legs.stream().filter(which).toList()) {
+      legs.remove(leg);
+      leg.passages.forEach(ModelThrottle.Passage::cancel);
+      each.accept(leg);
+    }
+    if (legs.isEmpty() && afterLegs instanceof Runnable then) {
+      afterLegs = null;
+      then.run();
+    }
   }
 }

@@ -3,6 +3,7 @@ package dev.daybreak.sim.scale;
 import static dev.daybreak.sim.Timeline.MILLI;
 import static java.util.Objects.requireNonNull;
 
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Priorities;
@@ -21,6 +22,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,8 +51,8 @@ final class ModelWorker {
     long heldMicros;
     long tookSlotAt;
 
-    /** When the disk will have given back what it fetched. */
-    long readAt;
+    /** Its latest: a fetch of its inputs, the reading back of those, or an upload. */
+    ModelTransfer transfer;
 
     /** For each input, the part that it has yet to fetch. */
     final Map<Input, Double> unfetched = new LinkedHashMap<>();
@@ -57,11 +60,16 @@ final class ModelWorker {
     final ModelDisk.Holding fetched;
 
     Task(ToWorker.RunTask order, ModelStage stage, ModelWorker worker) {
+      transfer = new ModelTransfer(worker.pool, worker, Priorities.isUrgent(order.priority()));
       fetched = new ModelDisk.Holding(worker);
       this.order = order;
       this.priority = order.priority();
       this.stage = stage;
       stage.job.inputs(stage.number).forEach(input -> unfetched.put(input, 1.0));
+    }
+
+    double bytesOf(Input input) {
+      return (double) input.bytes() * range().size() / stage.spec.splits();
     }
 
     Range range() {
@@ -70,6 +78,12 @@ final class ModelWorker {
   }
 
   final Peer peer;
+  final int place;
+
+  /** Whether a grey fault strikes its place at any time. */
+  final boolean mayAil;
+
+  final ModelHealth health;
   final ModelQueue receiving;
   final ModelQueue sending;
   final ModelDisk disk;
@@ -82,9 +96,20 @@ final class ModelWorker {
   private final Map<Long, Task> tasks = new LinkedHashMap<>();
   private final Map<StageId, Set<Range>> runs = new LinkedHashMap<>();
   private final Set<Task> inSlots = new LinkedHashSet<>();
+  private final Set<ModelTransfer> copies = new LinkedHashSet<>();
+
+  /**
+   * The holders of each stage that the leader has named, and that have not failed since. To save
+   * memory this has only those that {@link #mayAil}, and any other is asked whether named or not.
+   */
+  private final Map<StageId, Set<ModelWorker>> named = new LinkedHashMap<>();
+
+  /** Those that have failed, until they are named again. */
+  private final Map<StageId, Set<String>> unreachable = new LinkedHashMap<>();
+
   private int poolSize;
 
-  ModelWorker(ModelPool pool, String name, String rack) {
+  ModelWorker(ModelPool pool, String name, int place) {
     this.pool = pool;
     time = pool.time;
     scenario = pool.scenario;
@@ -93,7 +118,10 @@ final class ModelWorker {
     receiving = new ModelQueue(time);
     sending = new ModelQueue(time);
     disk = new ModelDisk(pool);
-    peer = new Peer(name, name, 1, rack);
+    peer = new Peer(name, name, 1, "r" + place / Scenario.RACK_SIZE);
+    this.place = place;
+    mayAil = scenario.greyFaults().stream().anyMatch(fault -> fault.strikesWorker(place));
+    health = new ModelHealth(time, cores, hardware.linkRate());
   }
 
   void receive(ToWorker message) {
@@ -109,10 +137,15 @@ final class ModelWorker {
       case ToWorker.Lead _ -> register();
       case ToWorker.Ping ping -> {
         poolSize = ping.poolSize();
-        tell(new ToLeader.Heartbeat(ping.number(), ModelPool.AMPLE_DISK));
+        tell(new ToLeader.Heartbeat(ping.number(), disk.report()));
       }
       case ToWorker.RunTask order -> accept(order);
-      case ToWorker.Holders _ -> gatherWhatLacked();
+      case ToWorker.Holders told -> {
+        learn(told);
+        gatherWhatLacked();
+      }
+      case ToWorker.PeersLost(List<String> lost) ->
+          lost.forEach(name -> forgetHolder(pool.worker(name)));
       case ToWorker.SetPriority(long id, int priority) -> {
         if (tasks.get(id) instanceof Task task) {
           task.priority = priority;
@@ -125,7 +158,7 @@ final class ModelWorker {
       case ToWorker.CopyRuns order -> copy(order);
       case ToWorker.DropRuns(List<RunId> dropped) -> dropped.forEach(this::drop);
       case ToWorker.DropJob(String job) -> dropJob(job);
-      case ToWorker.DefineStage _, ToWorker.PeersLost _, ToWorker.MayStop _ -> {}
+      case ToWorker.DefineStage _, ToWorker.MayStop _ -> {}
     }
   }
 
@@ -183,7 +216,7 @@ final class ModelWorker {
             1,
             scenario.slots(),
             hardware.poolBytes(),
-            ModelPool.AMPLE_DISK,
+            disk.report(),
             poolSize,
             jobs,
             held,
@@ -195,14 +228,64 @@ final class ModelWorker {
   private void accept(ToWorker.RunTask order) {
     Task task = new Task(order, pool.stage(order.run().stage()), this);
     tasks.put(order.task(), task);
-    ModelTransfer transfer = transferFor(task);
+    ModelTransfer transfer = task.transfer;
     long scanned = task.stage.spec.splitScanBytes() * task.range().size();
     transfer.download(Long.hashCode(order.task()), (double) scanned);
     gather(task, transfer);
   }
 
   private ModelTransfer transferFor(Task task) {
-    return new ModelTransfer(pool, this, Priorities.isUrgent(task.priority));
+    task.transfer = new ModelTransfer(pool, this, Priorities.isUrgent(task.priority));
+    return task.transfer;
+  }
+
+  private void learn(ToWorker.Holders told) {
+    if (scenario.greyFaults().isEmpty()) {
+      return;
+    }
+    for (Peer each : told.holders()) {
+      ModelWorker holder = pool.worker(each.name());
+      if (holder.mayAil) {
+        named.computeIfAbsent(told.stage(), _ -> new LinkedHashSet<>()).add(holder);
+        unreachable(told.stage()).remove(each.name());
+      }
+    }
+  }
+
+  private Set<String> unreachable(StageId stage) {
+    return unreachable.computeIfAbsent(stage, _ -> new LinkedHashSet<>());
+  }
+
+  boolean asks(ModelWorker holder, StageId stage) {
+    return !holder.mayAil || holder == this || named.getOrDefault(stage, Set.of()).contains(holder);
+  }
+
+  boolean asksAllOf(ModelStage stage) {
+    return scenario.greyFaults().isEmpty()
+        || stage.holdings.keySet().stream().allMatch(holder -> asks(holder, stage.id));
+  }
+
+  void stopAsking(ModelWorker holder, StageId stage) {
+    if (named.get(stage) instanceof Set<ModelWorker> holders && holders.remove(holder)) {
+      unreachable(stage).add(holder.peer.name());
+    }
+  }
+
+  private void forgetHolder(ModelWorker holder) {
+    named.values().forEach(holders -> holders.remove(holder));
+    giveUpOn(holder);
+  }
+
+  /** Fails the fetches from it that a grey fault is holding up. */
+  void giveUpOn(ModelWorker holder) {
+    if (holder.mayAil || mayAil) {
+      transfers().forEach(transfer -> transfer.giveUpOn(holder));
+    }
+  }
+
+  private List<ModelTransfer> transfers() {
+    return Stream.concat(tasks.values().stream().map(task -> task.transfer), copies.stream())
+        .toList();
   }
 
   private void gatherWhatLacked() {
@@ -219,9 +302,8 @@ final class ModelWorker {
         (input, part) -> {
           ModelStage from = pool.stage(stage.job, input.stage());
           Range read = stage.job.producers(stage.number, task.range(), input);
-          double lost = Math.min(part, partOf(from.gaps(read), read));
-          double bytes =
-              (part - lost) * (double) input.bytes() * task.range().size() / stage.spec.splits();
+          double lost = Math.min(part, partOf(from.gaps(read, this), read));
+          double bytes = (part - lost) * task.bytesOf(input);
           if (input.inPlace()) {
             transfer.fromHolders(from, read, bytes);
           } else {
@@ -229,31 +311,64 @@ final class ModelWorker {
           }
           return lost;
         });
-    await(transfer, () -> gathered(task, transfer.peerBytes()));
+    await(transfer, () -> gathered(task, transfer));
   }
 
   /** What is lost before the fetch ends is taken to be still unfetched. */
-  private void gathered(Task task, double peerBytes) {
+  private void gathered(Task task, ModelTransfer transfer) {
     if (!tasks.containsKey(task.order.task())) {
       return;
     }
-    disk.addFetched(task.fetched, peerBytes);
+    if (!disk.hasRoomFor(transfer.peerBytes())) {
+      failForRoom(task, transfer.peerBytes());
+      return;
+    }
+    disk.addFetched(task.fetched, transfer.peerBytes());
+    boolean othersHaveIt = false;
     for (Input input : List.copyOf(task.unfetched.keySet())) {
       ModelStage from = pool.stage(task.stage.job, input.stage());
       Range read = task.stage.job.producers(task.stage.number, task.range(), input);
-      List<Range> gaps = from.gaps(read);
-      if (gaps.isEmpty()) {
-        task.unfetched.remove(input);
+      List<Range> gaps = from.gaps(read, this);
+      double failedBytes =
+          transfer.failed.stream()
+              .filter(fetch -> fetch.stage() == from)
+              .mapToDouble(ModelTransfer.Fetch::bytes)
+              .sum();
+      double unfetched =
+          task.unfetched.getOrDefault(input, 0.0)
+              + (failedBytes == 0 ? 0 : failedBytes / task.bytesOf(input));
+      if (!gaps.isEmpty()) {
+        task.unfetched.put(input, Math.max(unfetched, partOf(gaps, read)));
+        List<String> silent = new ArrayList<>(from.deadHolders);
+        silent.addAll(unreachable.getOrDefault(from.id, Set.of()));
+        tell(new ToLeader.InputsMissing(task.order.task(), from.id, gaps, silent));
+      } else if (failedBytes > 0) {
+        task.unfetched.put(input, unfetched);
+        othersHaveIt = true;
       } else {
-        task.unfetched.put(
-            input, Math.max(task.unfetched.getOrDefault(input, 0.0), partOf(gaps, read)));
-        tell(
-            new ToLeader.InputsMissing(
-                task.order.task(), from.id, gaps, List.copyOf(from.deadHolders)));
+        task.unfetched.remove(input);
       }
+    }
+    if (othersHaveIt) {
+      gather(task, transferFor(task));
+      return;
     }
     task.gathered = task.unfetched.isEmpty();
     task.lacking = !task.gathered;
+    startWhatFits();
+  }
+
+  private void failForRoom(Task task, double refusedBytes) {
+    Map<String, Long> byJob = new TreeMap<>(Map.of(task.stage.id.job(), (long) refusedBytes));
+    runs.forEach(
+        (id, held) ->
+            held.forEach(run -> byJob.merge(id.job(), pool.stage(id).bytes(run), Long::sum)));
+    tasks.values().forEach(t -> byJob.merge(t.stage.id.job(), (long) t.fetched.bytes, Long::sum));
+    remove(task);
+    tell(new ToLeader.DiskFull(byJob));
+    tell(
+        new ToLeader.TaskFailed(
+            task.order.task(), ErrorCode.DISK_FULL, "The disk is full.", task.heldMicros));
     startWhatFits();
   }
 
@@ -308,7 +423,7 @@ final class ModelWorker {
     }
     inSlots.add(task);
     task.tookSlotAt = time.now();
-    task.work = spend(task.neededMicros, () -> computed(task));
+    task.work = spend(task.neededMicros, () -> task.transfer.afterLegs(() -> computed(task)));
   }
 
   private void leaveSlot(Task task) {
@@ -321,7 +436,7 @@ final class ModelWorker {
   private void start(Task task) {
     task.started = true;
     tell(new ToLeader.TaskStarted(task.order.task()));
-    task.readAt = time.now() + disk.read(task.fetched, 1, Priorities.isUrgent(task.priority));
+    transferFor(task).readBack(task.fetched);
     ModelStage stage = task.stage;
     Range range = task.range();
     double micros = TASK_OVERHEAD;
@@ -336,7 +451,8 @@ final class ModelWorker {
   private void computed(Task task) {
     task.gathered = false;
     long roomMicros = Priorities.isUrgent(task.priority) ? 0 : disk.microsUntilRoom();
-    long diskMicros = Math.max(roomMicros, task.readAt - time.now());
+    long diskMicros =
+        Math.max(roomMicros, task.transfer.since + task.transfer.waitMicros() - time.now());
     long uploaded = task.stage.spec.splitUploadBytes() * task.range().size();
     if (uploaded > 0) {
       leaveSlot(task);
@@ -352,7 +468,8 @@ final class ModelWorker {
   }
 
   /** Its bytes are paid for on this worker's cores while they move. */
-  private void await(ModelTransfer transfer, Runnable then) {
+  private void await(ModelTransfer transfer, Runnable done) {
+    Runnable then = () -> transfer.afterLegs(done);
     long arrives = time.now() + transfer.waitMicros();
     pool.tally.cpuMicros += transfer.coreMicros();
     if (transfer.coreMicros() == 0) {
@@ -367,11 +484,20 @@ final class ModelWorker {
   }
 
   private void finish(Task task) {
-    if (!remove(task)) {
+    if (!tasks.containsKey(task.order.task())) {
       return;
     }
     RunId run = task.order.run();
+    if (!disk.hasRoomFor((double) task.stage.bytes(run.range()))) {
+      failForRoom(task, (double) task.stage.bytes(run.range()));
+      return;
+    }
+    remove(task);
     hold(run);
+    long freshMicros = task.stage.done(run.range());
+    if (freshMicros > 0) {
+      pool.tally.progress(time.now(), freshMicros);
+    }
     pool.tally.tasks++;
     pool.tally.splits += run.range().size();
     tell(
@@ -380,10 +506,11 @@ final class ModelWorker {
     startWhatFits();
   }
 
-  private boolean remove(Task task) {
+  private void remove(Task task) {
     leaveSlot(task);
+    task.transfer.cancel();
     disk.remove(task.fetched, task.fetched.bytes);
-    return tasks.remove(task.order.task()) != null;
+    tasks.remove(task.order.task());
   }
 
   private void giveBack(long id, boolean evenIfStarted) {
@@ -401,21 +528,29 @@ final class ModelWorker {
     for (RunId run : order.runs()) {
       ModelStage stage = pool.stage(run.stage());
       if (stage.holdings.get(from) instanceof ModelDisk.Holding holding) {
-        transfer.copy(holding, (double) stage.bytes(run.range()));
+        transfer.copy(stage, holding, (double) stage.bytes(run.range()));
       }
     }
     pool.tally.copiedBytes += (long) transfer.peerBytes();
+    copies.add(transfer);
     await(
         transfer,
         () -> {
-          List<RunId> copied = order.runs().stream().filter(from::holds).toList();
+          copies.remove(transfer);
+          boolean stored = transfer.failed.isEmpty() && disk.hasRoomFor(transfer.peerBytes());
+          List<RunId> copied =
+              stored ? order.runs().stream().filter(from::holds).toList() : List.of();
           copied.forEach(this::hold);
           tell(new ToLeader.RunsCopied(order.request(), copied));
         });
   }
 
+  Set<Range> runsOf(StageId stage) {
+    return runs.getOrDefault(stage, Set.of());
+  }
+
   boolean holds(RunId run) {
-    return alive && runs.getOrDefault(run.stage(), Set.of()).contains(run.range());
+    return alive && runsOf(run.stage()).contains(run.range());
   }
 
   private void hold(RunId run) {
@@ -447,6 +582,8 @@ final class ModelWorker {
 
   void die() {
     alive = false;
+    transfers().forEach(ModelTransfer::cancel);
+    tasks.values().forEach(task -> disk.remove(task.fetched, task.fetched.bytes));
     for (StageId id : List.copyOf(runs.keySet())) {
       pool.stage(id).deadHolders.add(peer.name());
       forget(id);

@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -22,9 +24,13 @@ record Scenario(
     List<JobSpec> jobs,
     List<Loss> losses,
     List<Long> leaderDeaths,
+    List<GreyFault> greyFaults,
     Map<String, Double> weights) {
   /** Neighbouring places make up a rack, which its workers name. */
   static final int RACK_SIZE = 30;
+
+  /** As the time until a lost machine is replaced. */
+  static final long NEVER = 1000 * HOUR;
 
   /**
    * A machine goes for good, with its disk, and an empty one takes its place.
@@ -43,25 +49,91 @@ record Scenario(
         jobs,
         List.of(),
         List.of(),
+        List.of(),
         Map.of());
   }
 
   Scenario with(Tuning other) {
-    return new Scenario(seed, workers, slots, hardware, other, jobs, losses, leaderDeaths, weights);
+    return new Scenario(
+        seed, workers, slots, hardware, other, jobs, losses, leaderDeaths, greyFaults, weights);
   }
 
   Scenario on(Hardware machines) {
     return new Scenario(
-        seed, workers, slots, machines, tuning, jobs, losses, leaderDeaths, weights);
+        seed, workers, slots, machines, tuning, jobs, losses, leaderDeaths, greyFaults, weights);
   }
 
   /** Any other team has a weight of 1. */
   Scenario weighing(Map<String, Double> teams) {
-    return new Scenario(seed, workers, slots, hardware, tuning, jobs, losses, leaderDeaths, teams);
+    return new Scenario(
+        seed, workers, slots, hardware, tuning, jobs, losses, leaderDeaths, greyFaults, teams);
   }
 
   Scenario withFaults(List<Loss> machines, List<Long> leaders) {
-    return new Scenario(seed, workers, slots, hardware, tuning, jobs, machines, leaders, weights);
+    return new Scenario(
+        seed, workers, slots, hardware, tuning, jobs, machines, leaders, greyFaults, weights);
+  }
+
+  Scenario suffering(GreyFault... faults) {
+    return new Scenario(
+        seed,
+        workers,
+        slots,
+        hardware,
+        tuning,
+        jobs,
+        losses,
+        leaderDeaths,
+        List.of(faults),
+        weights);
+  }
+
+  /**
+   * Kills a random machine of those that are up, at even gaps from one moment until another. A
+   * place may be struck again once it has been refilled.
+   */
+  Scenario losingSteadily(long from, long until, long gapMicros, long replacedAfterMicros) {
+    var random = new SplittableRandom(~seed);
+    long[] backAt = new long[workers];
+    List<Loss> drawn = new ArrayList<>();
+    for (long at = from; at < until; at += gapMicros) {
+      long now = at;
+      int[] up = IntStream.range(0, workers).filter(place -> backAt[place] <= now).toArray();
+      int place = up[random.nextInt(up.length)];
+      backAt[place] = at + replacedAfterMicros;
+      drawn.add(new Loss(at, place, false, replacedAfterMicros));
+    }
+    return withFaults(drawn, leaderDeaths);
+  }
+
+  /**
+   * The time that the jobs would take if a fault cost only its machine's slots, for as long as that
+   * is away or ailing.
+   */
+  double idealMicros(long cleanMicros) {
+    NavigableMap<Long, Integer> changes = new TreeMap<>();
+    for (Loss loss : losses) {
+      changes.merge(loss.micros, -1, Integer::sum);
+      changes.merge(loss.micros + loss.replacedAfterMicros, 1, Integer::sum);
+    }
+    for (GreyFault fault : greyFaults) {
+      int struck = (int) IntStream.range(0, workers).filter(fault::strikesWorker).count();
+      changes.merge(fault.fromMicros(), -struck, Integer::sum);
+      changes.merge(fault.untilMicros(), struck, Integer::sum);
+    }
+    double left = (double) cleanMicros * workers;
+    long now = 0;
+    int up = workers;
+    for (Map.Entry<Long, Integer> change : changes.entrySet()) {
+      double done = (double) up * (double) (change.getKey() - now);
+      if (done >= left) {
+        break;
+      }
+      left -= done;
+      now = change.getKey();
+      up += change.getValue();
+    }
+    return (double) now + left / up;
   }
 
   /** Machines go silent at random, at this rate each, and are replaced two minutes later. */

@@ -4,6 +4,7 @@ import static dev.daybreak.sim.Timeline.MILLI;
 import static dev.daybreak.sim.Timeline.MINUTE;
 import static dev.daybreak.sim.Timeline.SECOND;
 
+import dev.daybreak.sim.scale.JobSpec.Input;
 import dev.daybreak.sim.scale.JobSpec.StageSpec;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -61,6 +62,26 @@ final class Workloads {
     StageSpec stage =
         new StageSpec(8 * slots, splitMicros, 100 * MEGABYTE * splitMicros / SECOND, 1);
     return new JobSpec("deep", "team", 0, null, 1, Collections.nCopies(stages, stage));
+  }
+
+  /**
+   * The benchmark's long job at scale 1.3. Each round joins all visits to a scan of its own of the
+   * pages, and then spreads them again for a window.
+   */
+  static JobSpec walk(int rounds) {
+    StageSpec pages = new StageSpec(8, 150 * MILLI, 173_000_000 / 8, 1).scanning(12 * MEGABYTE);
+    StageSpec visits = new StageSpec(48, 290 * MILLI, 1_050_000_000 / 48, 1);
+    List<StageSpec> stages = new ArrayList<>(List.of(visits.scanning(18 * MEGABYTE)));
+    for (int round = 0; round <= rounds; round++) {
+      int last = stages.size() - 1;
+      stages.add(pages);
+      StageSpec join =
+          visits.reading(
+              new Input(last, visits.outputBytes(), false),
+              new Input(last + 1, pages.outputBytes(), false));
+      stages.addAll(round < rounds ? List.of(join, visits) : List.of(join.writing(0)));
+    }
+    return new JobSpec("walk", "team", 0, null, 1, stages);
   }
 
   /** The largest job scans 40 TB. */
