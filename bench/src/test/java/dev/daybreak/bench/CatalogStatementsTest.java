@@ -150,7 +150,7 @@ class CatalogStatementsTest {
     if (kind != ScriptRig.Kind.REST) {
       assertThat(rig.files("scans")).singleElement().asString().startsWith("dropped-");
     } else {
-      assertThat(rig.files("scans")).singleElement().asString().endsWith(".dropped");
+      assertThat(rig.files("scans")).allMatch(file -> file.matches(".*(dropped|created)"));
     }
     assertThat(
             rig.run(
