@@ -30,9 +30,13 @@ class ScriptSizeTest {
   @Test
   void valuesInIdentifiersCountTowardsTheSizeOfAStatement() {
     var statement = new StatementText("SELECT 1" + ", IDENTIFIER(a)".repeat(30), 1, 1);
-    assertThat(Identifiers.fill(statement, Map.of(), _ -> Optional.of("x"), Map.of()).sql())
+    assertThat(
+            Identifiers.fill(statement, Map.of(), _ -> Optional.of("x"), Identifiers.Values.NONE)
+                .sql())
         .endsWith("('x')");
-    assertTooLarge(() -> Identifiers.fill(statement, Map.of(), _ -> Optional.of(LONG), Map.of()));
+    assertTooLarge(
+        () ->
+            Identifiers.fill(statement, Map.of(), _ -> Optional.of(LONG), Identifiers.Values.NONE));
   }
 
   @Test

@@ -2,14 +2,22 @@ package dev.daybreak.script;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.OutputFormat;
+import dev.daybreak.planner.QueryTarget;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.DuckDbSetup;
 import dev.daybreak.sql.syntax.Identifiers;
 import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.sql.syntax.Origin;
+import dev.daybreak.sql.syntax.Query;
+import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.SparkSettings;
 import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.sql.syntax.Substitution;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +93,25 @@ final class Settings {
             written.filled(session.settings(), environment.parameters()),
             environment.parameters(),
             name -> Variables.textOf(session, name),
-            session.variables())
+            new Identifiers.Values(
+                session.variables(), query -> constantOf(query, written, session, environment)))
         : written;
+  }
+
+  private static @Nullable Literal constantOf(
+      Query query, StatementText within, SessionState session, Environment environment) {
+    var origin = new Origin(within.placed(), spark(session, environment), session.namespace());
+    try {
+      var plan =
+          QueryPlans.plan(
+              new Script(origin, List.of(), Map.of(), query),
+              Map.of(),
+              new QueryTarget(OutputFormat.PARQUET, null, null),
+              environment);
+      return KnownRows.of(plan).map(known -> known.rows().getFirst().getFirst()).orElse(null);
+    } catch (JobException _) {
+      // It calls a function of the script's, or the statement itself will show what is wrong.
+      return null;
+    }
   }
 }

@@ -64,7 +64,7 @@ class OldCommentsTest {
             new StatementText(job.sql(), 1, 1).filled(Map.of("dir", "C:\\"), job.parameters()),
             job.parameters(),
             _ -> Optional.of("SELECT 1 -- C:\\\nWHERE false"),
-            Map.of());
+            Identifiers.Values.NONE);
     return (Query.Block) filled.parse(Language.SPARK, Map.of());
   }
 

@@ -7,6 +7,7 @@ import dev.daybreak.sql.grammar.SqlParser.ExecuteContext;
 import dev.daybreak.sql.grammar.SqlParser.ExprContext;
 import dev.daybreak.sql.grammar.SqlParser.ItemContext;
 import dev.daybreak.sql.grammar.SqlParser.NameContext;
+import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Spark's {@code EXECUTE IMMEDIATE text [INTO variables] [USING values]}. It is replaced by the
@@ -26,12 +28,12 @@ final class ExecuteImmediate {
 
   private final SqlText text;
   private final Function<String, Optional<String>> variables;
-  private final Map<String, Literal> known;
+  private final Identifiers.Values known;
   private final QueryReader queries;
   private final Terminals terminals;
 
   private ExecuteImmediate(
-      SqlText text, Function<String, Optional<String>> variables, Map<String, Literal> known) {
+      SqlText text, Function<String, Optional<String>> variables, Identifiers.Values known) {
     this.known = known;
     this.text = text;
     this.variables = variables;
@@ -44,7 +46,7 @@ final class ExecuteImmediate {
       StatementText statement,
       Map<String, String> parameters,
       Function<String, Optional<String>> variables,
-      Map<String, Literal> known) {
+      Identifiers.Values known) {
     if (!isOne(statement.sql())) {
       return statement;
     }
@@ -60,7 +62,7 @@ final class ExecuteImmediate {
     if (!isOne(statement.sql())) {
       return Optional.empty();
     }
-    var reader = new ExecuteImmediate(statement.placed(), variables, Map.of());
+    var reader = new ExecuteImmediate(statement.placed(), variables, Identifiers.Values.NONE);
     return Optional.of(reader.joined(reader.queries.exprs.expr(reader.parse().expr())));
   }
 
@@ -140,24 +142,41 @@ final class ExecuteImmediate {
   }
 
   /**
-   * A variable gets its full name, since the statement may have a column of the same. An integer is
-   * written out, as in Spark, because a numeral has rules of its own.
+   * A variable gets its full name, since the statement may have a column of the same. An exact
+   * number is written out, as in Spark, because a numeral has rules of its own: it has only the
+   * digits that it shows, and it may stand for a column's position.
    */
   private String asValue(ExprContext rule) {
     Expression value = queries.exprs.expr(rule);
     if (value instanceof Expression.Name name) {
       String path = Names.fold(name.toString()).replaceFirst("^(system\\.)?session\\.", "");
-      return known.get(path) instanceof Literal.Exact number
-              && SUFFIXES.get(number.type()) instanceof String suffix
-          ? "(" + number.value() + suffix + ")"
-          : "(system.session."
-              + rule.getText().replaceFirst("(?i)^(system\\.)?session\\.", "")
-              + ")";
+      String qualified =
+          "system.session." + rule.getText().replaceFirst("(?i)^(system\\.)?session\\.", "");
+      return "(" + numeral(known.variables().get(path), value).orElse(qualified) + ")";
     }
     if (SyntaxTrees.find(value, Expression.Name.class).findAny().isPresent()) {
       throw text.unsupported(value, "After USING, anything but a constant or a variable alone");
     }
-    return "(" + source(rule) + ")";
+    var named = new Expression.Aliased(value.at(), value, new Expression.Name(value.at(), "value"));
+    Literal constant = known.constants().apply(Query.selecting(value.at(), List.of(named), null));
+    return "(" + numeral(constant, value).orElse(source(rule)) + ")";
+  }
+
+  private Optional<String> numeral(@Nullable Literal value, Expression written) {
+    if (value instanceof Literal.Nested && hasDecimals(value.type())) {
+      throw text.unsupported(written, "After USING, a decimal within an array, a map or a struct");
+    }
+    if (!(value instanceof Literal.Exact(var type, var digits))) {
+      return Optional.empty();
+    }
+    return type.kind() == Type.Kind.DECIMAL
+        ? Optional.of(new BigDecimal(digits, type.scale()).toPlainString() + "BD")
+        : Optional.ofNullable(SUFFIXES.get(type)).map(suffix -> digits + suffix);
+  }
+
+  private static boolean hasDecimals(Type type) {
+    return type.kind() == Type.Kind.DECIMAL
+        || type.children().stream().anyMatch(part -> hasDecimals(part.type()));
   }
 
   private String source(ExprContext rule) {

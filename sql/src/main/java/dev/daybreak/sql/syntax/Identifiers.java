@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts the values of variables where Spark reads them as SQL: in IDENTIFIER and EXECUTE IMMEDIATE.
@@ -15,12 +16,23 @@ import org.antlr.v4.runtime.Token;
 public final class Identifiers {
   private Identifiers() {}
 
-  /** Takes the text of each variable that has one, and the value of each, by its folded name. */
+  /**
+   * What may follow USING.
+   *
+   * @param variables by folded name
+   * @param constants gives the value of a query of one constant, or null if only running can tell
+   */
+  public record Values(
+      Map<String, Literal> variables, Function<Query, @Nullable Literal> constants) {
+    public static final Values NONE = new Values(Map.of(), _ -> null);
+  }
+
+  /** Takes the text of each variable that has one, by its folded name. */
   public static StatementText fill(
       StatementText written,
       Map<String, String> parameters,
       Function<String, Optional<String>> variables,
-      Map<String, Literal> values) {
+      Values values) {
     StatementText statement = ExecuteImmediate.unwrap(written, parameters, variables, values);
     String sql = statement.sql();
     if (!Ascii.toLowerCase(sql).contains("identifier")) {

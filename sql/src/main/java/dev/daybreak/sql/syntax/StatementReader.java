@@ -15,6 +15,7 @@ import dev.daybreak.sql.grammar.SqlParser.DeclareContext;
 import dev.daybreak.sql.grammar.SqlParser.DescribeContext;
 import dev.daybreak.sql.grammar.SqlParser.DropContext;
 import dev.daybreak.sql.grammar.SqlParser.ExplainContext;
+import dev.daybreak.sql.grammar.SqlParser.ExprContext;
 import dev.daybreak.sql.grammar.SqlParser.ProcedureContext;
 import dev.daybreak.sql.grammar.SqlParser.RefreshContext;
 import dev.daybreak.sql.grammar.SqlParser.RefreshOneContext;
@@ -130,7 +131,7 @@ final class StatementReader {
               false,
               true,
               null,
-              queries.exprs.expr(set.assignments().expr(0)));
+              assigned(set.assignments().expr(0)));
       case CreateFunctionContext function when function.RETURN() == null ->
           new Statement.Command(at, "A function in Java");
       case CreateFunctionContext function
@@ -231,6 +232,14 @@ final class StatementReader {
         : new Statement.View(at, name(rule.target()), false, List.of(), query);
   }
 
+  private Expression assigned(ExprContext rule) {
+    Expression value = queries.exprs.expr(rule);
+    if (rule.getText().equalsIgnoreCase("DEFAULT")) {
+      throw terminals.text().unsupported(value, "DEFAULT in SET VAR (write the value again)");
+    }
+    return value;
+  }
+
   private Statement several(SetVariableContext rule) {
     terminals.require(Language.SPARK, rule, "SET VARIABLE of several names");
     Position at = Position.of(rule);
@@ -240,7 +249,7 @@ final class StatementReader {
       List<Expression> values =
           Streams.<Name, Expression, Expression>zip(
                   names.stream(),
-                  rule.assignments().expr().stream().map(queries.exprs::expr),
+                  rule.assignments().expr().stream().map(this::assigned),
                   (name, value) ->
                       value instanceof Name ? value : new Expression.Aliased(at, value, name))
               .toList();
