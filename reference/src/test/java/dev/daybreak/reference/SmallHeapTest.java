@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.testkit.DuckDb;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -51,6 +55,13 @@ class SmallHeapTest {
           "SELECT count(*) FROM t WHERE id < 50000 AND ("
               + repeated(900, "(id % 1000 = # AND k + 1 > # AND k % 7 + 1 <> #)", " OR ")
               + ")");
+
+  /** Lists of four million items, in Spark's dialect. A string for each would take 200 MB. */
+  private static final String LONG_LISTS =
+      """
+      SELECT assert_true(length(get_json_object(x, '$.a[*]')) = 8000003 AND get_json_object(x, '$.a[0]') = '0'
+                         AND json_array_length(get_json_object(x, '$.a')) = 4000001 AND find_in_set('1]}', x) = 4000001) IS NULL AS ok
+      FROM (SELECT '{"a":[' || repeat('0,', 4000000 + int(id)) || '1]}' AS x FROM t WHERE id = 0)""";
 
   /** Each of its rows needs 600 MB at once. */
   private static final String GREEDY =
@@ -115,6 +126,13 @@ class SmallHeapTest {
           System.out.println(QUERIES.get(i));
           Reference.run(QUERIES.get(i), tables, args[1] + "/" + i + ".parquet", stores, options);
         }
+        Reference.run(
+            LONG_LISTS,
+            tables,
+            args[1] + "/lists.parquet",
+            stores,
+            options.withEnvironment(
+                new Environment(Instant.EPOCH, ZoneOffset.UTC, Map.of(), Language.SPARK)));
         for (String sql : List.of(HOPELESS, GREEDY)) {
           try {
             Reference.run(sql, tables, args[1] + "/hopeless.parquet", stores, options);

@@ -39,6 +39,9 @@ final class JsonQueries {
           "\\G(?:\\.(?!\\*)\\s*+([^.\\[]++)|\\['(?!\\*')\\s*+([^']++)']|\\[(\\s*+\\d{1,9}|\\*)])");
   private static final int EVERY = -1;
 
+  /** What a string in a list takes of the heap, beside its characters. */
+  private static final int BYTES_PER_NAME = 48;
+
   private JsonQueries() {}
 
   /** A key, or else a position, which may be {@link #EVERY}. */
@@ -62,11 +65,11 @@ final class JsonQueries {
     define(
         kernels,
         "json_array_length",
-        (_, parser) -> parser.isExpectedStartArrayToken() ? names(parser).size() : null);
+        (_, parser) -> parser.isExpectedStartArrayToken() ? skipRest(parser) : null);
     define(
         kernels,
         "json_object_keys",
-        (_, parser) -> parser.isExpectedStartObjectToken() ? names(parser) : null);
+        (args, parser) -> parser.isExpectedStartObjectToken() ? names(args, parser) : null);
   }
 
   private static void define(SparkKernels kernels, String name, Query query) {
@@ -81,12 +84,22 @@ final class JsonQueries {
         });
   }
 
-  private static List<@Nullable String> names(JsonParser parser) {
+  private static List<@Nullable String> names(Args args, JsonParser parser) {
     List<@Nullable String> names = new ArrayList<>();
     for (; !parser.nextValue().isStructEnd(); parser.skipChildren()) {
       names.add(parser.currentName());
+      args.requireRoom((long) BYTES_PER_NAME * names.size());
     }
     return names;
+  }
+
+  /** Goes to the end of the array or object, and gives how many values were left in it. */
+  private static int skipRest(JsonParser parser) {
+    int values = 0;
+    for (; !parser.nextValue().isStructEnd(); parser.skipChildren()) {
+      values++;
+    }
+    return values;
   }
 
   private static @Nullable String member(Args args, JsonParser parser) {
@@ -105,10 +118,8 @@ final class JsonQueries {
 
   private static @Nullable String atPath(Args args, JsonParser parser) {
     Optional<List<Step>> path = args.compiled(1, JsonQueries::steps);
-    List<String> found = new ArrayList<>();
-    return path.isPresent() && find(parser, path.get(), false, found)
-        ? String.join("", found)
-        : null;
+    var found = new StringBuilder();
+    return path.isPresent() && find(parser, path.get(), false, found) ? found.toString() : null;
   }
 
   private static Optional<List<Step>> steps(String path) {
@@ -133,16 +144,16 @@ final class JsonQueries {
   }
 
   /**
-   * Adds the text of each value that the path leads to, and leaves the parser at the current
-   * value's end.
+   * Appends the text of each value that the path leads to, with commas between them, and leaves the
+   * parser at the current value's end.
    *
    * @param listed whether an earlier step takes every element, so that what is found joins a list
    * @return whether it found any. Within a list, an inner list is added even if it is empty
    */
   private static boolean find(
-      JsonParser parser, List<Step> path, boolean listed, List<String> found) {
+      JsonParser parser, List<Step> path, boolean listed, StringBuilder found) {
     if (path.isEmpty()) {
-      found.add(listed ? asJson(parser) : asText(parser));
+      separate(found).append(listed ? asJson(parser) : asText(parser));
       return true;
     }
     Step step = path.getFirst();
@@ -151,7 +162,7 @@ final class JsonQueries {
       return false;
     }
     boolean every = step.position == EVERY;
-    List<String> items = every ? new ArrayList<>() : found;
+    StringBuilder items = every ? new StringBuilder() : found;
     int matches = 0;
     for (int position = 0; !parser.nextValue().isStructEnd(); position++) {
       if (step.key == null
@@ -159,7 +170,7 @@ final class JsonQueries {
           : step.key.equals(parser.currentName()) && !parser.hasToken(JsonToken.VALUE_NULL)) {
         matches += find(parser, path.subList(1, path.size()), listed || every, items) ? 1 : 0;
         if (!every && matches > 0) {
-          names(parser);
+          skipRest(parser);
           return true;
         }
       } else {
@@ -167,10 +178,13 @@ final class JsonQueries {
       }
     }
     if (every && (listed || matches > 0)) {
-      String all = String.join(",", items);
-      found.add(matches == 1 && !listed ? all : "[" + all + "]");
+      separate(found).append(matches == 1 && !listed ? items : items.insert(0, '[').append(']'));
     }
     return matches > 0;
+  }
+
+  private static StringBuilder separate(StringBuilder items) {
+    return items.isEmpty() ? items : items.append(',');
   }
 
   private static String asJson(JsonParser parser) {

@@ -33,12 +33,7 @@ final class TextKernels {
     kernels.define("sentences", TextKernels::sentences);
     kernels.define("locate", TextKernels::locate);
     kernels.define("soundex", args -> soundex(args.text(0)));
-    kernels.define(
-        "find_in_set",
-        args ->
-            args.text(0).contains(",")
-                ? 0
-                : List.of(args.text(1).split(",", -1)).indexOf(args.text(0)) + 1);
+    kernels.define("find_in_set", args -> positionInList(args.span(0), args.span(1)));
     kernels.define("luhn_check", args -> passesLuhn(args.text(0)));
     kernels.defineForNullsToo("mask", TextKernels::mask);
     kernels.defineWithState(
@@ -47,6 +42,17 @@ final class TextKernels {
           JavaValues values = new JavaValues();
           return args -> format(args, values);
         });
+  }
+
+  private static int positionInList(Span sought, Span list) {
+    for (int start = 0, position = 1; start <= list.length(); position++) {
+      int end = list.find(',', start);
+      if (end - start == sought.length() && list.hasAt(start, sought)) {
+        return position;
+      }
+      start = end + 1;
+    }
+    return 0;
   }
 
   private static String capitalised(Args args) {
