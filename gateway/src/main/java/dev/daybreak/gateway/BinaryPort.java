@@ -94,7 +94,8 @@ final class BinaryPort implements Closeable {
           refuse(out, String.valueOf(full.getMessage()));
           return;
         }
-        try (counted) {
+        try (counted;
+            var _ = connections.watch(socket, login)) {
           out.writeByte(COMPLETE);
           write(out, new byte[0]);
           serveCalls(socket, in, out, login);

@@ -2,7 +2,10 @@ package dev.daybreak.gateway;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import java.io.Closeable;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
@@ -10,6 +13,7 @@ import java.util.SequencedSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.apache.hive.service.rpc.thrift.TOperationHandle;
 import org.apache.hive.service.rpc.thrift.TSessionHandle;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +30,7 @@ final class Connections {
 
   private final Map<UUID, Connection> open = new ConcurrentHashMap<>();
   private final Map<UUID, Connection> byOperation = new ConcurrentHashMap<>();
+  private final Map<Closeable, Login> sockets = new ConcurrentHashMap<>();
   private final SequencedSet<UUID> closedByClients = new LinkedHashSet<>();
   private final Quota count =
       new Quota(
@@ -50,10 +55,36 @@ final class Connections {
   }
 
   Connection open(Login login, @Nullable String team) {
+    if (!count.hasRoom(login.payer(), 1)) {
+      closeRevoked();
+    }
     count.take(login.payer(), 1);
     var connection = new Connection(login, team, bytes, byOperation, clockNanos, () -> !stopped);
     open.put(connection.id, connection);
     return connection;
+  }
+
+  /** Closes the socket if its token ends first. */
+  PortLimits.Held watch(Closeable socket, Login login) {
+    sockets.put(socket, login);
+    return () -> sockets.remove(socket);
+  }
+
+  /** Closes the sessions and sockets of each token that has been revoked or has expired. */
+  void closeRevoked() {
+    Map<String, Boolean> ended = new HashMap<>();
+    Predicate<Login> hasEnded =
+        login -> ended.computeIfAbsent(login.token(), _ -> login.hasEnded());
+    try {
+      open.values().stream().filter(each -> hasEnded.test(each.login)).forEach(this::close);
+      for (var socket : sockets.entrySet()) {
+        if (hasEnded.test(socket.getValue())) {
+          socket.getKey().close();
+        }
+      }
+    } catch (IOException | RuntimeException _) {
+      // No leader answers, and only a leader can tell. The next round asks again.
+    }
   }
 
   /**
@@ -128,6 +159,7 @@ final class Connections {
       while (true) {
         Thread.sleep(checkEvery);
         closeIdle();
+        closeRevoked();
       }
     } catch (InterruptedException _) {
       // The gateway is closed.

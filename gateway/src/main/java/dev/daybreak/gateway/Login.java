@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.api.client.Client;
+import dev.daybreak.api.client.RefusedException;
+import dev.daybreak.plan.ErrorCode;
 import java.security.MessageDigest;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,16 @@ import org.jspecify.annotations.Nullable;
 record Login(String token, @Nullable String team, Client client) {
   boolean has(String other) {
     return MessageDigest.isEqual(token.getBytes(UTF_8), other.getBytes(UTF_8));
+  }
+
+  /** Whether the pool no longer knows the token. It waits through an election, and then throws. */
+  boolean hasEnded() {
+    try {
+      var _ = client.identity();
+      return false;
+    } catch (RefusedException e) {
+      return e.code().equals(ErrorCode.UNAUTHENTICATED.name());
+    }
   }
 
   /** Whose limits it counts against. */

@@ -35,7 +35,7 @@ final class Quota {
     give(team, -amount);
   }
 
-  private boolean hasRoom(String team, long amount) {
+  synchronized boolean hasRoom(String team, long amount) {
     return total + amount <= ofAll && used.getOrDefault(team, 0L) + amount <= ofTeam;
   }
 
