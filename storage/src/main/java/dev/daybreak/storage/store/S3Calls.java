@@ -96,6 +96,8 @@ final class S3Calls {
         return result;
       } catch (StoreException e) {
         throw mayHaveActed ? inDoubt(e) : e;
+      } catch (NodeKeys.NotIssuedException e) {
+        failure = new StoreException(Kind.TRY_AGAIN, String.valueOf(e.getMessage()), e);
       } catch (AwsServiceException e) {
         failure = classify(url, e, unknown, failures);
         mayHaveActed |= repeat != Repeat.AFTER_ANY_FAULT && isBusy(e);

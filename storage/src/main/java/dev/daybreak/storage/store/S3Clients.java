@@ -30,6 +30,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Lazy;
 
 /**
  * Gives each request a client for its bucket's region and for the patience that it needs. The SDK
@@ -114,6 +115,7 @@ final class S3Clients implements AutoCloseable {
   private final Map<Purpose, Patience> patience = new EnumMap<>(Purpose.class);
   private final Map<String, String> regions = new ConcurrentHashMap<>();
   private final Map<Route, Line> lines = new ConcurrentHashMap<>();
+  private final Lazy<NodeKeys> keys = new Lazy<>(NodeKeys::find);
 
   /** Without settings, finds S3 as AWS tools do. */
   S3Clients(@Nullable S3Settings settings, Duration stallTimeout, Outage outage) {
@@ -219,6 +221,8 @@ final class S3Clients implements AutoCloseable {
                         .addExecutionInterceptor(plainGets));
     if (settings != null) {
       settings.applyTo(builder);
+    } else {
+      builder.credentialsProvider(keys.getValue());
     }
     if (route.region() != null) {
       builder.region(Region.of(route.region()));
@@ -257,6 +261,9 @@ final class S3Clients implements AutoCloseable {
     for (Line line : lines.values()) {
       line.s3().close();
       line.http().close();
+    }
+    if (keys.hasValue()) {
+      keys.getValue().close();
     }
   }
 }
