@@ -41,10 +41,13 @@ final class Connections {
   private final Quota bytes;
   private final LongSupplier clockNanos;
   private final Duration checkEvery;
+  private final Predicate<Login> tokenEnded;
   private final Thread expiry = Thread.ofVirtual().unstarted(this::expire);
   private volatile boolean stopped;
 
-  Connections(long heapBytes, LongSupplier clockNanos, Duration checkEvery) {
+  Connections(
+      long heapBytes, LongSupplier clockNanos, Duration checkEvery, Predicate<Login> tokenEnded) {
+    this.tokenEnded = tokenEnded;
     this.clockNanos = clockNanos;
     this.checkEvery = checkEvery;
     bytes =
@@ -74,7 +77,7 @@ final class Connections {
   void closeRevoked() {
     Map<String, Boolean> ended = new HashMap<>();
     Predicate<Login> hasEnded =
-        login -> ended.computeIfAbsent(login.token(), _ -> login.hasEnded());
+        login -> ended.computeIfAbsent(login.token(), _ -> tokenEnded.test(login));
     try {
       open.values().stream().filter(each -> hasEnded.test(each.login)).forEach(this::close);
       for (var socket : sockets.entrySet()) {

@@ -16,7 +16,8 @@ public final class Gateway implements AutoCloseable {
   private static final Duration EXPIRE_EVERY = Duration.ofMinutes(1);
 
   private final Connections connections =
-      new Connections(Runtime.getRuntime().maxMemory(), System::nanoTime, EXPIRE_EVERY);
+      new Connections(
+          Runtime.getRuntime().maxMemory(), System::nanoTime, EXPIRE_EVERY, Login::hasEnded);
   private final BinaryPort binary;
   private final HttpPort http;
 

@@ -3,15 +3,11 @@ package dev.daybreak.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sun.net.httpserver.HttpServer;
 import dev.daybreak.api.client.Client;
 import dev.daybreak.plan.ErrorCode;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -25,7 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** The expiry of idle sessions, by a clock that the test moves. */
+/** The expiry of idle sessions, by a clock that the test moves. No request is sent. */
 @Timeout(60)
 class ConnectionsTest {
   private static final int BYTES_OF_TEAM = 1000;
@@ -33,7 +29,8 @@ class ConnectionsTest {
 
   private final AtomicLong nanos = new AtomicLong();
   private final Connections connections =
-      new Connections(16L * BYTES_OF_TEAM, nanos::get, Duration.ofMillis(1));
+      new Connections(
+          16L * BYTES_OF_TEAM, nanos::get, Duration.ofMillis(1), each -> each.has("revoked"));
   private final Login login =
       new Login(
           "token", "shop", new Client(List.of("http://127.0.0.1:0"), "token", null, Duration.ZERO));
@@ -122,35 +119,18 @@ class ConnectionsTest {
 
   @Test
   void aRevokedTokenGivesUpItsSessionsAndSockets() throws IOException {
-    var pool = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    pool.createContext(
-        "/",
-        call -> {
-          boolean known = call.getRequestHeaders().getFirst("Authorization").endsWith("new");
-          byte[] reply =
-              (known ? "{\"team\":\"shop\"}" : "{\"code\":\"UNAUTHENTICATED\",\"message\":\"No.\"}")
-                  .getBytes(StandardCharsets.UTF_8);
-          call.sendResponseHeaders(known ? 200 : 401, reply.length);
-          call.getResponseBody().write(reply);
-          call.close();
-        });
-    pool.start();
+    var revoked = new Login("revoked", login.team(), login.client());
     try (var socket = new Socket()) {
-      List<String> urls = List.of("http://127.0.0.1:" + pool.getAddress().getPort());
-      var revoked = new Login("old", "shop", new Client(urls, "old", null, Duration.ofSeconds(30)));
-      var valid = new Login("new", "shop", new Client(urls, "new", null, Duration.ofSeconds(30)));
-      Connection kept = connections.open(valid, null);
+      Connection kept = connections.open(login, null);
       var _ = connections.watch(socket, revoked);
       for (int i = 1; i < Connections.MAX_OF_TEAM; i++) {
         var _ = connections.open(revoked, null);
       }
 
-      var _ = connections.open(valid, null);
-      assertThat(connections.loginWith("old")).isEmpty();
+      var _ = connections.open(login, null);
+      assertThat(connections.loginWith("revoked")).isEmpty();
       assertThat(socket.isClosed()).isTrue();
-      assertThat(connections.get(new TSessionHandle(Handles.of(kept.id)), valid)).isSameAs(kept);
-    } finally {
-      pool.stop(0);
+      assertThat(use(kept)).isSameAs(kept);
     }
   }
 

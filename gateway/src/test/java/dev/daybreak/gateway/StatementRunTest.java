@@ -36,7 +36,7 @@ class StatementRunTest {
   private final SynchronousQueue<String> requests = new SynchronousQueue<>();
   private final HttpServer leaderless = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
   private final Connections connections =
-      new Connections(1 << 20, System::nanoTime, Duration.ofHours(1));
+      new Connections(1 << 20, System::nanoTime, Duration.ofHours(1), _ -> false);
   private final Connection connection;
 
   StatementRunTest() throws IOException {

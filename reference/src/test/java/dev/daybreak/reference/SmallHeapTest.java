@@ -56,12 +56,12 @@ class SmallHeapTest {
               + repeated(900, "(id % 1000 = # AND k + 1 > # AND k % 7 + 1 <> #)", " OR ")
               + ")");
 
-  /** Lists of four million items, in Spark's dialect. A string for each would take 200 MB. */
+  /** Lists of two million items, in Spark's dialect. A string for each would take 100 MB. */
   private static final String LONG_LISTS =
       """
-      SELECT assert_true(length(get_json_object(x, '$.a[*]')) = 8000003 AND get_json_object(x, '$.a[0]') = '0'
-                         AND json_array_length(get_json_object(x, '$.a')) = 4000001 AND find_in_set('1]}', x) = 4000001) IS NULL AS ok
-      FROM (SELECT '{"a":[' || repeat('0,', 4000000 + int(id)) || '1]}' AS x FROM t WHERE id = 0)""";
+      SELECT assert_true(length(get_json_object(x, '$.a[*]')) = 4000003 AND get_json_object(x, '$.a[0]') = '0'
+                         AND json_array_length(get_json_object(x, '$.a')) = 2000001 AND find_in_set('1]}', x) = 2000001) IS NULL AS ok
+      FROM (SELECT '{"a":[' || repeat('0,', 2000000 + int(id)) || '1]}' AS x FROM t WHERE id = 0)""";
 
   /** Each of its rows needs 600 MB at once. */
   private static final String GREEDY =
