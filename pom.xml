@@ -14,6 +14,7 @@
     <module>storage</module>
     <module>planner</module>
     <module>sql</module>
+    <module>connect-protocol</module>
     <module>script</module>
     <module>task</module>
     <module>reference</module>
@@ -23,6 +24,7 @@
     <module>worker</module>
     <module>api</module>
     <module>gateway</module>
+    <module>connect</module>
     <module>coordinator</module>
     <module>cli</module>
     <module>sim</module>
@@ -36,6 +38,8 @@
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <aws.version>2.59.7</aws.version>
     <antlr.version>4.13.2</antlr.version>
+    <grpc.version>1.85.1</grpc.version>
+    <protobuf.version>4.36.2</protobuf.version>
     <ratis.version>3.3.0</ratis.version>
     <!-- "map.get(key) instanceof Value value" is our way to test for null and name the value. -->
     <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -Xep:BadInstanceof:OFF</errorprone>
@@ -117,6 +121,16 @@
       <dependency>
         <groupId>dev.daybreak</groupId>
         <artifactId>daybreak-gateway</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.daybreak</groupId>
+        <artifactId>daybreak-connect-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.daybreak</groupId>
+        <artifactId>daybreak-connect</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -272,6 +286,11 @@
         <groupId>com.google.guava</groupId>
         <artifactId>guava</artifactId>
         <version>33.4.8-jre</version>
+      </dependency>
+      <dependency>
+        <groupId>com.google.protobuf</groupId>
+        <artifactId>protobuf-java</artifactId>
+        <version>${protobuf.version}</version>
       </dependency>
       <!-- The bzip2 decoder cannot run with an older one. -->
       <dependency>

@@ -29,6 +29,10 @@
     </dependency>
     <dependency>
       <groupId>dev.daybreak</groupId>
+      <artifactId>daybreak-connect</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.daybreak</groupId>
       <artifactId>daybreak-worker</artifactId>
     </dependency>
     <dependency>

@@ -44,6 +44,9 @@ public final class Api {
   /** POST {@link SessionMerge} gives {@link Outcome}, with only a session. */
   public static final String SESSION_MERGE = "/v1/sessions/merge";
 
+  /** GET gives {@link KeptSession}, PUT replaces one version of it, and DELETE ends it. */
+  public static final String KEPT_SESSION = "/v1/kept-sessions/{id}";
+
   /** POST {@link Submission} gives {@link Comparison}, and submits nothing. */
   public static final String JOB_COMPARE = "/v1/jobs/{id}/compare";
 

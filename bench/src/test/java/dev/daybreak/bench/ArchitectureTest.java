@@ -37,7 +37,8 @@ class ArchitectureTest {
           entry("api", List.of("plan")),
           entry("coordinator", List.of("api", "scheduler", "wire", "script")),
           entry("gateway", List.of("api")),
-          entry("cli", List.of("coordinator", "gateway", "worker", "reference")),
+          entry("connect", List.of("api", "script")),
+          entry("cli", List.of("coordinator", "gateway", "connect", "worker", "reference")),
           entry("testkit", List.of("api")),
           entry("bench", List.of("cli", "testkit")));
 

@@ -17,9 +17,9 @@ import java.util.stream.Stream;
  * @param kept the parts that later calls have set, whose values stay
  */
 public record SessionChanges(SessionState after, Set<String> touched, Set<String> kept) {
-  static final String SCHEMA = "schema";
+  public static final String SCHEMA = "schema";
   static final String SETTING = "setting ";
-  static final String ALL_SETTINGS = "settings";
+  public static final String ALL_SETTINGS = "settings";
   static final String VARIABLE = "variable ";
 
   static String partOf(SessionState.Kind kind, String name) {

@@ -32,11 +32,12 @@ public record TlsFiles(Path authority, Path certificate, Path key) {
 
   /** For a server whose clients show no certificate. */
   public SSLContext forServer() throws SSLException {
-    return ((JdkSslContext)
-            SslContextBuilder.forServer(readKey(), readCertificate())
-                .sslProvider(SslProvider.JDK)
-                .build())
-        .context();
+    return ((JdkSslContext) serverBuilder().build()).context();
+  }
+
+  /** The same, for a server that has more to set. */
+  public SslContextBuilder serverBuilder() throws SSLException {
+    return SslContextBuilder.forServer(readKey(), readCertificate()).sslProvider(SslProvider.JDK);
   }
 
   /** Given the file, Netty would load BouncyCastle, which is a quarter of a worker's start. */

@@ -14,6 +14,7 @@ import dev.daybreak.api.JobLimits;
 import dev.daybreak.api.JobList;
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.JobStatus;
+import dev.daybreak.api.KeptSession;
 import dev.daybreak.api.NodeStatus;
 import dev.daybreak.api.OperatorToken;
 import dev.daybreak.api.Outcome;
@@ -101,6 +102,19 @@ public final class Client {
 
   public String merge(SessionMerge sessions) {
     return requireNonNull(call("POST", Api.SESSION_MERGE, sessions, Outcome.class).session());
+  }
+
+  public KeptSession keptSession(String id) {
+    return call("GET", route(Api.KEPT_SESSION, id), null, KeptSession.class);
+  }
+
+  /** The reply has no version if the session has to be read again. */
+  public KeptSession keepSession(String id, KeptSession next) {
+    return call("PUT", route(Api.KEPT_SESSION, id), next, KeptSession.class);
+  }
+
+  public void dropSession(String id) {
+    send("DELETE", route(Api.KEPT_SESSION, id), null);
   }
 
   private Outcome outcome(

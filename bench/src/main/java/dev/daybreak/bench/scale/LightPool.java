@@ -68,6 +68,7 @@ final class LightPool implements AutoCloseable {
             null,
             null,
             null,
+            List.of(),
             List.of()));
     config = PoolConfig.read(file);
     var cluster = config.clusterFile(null, List.of());

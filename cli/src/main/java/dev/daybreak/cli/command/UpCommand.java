@@ -48,6 +48,11 @@ public final class UpCommand implements Callable<Integer> {
       description = "Serve HiveServer2's clients, such as dbt and JDBC, on every coordinator.")
   boolean sql;
 
+  @Option(
+      names = "--connect",
+      description = "Serve Spark Connect, for PySpark, on every coordinator.")
+  boolean connect;
+
   @Mixin JsonOption json;
 
   @Override
@@ -67,13 +72,19 @@ public final class UpCommand implements Callable<Integer> {
                 stateUrl,
                 catalog == null ? null : CatalogSettings.of(catalog),
                 warehouse.url(),
-                sql));
+                sql,
+                connect));
     String ui = ClusterFile.read(cluster.clusterFile()).coordinators().getFirst();
     Terminal.note("Nodes started: %d. The web UI is at %s".formatted(started.size(), ui));
     for (ClusterFile.SqlServer server : ClusterFile.read(cluster.clusterFile()).sql()) {
       Terminal.note(
           "%s serves SQL clients at jdbc:hive2://%s:%d"
               .formatted(server.name(), server.host(), server.port()));
+    }
+    for (ClusterFile.ConnectServer server : ClusterFile.read(cluster.clusterFile()).connect()) {
+      Terminal.note(
+          "%s serves PySpark at sc://localhost:%d/;token=TOKEN"
+              .formatted(server.name(), server.port()));
     }
     json.print(
         Map.of("cluster", cluster.clusterFile().toString(), "ui", ui, "started", started),

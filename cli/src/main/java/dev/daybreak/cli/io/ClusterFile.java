@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param authority for a cluster with TLS, its certificate's path, relative to this file
  * @param nodes the processes of a local cluster
  * @param sql where SQL clients connect
+ * @param connect where Spark Connect's do
  */
 public record ClusterFile(
     int version,
@@ -24,7 +25,8 @@ public record ClusterFile(
     @JsonProperty(required = true) String token,
     @Nullable String authority,
     List<Node> nodes,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SqlServer> sql) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SqlServer> sql,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ConnectServer> connect) {
   public static final String NAME = "cluster.json";
   public static final String VARIABLE = "DAYBREAK_CLUSTER";
   public static final int VERSION = 1;
@@ -42,13 +44,15 @@ public record ClusterFile(
   /** A coordinator's ports for HiveServer2's clients: in binary, and over HTTP. */
   public record SqlServer(String name, String host, int port, int httpPort) {}
 
+  public record ConnectServer(String name, String host, int port) {}
+
   public ClusterFile(
       int version,
       List<String> coordinators,
       String token,
       @Nullable String authority,
       List<Node> nodes) {
-    this(version, coordinators, token, authority, nodes, List.of());
+    this(version, coordinators, token, authority, nodes, List.of(), List.of());
   }
 
   public ClusterFile {
@@ -78,7 +82,7 @@ public record ClusterFile(
   }
 
   public ClusterFile withToken(String other) {
-    return new ClusterFile(version, coordinators, other, authority, nodes, sql);
+    return new ClusterFile(version, coordinators, other, authority, nodes, sql, connect);
   }
 
   private static boolean isUrl(String text) {

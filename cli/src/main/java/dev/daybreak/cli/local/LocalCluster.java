@@ -58,7 +58,8 @@ public final class LocalCluster {
       @Nullable String state,
       @Nullable CatalogSettings catalog,
       @Nullable String warehouse,
-      boolean sql) {}
+      boolean sql,
+      boolean connect) {}
 
   private final Path dir;
 
@@ -255,7 +256,22 @@ public final class LocalCluster {
       if (running) {
         throw invalid("To add --sql to this cluster, run down first.");
       }
-      pool = pool.withSql(sqlPorts(pool.coordinators(), ports));
+      pool = pool.withPorts(sqlPorts(pool.coordinators(), ports), pool.connect());
+    }
+    if (shape.connect() && pool.connect().isEmpty()) {
+      if (running) {
+        throw invalid("To add --connect to this cluster, run down first.");
+      }
+      Iterator<Integer> free =
+          ports
+              .reserveBeside(pool.coordinators().getFirst().raftPort(), pool.coordinators().size())
+              .iterator();
+      pool =
+          pool.withPorts(
+              pool.sql(),
+              pool.coordinators().stream()
+                  .map(member -> new PoolConfig.ConnectPort(member.name(), free.next()))
+                  .toList());
     }
     PoolConfig changed = pool.with(pool.workers().with(shape.slots(), shape.memory()));
     UserFiles.writePrivateJson(poolFile(), changed);
@@ -296,6 +312,7 @@ public final class LocalCluster {
         null,
         shape.catalog(),
         shape.warehouse(),
+        List.of(),
         List.of());
   }
 }

@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  * @param rates of the hardware. They only give the floors of stages
  * @param warehouse the folder whose folders are namespaces and tables, in place of a catalog
  * @param sql the coordinators that serve SQL clients
+ * @param connect those that serve Spark Connect
  */
 public record PoolConfig(
     int version,
@@ -56,7 +57,8 @@ public record PoolConfig(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Rates rates,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CatalogSettings catalog,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String warehouse,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SqlPorts> sql) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SqlPorts> sql,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ConnectPort> connect) {
   public static final int VERSION = 1;
 
   private static final int MAX_PORT = 65_535;
@@ -65,6 +67,9 @@ public record PoolConfig(
    * Where a coordinator serves HiveServer2's clients, on its own host: in binary, and over HTTP.
    */
   public record SqlPorts(@JsonProperty(required = true) String name, int port, int httpPort) {}
+
+  /** Where a coordinator serves Spark Connect, on its own host. */
+  public record ConnectPort(@JsonProperty(required = true) String name, int port) {}
 
   /**
    * What each worker has, unless its command line says otherwise.
@@ -146,11 +151,18 @@ public record PoolConfig(
       }
     }
     for (SqlPorts ports : sql) {
-      String host = hostOf(ports, coordinators);
+      String host = hostOf("sql", ports.name, coordinators);
       if (!IntStream.of(ports.port, ports.httpPort)
           .allMatch(p -> p > 0 && p <= MAX_PORT && addresses.add(host + ":" + p))) {
         throw invalid(
             "In \"sql\", %s needs a port and an http_port of its own.".formatted(ports.name));
+      }
+    }
+    for (ConnectPort own : connect) {
+      if (own.port <= 0
+          || own.port > MAX_PORT
+          || !addresses.add(hostOf("connect", own.name, coordinators) + ":" + own.port)) {
+        throw invalid("In \"connect\", %s needs a port of its own.".formatted(own.name));
       }
     }
     // A relative path would mean another place on each node, and so would close nothing.
@@ -176,12 +188,12 @@ public record PoolConfig(
     warehouse = warehouse == null ? null : new CatalogPlace.Folder(warehouse).url();
   }
 
-  private static String hostOf(SqlPorts ports, List<Member> coordinators) {
+  private static String hostOf(String key, String name, List<Member> coordinators) {
     return coordinators.stream()
-        .filter(member -> member.name().equals(ports.name))
+        .filter(member -> member.name().equals(name))
         .findAny()
         .orElseThrow(
-            () -> invalid("In \"sql\", %s is none of the coordinators.".formatted(ports.name)))
+            () -> invalid("In \"%s\", %s is none of the coordinators.".formatted(key, name)))
         .host();
   }
 
@@ -190,11 +202,23 @@ public record PoolConfig(
         .map(
             ports ->
                 new ClusterFile.SqlServer(
-                    ports.name, hostOf(ports, coordinators), ports.port, ports.httpPort))
+                    ports.name,
+                    hostOf("sql", ports.name, coordinators),
+                    ports.port,
+                    ports.httpPort))
         .toList();
   }
 
-  public PoolConfig withSql(List<SqlPorts> ports) {
+  public List<ClusterFile.ConnectServer> connectServers() {
+    return connect.stream()
+        .map(
+            own ->
+                new ClusterFile.ConnectServer(
+                    own.name, hostOf("connect", own.name, coordinators), own.port))
+        .toList();
+  }
+
+  public PoolConfig withPorts(List<SqlPorts> forSql, List<ConnectPort> forConnect) {
     return new PoolConfig(
         version,
         credentials,
@@ -207,7 +231,8 @@ public record PoolConfig(
         rates,
         catalog,
         warehouse,
-        ports);
+        forSql,
+        forConnect);
   }
 
   public @Nullable CatalogPlace catalogPlace() {
@@ -237,7 +262,8 @@ public record PoolConfig(
         pool.rates,
         pool.catalog == null ? null : pool.catalog.in(folder),
         pool.warehouse,
-        pool.sql);
+        pool.sql,
+        pool.connect);
   }
 
   public PoolConfig with(Workers newWorkers) {
@@ -253,7 +279,8 @@ public record PoolConfig(
         rates,
         catalog,
         warehouse,
-        sql);
+        sql,
+        connect);
   }
 
   /** Whether its warehouse lies in the folder, under any name of that. */
@@ -289,7 +316,8 @@ public record PoolConfig(
         rates,
         catalog,
         warehouse,
-        sql);
+        sql,
+        connect);
   }
 
   public NodeCredentials loadCredentials() {
@@ -326,6 +354,12 @@ public record PoolConfig(
     CoordinatorConfig any = coordinator(coordinators.getFirst().name(), Path.of(credentials));
     List<String> urls = coordinators.stream().map(member -> member.url(authority != null)).toList();
     return new ClusterFile(
-        ClusterFile.VERSION, urls, any.operatorToken(), authority, nodes, sqlServers());
+        ClusterFile.VERSION,
+        urls,
+        any.operatorToken(),
+        authority,
+        nodes,
+        sqlServers(),
+        connectServers());
   }
 }

@@ -2,6 +2,7 @@ package dev.daybreak.cli.node;
 
 import dev.daybreak.api.client.Client;
 import dev.daybreak.cli.io.ClusterFile;
+import dev.daybreak.connect.ConnectServer;
 import dev.daybreak.gateway.Gateway;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
@@ -12,8 +13,8 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Starts a coordinator's ports for SQL clients, if the pool's file gives it any. They last as long
- * as the process.
+ * Starts a coordinator's ports for SQL clients and Spark Connect, if the pool's file gives it any.
+ * They last as long as the process.
  */
 final class SqlGateway {
   private SqlGateway() {}
@@ -27,6 +28,23 @@ final class SqlGateway {
             .map(member -> member.url(tls != null))
             .toList();
     Path authority = tls == null ? null : tls.authority();
+    for (ClusterFile.ConnectServer own : pool.connectServers()) {
+      if (own.name().equals(name)) {
+        try {
+          var _ =
+              new ConnectServer(
+                  own.host(),
+                  own.port(),
+                  tls == null ? null : tls.serverBuilder(),
+                  token -> new Client(urls, token, authority, Client.DEFAULT_PATIENCE));
+        } catch (IOException e) {
+          throw new JobException(
+              ErrorCode.NODE_FAILED,
+              "Cannot serve Spark Connect on the port %d: %s".formatted(own.port(), e.getMessage()),
+              e);
+        }
+      }
+    }
     for (ClusterFile.SqlServer own : pool.sqlServers()) {
       if (own.name().equals(name)) {
         try {

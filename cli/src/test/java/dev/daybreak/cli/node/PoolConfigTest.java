@@ -131,6 +131,7 @@ class PoolConfigTest {
         null,
         null,
         null,
+        List.of(),
         List.of());
   }
 

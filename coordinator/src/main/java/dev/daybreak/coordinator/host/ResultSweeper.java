@@ -8,7 +8,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 
-/** Deletes the results that have expired, if this coordinator leads. */
+/** Deletes the results and sessions that have expired, if this coordinator leads. */
 public record ResultSweeper(Supervisor supervisor, Results results) {
   public void sweep() {
     Leadership leader = supervisor.leadership();
@@ -19,5 +19,6 @@ public record ResultSweeper(Supervisor supervisor, Results results) {
       var _ = leader.propose(new Change.Barrier());
       due.forEach(results::delete);
     }
+    results.sessions().sweep(Instant.now());
   }
 }

@@ -43,14 +43,21 @@ public final class Results {
   private final ObjectStore store;
   private final StateFolder state;
   private final String folder;
+  private final KeptSessions sessions;
 
   public Results(ObjectStore store, StateFolder state) throws IOException {
     this.store = store;
     this.state = state;
+    sessions = new KeptSessions(store, state);
     // Workers follow no link.
     folder =
         (ObjectStores.isLocal(state.url()) ? Path.of(state.url()).toRealPath() : state.url())
             + "/results/";
+  }
+
+  /** What else is kept for clients. */
+  public KeptSessions sessions() {
+    return sessions;
   }
 
   /** Where a job with this output writes its result; null if it is to return none. */

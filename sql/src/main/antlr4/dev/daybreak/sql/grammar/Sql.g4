@@ -34,6 +34,7 @@ script : statement? (';' statement?)* EOF ;
 execute : WORD WORD expr (INTO name (',' name)*)? (USING ('(' items ')' | items))? EOF ;
 wholePath : path EOF ;
 wholeType : type EOF ;
+wholeItem : item EOF ;
 wholeFields : fields EOF ;
 wholeParameter : (parameterItem (',' parameterItem)*)? EOF ;
 parameterItem : '-'? literal | word (STRING | ('.' anyName)*) ;

@@ -5,6 +5,8 @@ import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.sql.scalar.Nested;
 import dev.daybreak.sql.syntax.Frames;
@@ -12,6 +14,7 @@ import dev.daybreak.sql.syntax.Origin;
 import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.Source;
 import dev.daybreak.sql.syntax.SqlText;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -37,6 +40,15 @@ final class FrameBinder implements Frames {
     public Object valueOf(int column) {
       return table.columns().get(column).value();
     }
+
+    @Override
+    public List<Key> order() {
+      List<Key> keys = new ArrayList<>();
+      for (SortKey key : table.order()) {
+        keys.add(new Key(table.columns().size() + keys.size(), key.descending(), key.nullsFirst()));
+      }
+      return keys;
+    }
   }
 
   private FrameBinder(Context context, Scope scope) {
@@ -51,12 +63,16 @@ final class FrameBinder implements Frames {
 
   static Table read(Source.Bound source) {
     Table table = ((Step) source.rows()).table;
+    List<Column> all =
+        Nodes.concat(
+            table.columns(),
+            table.order().stream().map(key -> Column.of("", key.symbol())).toList());
     return new Table(
         table.node(),
         source.columns().stream()
             .map(
                 label -> {
-                  Column column = table.columns().get(label.place());
+                  Column column = all.get(label.place());
                   return new Column(
                       label.table(),
                       label.name(),

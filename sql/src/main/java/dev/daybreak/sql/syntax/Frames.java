@@ -16,7 +16,12 @@ public interface Frames {
 
     /** Equal for a column that a step only passes on, and its source. */
     Object valueOf(int column);
+
+    /** The keys of its order, whose places follow those of its fields. */
+    List<Key> order();
   }
+
+  record Key(int place, boolean descending, boolean nullsFirst) {}
 
   Rows bind(Query step);
 

@@ -83,6 +83,16 @@ public final class Parser {
         .fields(run(text, Lexer.tokens(text, language), SqlParser::wholeFields).fields());
   }
 
+  /** A text in Spark's dialect that is one item of a select list, such as {@code a + 1 AS b}. */
+  public static Expression item(String written) {
+    SqlText text = new SqlText(written);
+    Expression item =
+        new QueryReader(new Terminals(text, Language.SPARK, Map.of()))
+            .item(run(text, Lexer.tokens(text, Language.SPARK), SqlParser::wholeItem).item());
+    checkDepth(item, text);
+    return item;
+  }
+
   /** The name that a string in Spark's IDENTIFIER spells. */
   static List<String> path(String written) {
     SqlText text = new SqlText(written);
@@ -138,7 +148,7 @@ public final class Parser {
   }
 
   /** The binder judges an expression's exact depth. This keeps it from recursing before it does. */
-  private static void checkDepth(Statement root, SqlText text) {
+  private static void checkDepth(Syntax root, SqlText text) {
     record Part(Syntax node, int depth, int inExpression) {}
     Deque<Part> left = new ArrayDeque<>(List.of(new Part(root, 0, 0)));
     while (left.poll() instanceof Part(var node, var depth, var inExpression)) {

@@ -309,23 +309,23 @@ final class QueryReader {
   List<Expression> items(ItemsContext rule) {
     List<Expression> items = new ArrayList<>();
     for (ItemContext item : rule.item()) {
-      Expression value = exprs.expr(item.expr());
-      items.add(
-          switch (item.children.getLast()) {
-            case ExprContext _ -> value;
-            case StarOptionContext _ -> withOptions(value, item.starOption());
-            case NamesContext names ->
-                new AliasedColumns(value.at(), value, terminals.names(names));
-            case StringContext alias ->
-                new Aliased(
-                    value.at(),
-                    value,
-                    new Name(Position.of(alias), terminals.string(alias).value()));
-            case ParseTree alias ->
-                new Aliased(value.at(), value, terminals.name((ParserRuleContext) alias));
-          });
+      items.add(item(item));
     }
     return items;
+  }
+
+  Expression item(ItemContext item) {
+    Expression value = exprs.expr(item.expr());
+    return switch (item.children.getLast()) {
+      case ExprContext _ -> value;
+      case StarOptionContext _ -> withOptions(value, item.starOption());
+      case NamesContext names -> new AliasedColumns(value.at(), value, terminals.names(names));
+      case StringContext alias ->
+          new Aliased(
+              value.at(), value, new Name(Position.of(alias), terminals.string(alias).value()));
+      case ParseTree alias ->
+          new Aliased(value.at(), value, terminals.name((ParserRuleContext) alias));
+    };
   }
 
   private Star withOptions(Expression value, List<StarOptionContext> options) {

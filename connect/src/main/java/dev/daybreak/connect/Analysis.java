@@ -1,0 +1,207 @@
+package dev.daybreak.connect;
+
+import com.google.protobuf.Message;
+import dev.daybreak.connect.arrow.DataTypes;
+import dev.daybreak.connect.plan.Messages;
+import dev.daybreak.connect.plan.PlanText;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.sql.scalar.spark.SparkTypes;
+import dev.daybreak.sql.syntax.Names;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.apache.spark.connect.proto.AnalyzePlanRequest;
+import org.apache.spark.connect.proto.AnalyzePlanResponse;
+import org.apache.spark.connect.proto.DataType;
+import org.apache.spark.connect.proto.Plan;
+import org.apache.spark.connect.proto.Read;
+import org.apache.spark.connect.proto.Relation;
+import org.apache.spark.connect.proto.RelationCommon;
+import org.apache.spark.connect.proto.StorageLevel;
+
+/** Answers the questions about a plan that need no rows. */
+record Analysis(Statements statements) {
+  /** Whose functions and protocol are served. */
+  private static final String SPARK_VERSION = "4.1.2";
+
+  private static final int MAX_PERSISTED = 1000;
+
+  AnalyzePlanResponse.Builder of(AnalyzePlanRequest request) {
+    var response = AnalyzePlanResponse.newBuilder();
+    switch (request.getAnalyzeCase()) {
+      case SCHEMA -> response.getSchemaBuilder().setSchema(schemaOf(request.getSchema().getPlan()));
+      case TREE_STRING -> {
+        var text = new StringBuilder("root\n");
+        print(
+            schemaOf(request.getTreeString().getPlan()),
+            " |",
+            request.getTreeString().getLevel() > 0
+                ? request.getTreeString().getLevel()
+                : Integer.MAX_VALUE,
+            text);
+        response.getTreeStringBuilder().setTreeString(text.toString());
+      }
+      case EXPLAIN ->
+          response
+              .getExplainBuilder()
+              .setExplainString(
+                  "== Physical Plan ==\n"
+                      + statements
+                          .ask(
+                              "EXPLAIN "
+                                  + new Writes(statements)
+                                      .queryOf(request.getExplain().getPlan().getRoot()))
+                          .getFirst()
+                          .getFirst());
+      case IS_LOCAL ->
+          response
+              .getIsLocalBuilder()
+              .setIsLocal(request.getIsLocal().getPlan().getRoot().hasLocalRelation());
+      case IS_STREAMING ->
+          response
+              .getIsStreamingBuilder()
+              .setIsStreaming(
+                  Messages.find(request.getIsStreaming().getPlan(), Read.class).stream()
+                      .anyMatch(Read::getIsStreaming));
+      case SPARK_VERSION -> response.getSparkVersionBuilder().setVersion(SPARK_VERSION);
+      case DDL_PARSE ->
+          response
+              .getDdlParseBuilder()
+              .setParsed(DataTypes.parse(request.getDdlParse().getDdlString()));
+      case JSON_TO_DDL ->
+          response
+              .getJsonToDdlBuilder()
+              .setDdlString(
+                  DataTypes.parse(request.getJsonToDdl().getJsonString())
+                      .getStruct()
+                      .getFieldsList()
+                      .stream()
+                      .map(
+                          field ->
+                              (field.getName().matches("[A-Za-z_]\\w*")
+                                      ? field.getName()
+                                      : Sql.word(field.getName()))
+                                  + " "
+                                  + DataTypes.sqlOf(DataTypes.nameOf(field.getDataType()))
+                                      .replace("INTEGER", "INT")
+                                      .replace("LONG", "BIGINT")
+                                  + (field.getNullable() ? "" : " NOT NULL"))
+                      .collect(Collectors.joining(",")));
+      case SAME_SEMANTICS ->
+          response
+              .getSameSemanticsBuilder()
+              .setResult(
+                  canonical(request.getSameSemantics().getTargetPlan())
+                      .equals(canonical(request.getSameSemantics().getOtherPlan())));
+      case SEMANTIC_HASH ->
+          response
+              .getSemanticHashBuilder()
+              .setResult(canonical(request.getSemanticHash().getPlan()).toByteString().hashCode());
+      case PERSIST -> {
+        statements.session.change(
+            next -> {
+              if (next.persisted.size() >= MAX_PERSISTED) {
+                throw new JobException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "A session may persist %d DataFrames. Unpersist some."
+                        .formatted(MAX_PERSISTED));
+              }
+              next.persisted.putIfAbsent(
+                  idOf(request.getPersist().getRelation()),
+                  Base64.getEncoder()
+                      .encodeToString(request.getPersist().getStorageLevel().toByteArray()));
+            });
+        response.getPersistBuilder();
+      }
+      case UNPERSIST -> {
+        statements.session.change(
+            next -> next.persisted.remove(idOf(request.getUnpersist().getRelation())));
+        response.getUnpersistBuilder();
+      }
+      case GET_STORAGE_LEVEL ->
+          response
+              .getGetStorageLevelBuilder()
+              .setStorageLevel(
+                  statements
+                              .session
+                              .state()
+                              .persisted
+                              .get(idOf(request.getGetStorageLevel().getRelation()))
+                          instanceof String level
+                      ? PlanText.parse(Base64.getDecoder().decode(level), StorageLevel.parser())
+                      : StorageLevel.newBuilder().setReplication(1).build());
+      default -> throw Messages.unsupported(request.getAnalyzeCase());
+    }
+    return response;
+  }
+
+  private static String idOf(Relation relation) {
+    return Long.toString(relation.getCommon().getPlanId());
+  }
+
+  private DataType schemaOf(Plan plan) {
+    return statements.schemaOf(new Preparation(statements).of(plan.getRoot()));
+  }
+
+  /** With its DataFrames numbered in the order of their first mention. */
+  private static Message canonical(Plan plan) {
+    Map<Long, Long> numbers = new HashMap<>();
+    return Messages.rewrite(
+        plan,
+        part -> {
+          var changed =
+              part instanceof org.apache.spark.connect.proto.Expression value
+                  ? value.toBuilder().clearCommon()
+                  : part instanceof RelationCommon common
+                      ? common.toBuilder().clearOrigin()
+                      : part.toBuilder();
+          var id = part.getDescriptorForType().findFieldByName("plan_id");
+          return (id == null || !part.getAllFields().containsKey(id)
+                  ? changed
+                  : changed.setField(
+                      id,
+                      numbers.computeIfAbsent(
+                          (Long) part.getField(id), _ -> (long) numbers.size())))
+              .build();
+        });
+  }
+
+  private static void print(DataType type, String indent, int levels, StringBuilder text) {
+    if (levels == 0) {
+      return;
+    }
+    record Part(String name, DataType type, String note) {}
+    List<Part> parts =
+        switch (type.getKindCase()) {
+          case STRUCT ->
+              type.getStruct().getFieldsList().stream()
+                  .map(
+                      field ->
+                          new Part(
+                              field.getName(),
+                              field.getDataType(),
+                              " (nullable = %b)".formatted(field.getNullable())))
+                  .toList();
+          case ARRAY ->
+              List.of(
+                  new Part("element", type.getArray().getElementType(), " (containsNull = true)"));
+          case MAP ->
+              List.of(
+                  new Part("key", type.getMap().getKeyType(), ""),
+                  new Part("value", type.getMap().getValueType(), " (valueContainsNull = true)"));
+          default -> List.of();
+        };
+    for (Part part : parts) {
+      String name =
+          switch (part.type.getKindCase()) {
+            case DECIMAL, DAY_TIME_INTERVAL, NULL -> SparkTypes.name(DataTypes.typeOf(part.type));
+            default -> Names.fold(part.type.getKindCase().name());
+          };
+      text.append("%s-- %s: %s%s\n".formatted(indent, part.name, name, part.note));
+      print(part.type, indent + "    |", levels - 1, text);
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package dev.daybreak.connect;
+
+import dev.daybreak.api.Outcome;
+import dev.daybreak.api.Rows;
+import dev.daybreak.connect.plan.Messages;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.sql.SqlException;
+import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.sql.syntax.Query;
+import dev.daybreak.sql.syntax.Statement;
+import dev.daybreak.sql.syntax.StatementText;
+import java.util.Map;
+import org.apache.spark.connect.proto.Command;
+import org.apache.spark.connect.proto.ExecutePlanResponse;
+import org.apache.spark.connect.proto.LocalRelation;
+import org.apache.spark.connect.proto.Relation;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a command as the statement that it stands for. */
+record Commands(Statements statements, String operation) {
+
+  ExecutePlanResponse.Builder run(Command command) {
+    var response = ExecutePlanResponse.newBuilder();
+    if (command.hasSqlCommand()) {
+      return response.setSqlCommandResult(
+          ExecutePlanResponse.SqlCommandResult.newBuilder()
+              .setRelation(sql(command.getSqlCommand().getInput())));
+    }
+    var writes = new Writes(statements);
+    var _ =
+        statements.act(
+            operation,
+            false,
+            () ->
+                switch (command.getCommandTypeCase()) {
+                  case WRITE_OPERATION -> writes.of(command.getWriteOperation());
+                  case WRITE_OPERATION_V2 -> writes.of(command.getWriteOperationV2());
+                  case MERGE_INTO_TABLE_COMMAND -> writes.of(command.getMergeIntoTableCommand());
+                  case CREATE_DATAFRAME_VIEW ->
+                      new Views(statements.session.state())
+                          .create(
+                              command.getCreateDataframeView(),
+                              writes.queryOf(command.getCreateDataframeView().getInput()));
+                  default -> throw Messages.unsupported(command.getCommandTypeCase());
+                });
+    return response;
+  }
+
+  /** A query is only checked. Any other statement runs now, and its relation holds its rows. */
+  private Relation sql(Relation input) {
+    Relation prepared = new Preparation(statements).of(input);
+    String sql =
+        (prepared.hasWithRelations() ? prepared.getWithRelations().getRoot() : prepared)
+            .getSql()
+            .getQuery();
+    Statement statement = parsed(sql);
+    if (statement instanceof Query) {
+      var _ = statements.schemaOf(prepared);
+      return prepared;
+    }
+    if (prepared.hasWithRelations()) {
+      throw Messages.unsupported("A DataFrame as an argument of a command (make it a view)");
+    }
+    Outcome outcome =
+        statements.act(
+            operation, true, () -> new Views(statements.session.state()).around(statement, sql));
+    LocalRows rows =
+        outcome.rows() instanceof Rows page
+            ? LocalRows.ofText(page.columns(), Views.withoutHidden(statements.rowsOf(outcome)))
+            : LocalRows.NONE;
+    return Relation.newBuilder()
+        .setLocalRelation(LocalRelation.newBuilder().setData(rows.arrow()))
+        .build();
+  }
+
+  /** Null for one that only the leader can read, since it needs the values of variables. */
+  private static @Nullable Statement parsed(String sql) {
+    var text = new StatementText(sql, 1, 1);
+    if (StatementText.split(sql, Language.SPARK).size() != 1) {
+      throw new JobException(ErrorCode.SYNTAX_ERROR, "spark.sql takes one statement.");
+    }
+    try {
+      return text.parse(Language.SPARK, Map.of());
+    } catch (SqlException _) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package dev.daybreak.connect;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.protobuf.Message;
+import dev.daybreak.api.client.Client;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One call, served on a thread of its own. Its request is read only once its token is known. */
+final class Exchange extends ServerCall.Listener<byte[]> {
+  /** Messages are parsed by the call's thread, which has the stack for that. */
+  static final MethodDescriptor.Marshaller<byte[]> BYTES =
+      new MethodDescriptor.Marshaller<>() {
+        @Override
+        public InputStream stream(byte[] value) {
+          return new ByteArrayInputStream(value);
+        }
+
+        @Override
+        public byte[] parse(InputStream stream) {
+          try {
+            return stream.readAllBytes();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        }
+      };
+
+  private static final Metadata.Key<String> AUTHORIZATION =
+      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+  private static final int READ_WITHIN_S = 60;
+
+  private final ServerCall<byte[], byte[]> call;
+  private final CompletableFuture<byte[]> request = new CompletableFuture<>();
+  private final Semaphore changes = new Semaphore(0);
+  private volatile boolean abandoned;
+  private boolean begun;
+
+  interface Handler {
+    void serve(Exchange exchange, Client client, byte[] request);
+  }
+
+  Exchange(ServerCall<byte[], byte[]> call) {
+    this.call = call;
+  }
+
+  Exchange start(Executor threads, Metadata headers, Admission admission, Handler handler) {
+    try {
+      threads.execute(() -> run(headers.get(AUTHORIZATION), admission, handler));
+    } catch (RejectedExecutionException _) {
+      fail(Failures.busy());
+    }
+    return this;
+  }
+
+  private void run(@Nullable String authorization, Admission admission, Handler handler) {
+    try {
+      Admission.Login login = admission.login(authorization);
+      Admission.within(
+          login.calls(),
+          1,
+          () -> {
+            Admission.within(
+                admission.reading,
+                1,
+                () -> {
+                  call.request(1);
+                  var _ =
+                      request
+                          .orTimeout(READ_WITHIN_S, TimeUnit.SECONDS)
+                          .handle((_, _) -> true)
+                          .join();
+                });
+            if (request.isCompletedExceptionally()) {
+              throw Failures.busy();
+            }
+            admission.holding(
+                request.join().length, () -> handler.serve(this, login.client(), request.join()));
+          });
+      call.close(Status.OK, new Metadata());
+    } catch (RuntimeException | StackOverflowError e) {
+      fail(e);
+    }
+  }
+
+  private void fail(Throwable cause) {
+    var error = Failures.of(cause);
+    call.close(error.getStatus(), requireNonNullElse(error.getTrailers(), new Metadata()));
+  }
+
+  /** Waits until the client takes more. */
+  void send(Message response) {
+    if (!begun) {
+      call.sendHeaders(new Metadata());
+      begun = true;
+    }
+    while (!abandoned && !call.isReady()) {
+      changes.acquireUninterruptibly();
+    }
+    requireClient();
+    call.sendMessage(response.toByteArray());
+  }
+
+  /** Throws once the client has gone. Its job goes on, since the client may come back for it. */
+  void requireClient() {
+    if (abandoned) {
+      throw Status.CANCELLED.asRuntimeException();
+    }
+  }
+
+  @Override
+  public void onMessage(byte[] message) {
+    request.complete(message);
+  }
+
+  @Override
+  public void onReady() {
+    changes.release();
+  }
+
+  @Override
+  public void onCancel() {
+    abandoned = true;
+    request.cancel(false);
+    changes.release();
+  }
+}

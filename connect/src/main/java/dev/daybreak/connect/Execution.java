@@ -1,0 +1,161 @@
+package dev.daybreak.connect;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.daybreak.api.Outcome;
+import dev.daybreak.api.Rows;
+import dev.daybreak.connect.arrow.ArrowWriter;
+import dev.daybreak.connect.arrow.DataTypes;
+import dev.daybreak.connect.plan.Messages;
+import dev.daybreak.connect.plan.PlanText;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Type;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.spark.connect.proto.DataType;
+import org.apache.spark.connect.proto.ExecutePlanResponse;
+import org.apache.spark.connect.proto.HtmlString;
+import org.apache.spark.connect.proto.Limit;
+import org.apache.spark.connect.proto.Plan;
+import org.apache.spark.connect.proto.Relation;
+import org.apache.spark.connect.proto.ShowString;
+
+/**
+ * One operation, and its responses.
+ *
+ * <p>Invariant: a response's id says all that is needed to go on after it, so any coordinator can.
+ * It is a job with a number of rows, or else nothing is left but the end.
+ */
+record Execution(Statements statements, Exchange exchange, String operation) {
+  private static final String LAST = "last";
+  private static final Pattern ROWS_SENT = Pattern.compile("([\\w-]+):(\\d{1,18})");
+
+  void run(Plan plan) {
+    switch (plan.getOpTypeCase()) {
+      case ROOT -> fetch(plan.getRoot());
+      case COMMAND -> send(new Commands(statements, operation).run(plan.getCommand()), LAST);
+      default -> throw Messages.unsupported(plan.getOpTypeCase());
+    }
+    end();
+  }
+
+  /** A client that has had no response sends its plan again, and so finds its job by its key. */
+  void resume(String lastResponse) {
+    Matcher sent = ROWS_SENT.matcher(lastResponse);
+    if (sent.matches()) {
+      stream(
+          statements.outcomeOf(requireNonNull(sent.group(1))),
+          Long.parseLong(requireNonNull(sent.group(2))));
+    } else if (!lastResponse.equals(LAST)) {
+      throw Failures.named(
+          Failures.GENERAL, "INVALID_HANDLE.OPERATION_NOT_FOUND", "Send the plan again.");
+    }
+    end();
+  }
+
+  private void fetch(Relation root) {
+    if (root.hasCatalog()) {
+      send(new CatalogCalls(statements, operation).of(root.getCatalog()));
+      return;
+    }
+    Relation plan = new Preparation(statements).of(root);
+    if (plan.hasShowString()) {
+      ShowString show = plan.getShowString();
+      send(
+          LocalRows.one(
+              "show_string",
+              Type.VARCHAR,
+              shown(show.getInput(), show.getNumRows(), show.getTruncate())
+                  .asText(show.getVertical())));
+    } else if (plan.hasHtmlString()) {
+      HtmlString html = plan.getHtmlString();
+      send(
+          LocalRows.one(
+              "html_string",
+              Type.VARCHAR,
+              shown(html.getInput(), html.getNumRows(), html.getTruncate()).asHtml()));
+    } else {
+      stream(
+          statements.query(PlanText.query(plan, PlanText.Form.ROWS), Rows.ARROW_OUTPUT, operation),
+          0);
+    }
+  }
+
+  private ShownRows shown(Relation input, int wanted, int width) {
+    int count = Math.clamp(wanted, 0, Integer.MAX_VALUE - 1);
+    Relation first =
+        Relation.newBuilder()
+            .setLimit(Limit.newBuilder().setInput(input).setLimit(count + 1))
+            .build();
+    Outcome outcome =
+        statements.query(PlanText.query(first, PlanText.Form.TEXT), Rows.OUTPUT, operation);
+    return new ShownRows(
+        schemaOf(outcome).getStruct().getFieldsList().stream()
+            .map(DataType.StructField::getName)
+            .toList(),
+        statements.rowsOf(outcome),
+        count,
+        width);
+  }
+
+  private static DataType schemaOf(Outcome outcome) {
+    if (outcome.rows() == null) {
+      throw new JobException(ErrorCode.INVALID_ARGUMENT, "This operation has no rows.");
+    }
+    return PlanText.schemaIn(outcome.rows().columns().getLast().name());
+  }
+
+  private void stream(Outcome outcome, long from) {
+    DataType schema = schemaOf(outcome);
+    List<Field> fields = DataTypes.typeOf(schema).children();
+    String job = requireNonNull(outcome.job()).id();
+    boolean[] any = {from > 0};
+    ResultFile.read(
+        statements.session.client,
+        job,
+        from,
+        (columns, rows, start) -> {
+          var response = batch(ArrowWriter.write(fields, columns, rows), rows, start);
+          send(any[0] ? response : response.setSchema(schema), job + ":" + (start + rows));
+          any[0] = true;
+        });
+    if (!any[0]) {
+      send(batch(new LocalRows(fields, List.of()).arrow(), 0, 0).setSchema(schema), LAST);
+    }
+  }
+
+  private void send(LocalRows rows) {
+    send(batch(rows.arrow(), rows.rows().size(), 0).setSchema(rows.schema()), LAST);
+  }
+
+  private static ExecutePlanResponse.Builder batch(ByteString arrow, int rows, long start) {
+    return ExecutePlanResponse.newBuilder()
+        .setArrowBatch(
+            ExecutePlanResponse.ArrowBatch.newBuilder()
+                .setData(arrow)
+                .setRowCount(rows)
+                .setStartOffset(start));
+  }
+
+  private void end() {
+    send(
+        ExecutePlanResponse.newBuilder()
+            .setResultComplete(ExecutePlanResponse.ResultComplete.getDefaultInstance()),
+        LAST);
+  }
+
+  private void send(ExecutePlanResponse.Builder response, String id) {
+    Session session = statements.session;
+    exchange.send(
+        response
+            .setSessionId(session.id)
+            .setServerSideSessionId(session.state().serverId)
+            .setOperationId(operation)
+            .setResponseId(id)
+            .build());
+  }
+}

@@ -1,0 +1,275 @@
+package dev.daybreak.connect;
+
+import com.google.common.collect.Streams;
+import dev.daybreak.connect.plan.Messages;
+import dev.daybreak.connect.plan.PlanText;
+import dev.daybreak.connect.plan.Trees;
+import dev.daybreak.sql.syntax.Names;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.spark.connect.proto.Expression.UnresolvedAttribute;
+import org.apache.spark.connect.proto.MergeAction;
+import org.apache.spark.connect.proto.MergeIntoTableCommand;
+import org.apache.spark.connect.proto.Relation;
+import org.apache.spark.connect.proto.WriteOperation;
+import org.apache.spark.connect.proto.WriteOperationV2;
+
+/** Writes the statement for each of {@code write}, {@code writeTo} and {@code mergeInto}. */
+record Writes(Statements statements) {
+  static final String OVERWRITE_MODE = "spark.sql.sources.partitionOverwriteMode";
+
+  String queryOf(Relation input) {
+    return PlanText.query(new Preparation(statements).of(input), PlanText.Form.TABLE);
+  }
+
+  Statements.Order of(WriteOperation write) {
+    Map<String, String> options = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    options.putAll(write.getOptionsMap());
+    String overwriteMode = options.remove("partitionOverwriteMode");
+    String format = Names.fold(write.getSource());
+    String path = write.hasPath() ? write.getPath() : options.get("path");
+    String rows = queryOf(write.getInput());
+    String sql;
+    if (format.equals("noop")) {
+      sql = "SELECT count(*) FROM (" + rows + ")";
+    } else if (write.getTable().getSaveMethod()
+        == WriteOperation.SaveTable.TableSaveMethod.TABLE_SAVE_METHOD_INSERT_INTO) {
+      requireNone(options);
+      sql =
+          "INSERT %s TABLE %s %s"
+              .formatted(
+                  overwrites(write) ? "OVERWRITE" : "INTO",
+                  Sql.name(write.getTable().getTableName()),
+                  rows);
+    } else if (write.hasTable()) {
+      sql = saveAsTable(write, options, rows);
+    } else if (path == null) {
+      throw Messages.unsupported("A write in the format %s with no path".formatted(format));
+    } else if (format.equals("iceberg")
+        && !path.contains("/")
+        && (overwrites(write) || write.getMode() == WriteOperation.SaveMode.SAVE_MODE_APPEND)) {
+      options.remove("path");
+      requireNone(options);
+      sql =
+          "INSERT %s TABLE %s BY NAME %s"
+              .formatted(overwrites(write) ? "OVERWRITE" : "INTO", Sql.name(path), rows);
+    } else {
+      options.remove("path");
+      sql = export(write, path, options, rows);
+    }
+    return new Statements.Order(
+        sql, overwriteMode == null ? Map.of() : Map.of(OVERWRITE_MODE, overwriteMode), _ -> {});
+  }
+
+  private static boolean overwrites(WriteOperation write) {
+    return write.getMode() == WriteOperation.SaveMode.SAVE_MODE_OVERWRITE;
+  }
+
+  private static String export(
+      WriteOperation write, String path, Map<String, String> options, String rows) {
+    if (!overwrites(write)
+        || write.getPartitioningColumnsCount() + write.getClusteringColumnsCount() > 0
+        || write.hasBucketBy()) {
+      throw Messages.unsupported(
+          "For a folder, partitionBy or a mode other than overwrite (use saveAsTable)");
+    }
+    return "INSERT OVERWRITE DIRECTORY %s USING %s%s %s"
+        .formatted(
+            Sql.text(path),
+            write.hasSource() ? Sql.keyword(write.getSource()) : "parquet",
+            Sql.properties("OPTIONS", options),
+            rows);
+  }
+
+  private String saveAsTable(WriteOperation write, Map<String, String> options, String rows) {
+    String table = write.getTable().getTableName();
+    if (write.getMode() == WriteOperation.SaveMode.SAVE_MODE_APPEND
+        && new CatalogCalls(statements, "").exists(table)) {
+      requireNone(options);
+      return "INSERT INTO TABLE %s BY NAME %s".formatted(Sql.name(table), rows);
+    }
+    if (overwrites(write)) {
+      // The table is replaced, schema and all.
+      options.remove("overwriteSchema");
+    }
+    return (overwrites(write)
+            ? "CREATE OR REPLACE TABLE "
+            : write.getMode() == WriteOperation.SaveMode.SAVE_MODE_IGNORE
+                ? "CREATE TABLE IF NOT EXISTS "
+                : "CREATE TABLE ")
+        + Sql.name(table)
+        + using(write.getSource())
+        + Sql.properties("OPTIONS", options)
+        + listed(" PARTITIONED BY ", write.getPartitioningColumnsList())
+        + listed(" CLUSTER BY ", write.getClusteringColumnsList())
+        + (write.hasBucketBy()
+            ? listed(" CLUSTERED BY ", write.getBucketBy().getBucketColumnNamesList())
+                + listed(" SORTED BY ", write.getSortColumnNamesList())
+                + " INTO %d BUCKETS".formatted(write.getBucketBy().getNumBuckets())
+            : "")
+        + " AS "
+        + rows;
+  }
+
+  Statements.Order of(WriteOperationV2 write) {
+    String table = Sql.name(write.getTableName());
+    String rows = queryOf(write.getInput());
+    String definition =
+        table
+            + using(write.getProvider())
+            + Sql.properties("OPTIONS", write.getOptionsMap())
+            + (write.getPartitioningColumnsCount() == 0
+                ? ""
+                : write.getPartitioningColumnsList().stream()
+                    .map(Writes::partition)
+                    .collect(Collectors.joining(", ", " PARTITIONED BY (", ")")))
+            + listed(" CLUSTER BY ", write.getClusteringColumnsList())
+            + Sql.properties("TBLPROPERTIES", write.getTablePropertiesMap())
+            + " AS "
+            + rows;
+    String sql =
+        switch (write.getMode()) {
+          case MODE_CREATE -> "CREATE TABLE " + definition;
+          case MODE_REPLACE -> "REPLACE TABLE " + definition;
+          case MODE_CREATE_OR_REPLACE -> "CREATE OR REPLACE TABLE " + definition;
+          case MODE_APPEND -> "INSERT INTO TABLE %s BY NAME %s".formatted(table, rows);
+          case MODE_OVERWRITE_PARTITIONS ->
+              "INSERT OVERWRITE TABLE %s BY NAME %s".formatted(table, rows);
+          case MODE_OVERWRITE ->
+              "INSERT INTO TABLE %s BY NAME REPLACE WHERE %s %s"
+                  .formatted(table, PlanText.value(write.getOverwriteCondition()), rows);
+          case MODE_UNSPECIFIED, UNRECOGNIZED -> throw Messages.unsupported(write.getMode());
+        };
+    if (sql.startsWith("INSERT")) {
+      requireNone(write.getOptionsMap());
+    }
+    return new Statements.Order(
+        sql,
+        write.getMode() == WriteOperationV2.Mode.MODE_OVERWRITE_PARTITIONS
+            ? Map.of(OVERWRITE_MODE, "dynamic")
+            : Map.of(),
+        _ -> {});
+  }
+
+  private static String partition(org.apache.spark.connect.proto.Expression field) {
+    return switch (field.getExprTypeCase()) {
+      case UNRESOLVED_ATTRIBUTE -> Sql.name(field.getUnresolvedAttribute().getUnparsedIdentifier());
+      case LITERAL -> Integer.toString(field.getLiteral().getInteger());
+      case UNRESOLVED_FUNCTION ->
+          field.getUnresolvedFunction().getArgumentsList().stream()
+              .map(Writes::partition)
+              .collect(
+                  Collectors.joining(
+                      ", ",
+                      Sql.keyword(field.getUnresolvedFunction().getFunctionName()) + "(",
+                      ")"));
+      default -> throw Messages.unsupported("A partitioning that is no column or transform");
+    };
+  }
+
+  Statements.Order of(MergeIntoTableCommand merge) {
+    Relation source = merge.getSourceTablePlan();
+    List<String> parts =
+        Trees.partsOf(
+            source.hasSubqueryAlias()
+                ? source.getSubqueryAlias().getAlias()
+                : source.getRead().getNamedTable().getUnparsedIdentifier());
+    String alias = Sql.word(parts.getLast().isEmpty() ? "#source" : parts.getLast());
+    Function<org.apache.spark.connect.proto.Expression, String> value =
+        written ->
+            PlanText.value(
+                (org.apache.spark.connect.proto.Expression)
+                    Messages.rewrite(
+                        written,
+                        part ->
+                            part instanceof UnresolvedAttribute column && column.hasPlanId()
+                                ? ofSide(
+                                    column, source, alias, Sql.name(merge.getTargetTableName()))
+                                : part));
+    var sql =
+        new StringBuilder(
+            "MERGE %sINTO %s USING (%s) AS %s ON %s"
+                .formatted(
+                    merge.getWithSchemaEvolution() ? "WITH SCHEMA EVOLUTION " : "",
+                    Sql.name(merge.getTargetTableName()),
+                    queryOf(source),
+                    alias,
+                    value.apply(merge.getMergeCondition())));
+    merge
+        .getMatchActionsList()
+        .forEach(action -> sql.append(rule("MATCHED", action.getMergeAction(), value)));
+    merge
+        .getNotMatchedActionsList()
+        .forEach(action -> sql.append(rule("NOT MATCHED", action.getMergeAction(), value)));
+    merge
+        .getNotMatchedBySourceActionsList()
+        .forEach(
+            action -> sql.append(rule("NOT MATCHED BY SOURCE", action.getMergeAction(), value)));
+    return Statements.Order.of(sql.toString());
+  }
+
+  /** In a merge, {@code df.x} must be a column of the source itself. */
+  private static UnresolvedAttribute ofSide(
+      UnresolvedAttribute column, Relation source, String alias, String target) {
+    if (column.getPlanId() != source.getCommon().getPlanId()) {
+      throw Messages.unsupported(
+          "In mergeInto, a column of a DataFrame other than the source (write col(\"%s.x\"))"
+              .formatted(target));
+    }
+    return UnresolvedAttribute.newBuilder()
+        .setUnparsedIdentifier(alias + "." + column.getUnparsedIdentifier())
+        .build();
+  }
+
+  private static String rule(
+      String rows,
+      MergeAction action,
+      Function<org.apache.spark.connect.proto.Expression, String> value) {
+    List<String> columns =
+        action.getAssignmentsList().stream()
+            .map(
+                each ->
+                    Sql.name(
+                        each.getKey().hasExpressionString()
+                            ? each.getKey().getExpressionString().getExpression()
+                            : each.getKey().getUnresolvedAttribute().getUnparsedIdentifier()))
+            .toList();
+    List<String> values =
+        action.getAssignmentsList().stream().map(each -> value.apply(each.getValue())).toList();
+    return " WHEN "
+        + rows
+        + (action.hasCondition() ? " AND " + value.apply(action.getCondition()) : "")
+        + " THEN "
+        + switch (action.getActionType()) {
+          case ACTION_TYPE_DELETE -> "DELETE";
+          case ACTION_TYPE_INSERT_STAR -> "INSERT *";
+          case ACTION_TYPE_UPDATE_STAR -> "UPDATE SET *";
+          case ACTION_TYPE_INSERT ->
+              "INSERT (%s) VALUES (%s)"
+                  .formatted(String.join(", ", columns), String.join(", ", values));
+          case ACTION_TYPE_UPDATE ->
+              Streams.zip(columns.stream(), values.stream(), (column, to) -> column + " = " + to)
+                  .collect(Collectors.joining(", ", "UPDATE SET ", ""));
+          case ACTION_TYPE_INVALID, UNRECOGNIZED ->
+              throw Messages.unsupported(action.getActionType());
+        };
+  }
+
+  private static String using(String format) {
+    return format.isEmpty() ? "" : " USING " + Sql.keyword(format);
+  }
+
+  private static String listed(String keywords, List<String> columns) {
+    return columns.isEmpty() ? "" : keywords + Sql.words(columns);
+  }
+
+  private static void requireNone(Map<String, String> options) {
+    if (!options.isEmpty()) {
+      throw Messages.unsupported("For an insert, the option " + Collections.min(options.keySet()));
+    }
+  }
+}

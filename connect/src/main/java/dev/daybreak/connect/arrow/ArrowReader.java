@@ -1,0 +1,285 @@
+package dev.daybreak.connect.arrow;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.protobuf.ByteString;
+import dev.daybreak.engine.column.Int128;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.IntervalFields;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Type;
+import dev.daybreak.sql.syntax.Limits;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.apache.arrow.flatbuf.Date;
+import org.apache.arrow.flatbuf.DateUnit;
+import org.apache.arrow.flatbuf.Decimal;
+import org.apache.arrow.flatbuf.Duration;
+import org.apache.arrow.flatbuf.FloatingPoint;
+import org.apache.arrow.flatbuf.Int;
+import org.apache.arrow.flatbuf.Message;
+import org.apache.arrow.flatbuf.MessageHeader;
+import org.apache.arrow.flatbuf.Precision;
+import org.apache.arrow.flatbuf.RecordBatch;
+import org.apache.arrow.flatbuf.Schema;
+import org.apache.arrow.flatbuf.TimeUnit;
+import org.apache.arrow.flatbuf.Timestamp;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a stream that a client has sent. Its lengths are not trusted. */
+public final class ArrowReader {
+  /** In all columns, at any depth. */
+  private static final int MAX_VALUES = Limits.PLAN_SIZE / 2;
+
+  private final RecordBatch batch;
+  private final ByteBuffer body;
+  private int nodes;
+  private int buffers;
+  private long room;
+  private long end;
+
+  /** The values of each field. */
+  public record Table(List<Field> fields, List<List<@Nullable Object>> columns, int rows) {}
+
+  private ArrowReader(RecordBatch batch, ByteBuffer body, long room) {
+    this.batch = batch;
+    this.body = body;
+    this.room = room;
+  }
+
+  public static Table read(ByteString stream) {
+    try {
+      return read(ByteBuffer.wrap(stream.toByteArray()).order(ByteOrder.LITTLE_ENDIAN));
+    } catch (IndexOutOfBoundsException
+        | java.nio.BufferUnderflowException
+        | IllegalArgumentException
+        | ArithmeticException
+        | NullPointerException e) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT, "The local rows are no valid Arrow stream.", e);
+    }
+  }
+
+  private static Table read(ByteBuffer in) {
+    List<org.apache.arrow.flatbuf.Field> described = new ArrayList<>();
+    List<Field> fields = new ArrayList<>();
+    List<List<@Nullable Object>> columns = new ArrayList<>();
+    long room = MAX_VALUES;
+    int rows = 0;
+    for (int length; in.hasRemaining() && in.getInt() == -1 && (length = in.getInt()) != 0; ) {
+      Message message = Message.getRootAsMessage(take(in, length));
+      ByteBuffer body = take(in, Math.toIntExact(message.bodyLength()));
+      if (message.headerType() == MessageHeader.Schema && fields.isEmpty()) {
+        var schema = (Schema) message.header(new Schema());
+        int[] parts = {0};
+        for (int i = 0; i < schema.fieldsLength(); i++) {
+          described.add(schema.fields(i));
+          fields.add(fieldOf(schema.fields(i), 0, parts));
+          columns.add(new ArrayList<>());
+        }
+      } else if (message.headerType() == MessageHeader.RecordBatch
+          && message.header(new RecordBatch()) instanceof RecordBatch batch
+          && batch.compression() == null) {
+        var reader = new ArrowReader(batch, body, room);
+        rows += reader.counted(batch.length());
+        for (int i = 0; i < fields.size(); i++) {
+          columns
+              .get(i)
+              .addAll(
+                  reader
+                      .column(described.get(i), fields.get(i).type())
+                      .subList(0, (int) batch.length()));
+        }
+        room = reader.room;
+      } else {
+        throw new JobException(
+            ErrorCode.NOT_SUPPORTED, "Arrow's dictionaries and compression are not supported.");
+      }
+    }
+    return new Table(fields, columns, rows);
+  }
+
+  private static ByteBuffer take(ByteBuffer in, int length) {
+    ByteBuffer part = in.slice(in.position(), length).order(ByteOrder.LITTLE_ENDIAN);
+    in.position(in.position() + length);
+    return part;
+  }
+
+  private static Field fieldOf(org.apache.arrow.flatbuf.Field field, int depth, int[] parts) {
+    if (depth > 2 * Limits.NESTING || ++parts[0] > 4 * Limits.COLUMNS) {
+      throw new JobException(
+          ErrorCode.LIMIT_EXCEEDED, "The local rows have too many fields, or nest too deep.");
+    }
+    List<Field> children =
+        IntStream.range(0, field.childrenLength())
+            .mapToObj(i -> fieldOf(field.children(i), depth + 1, parts))
+            .toList();
+    return new Field(
+        requireNonNullElse(field.name(), ""),
+        switch (field.typeType()) {
+          case org.apache.arrow.flatbuf.Type.Null -> Type.UNTYPED;
+          case org.apache.arrow.flatbuf.Type.Bool -> Type.BOOLEAN;
+          case org.apache.arrow.flatbuf.Type.Int -> {
+            var type = (Int) field.type(new Int());
+            yield switch (type.isSigned() ? type.bitWidth() : 0) {
+              case 8 -> Type.TINYINT;
+              case 16 -> Type.SMALLINT;
+              case 32 -> Type.INTEGER;
+              case 64 -> Type.BIGINT;
+              default -> throw unsupported("unsigned integer");
+            };
+          }
+          case org.apache.arrow.flatbuf.Type.FloatingPoint ->
+              switch (((FloatingPoint) field.type(new FloatingPoint())).precision()) {
+                case Precision.SINGLE -> Type.FLOAT;
+                case Precision.DOUBLE -> Type.DOUBLE;
+                default -> throw unsupported("half float");
+              };
+          case org.apache.arrow.flatbuf.Type.Decimal -> {
+            var type = (Decimal) field.type(new Decimal());
+            if (type.bitWidth() != 128
+                || type.precision() > Type.MAX_PRECISION
+                || type.precision() < Math.max(1, type.scale())
+                || type.scale() < 0) {
+              throw unsupported("decimal of this size");
+            }
+            yield Type.decimal(type.precision(), type.scale());
+          }
+          case org.apache.arrow.flatbuf.Type.Date -> {
+            requireUnit(((Date) field.type(new Date())).unit(), DateUnit.DAY);
+            yield Type.DATE;
+          }
+          case org.apache.arrow.flatbuf.Type.Timestamp -> {
+            var type = (Timestamp) field.type(new Timestamp());
+            requireUnit(type.unit(), TimeUnit.MICROSECOND);
+            yield Type.timestamp(type.timezone() != null, false);
+          }
+          case org.apache.arrow.flatbuf.Type.Duration -> {
+            requireUnit(((Duration) field.type(new Duration())).unit(), TimeUnit.MICROSECOND);
+            yield new IntervalFields(ChronoUnit.DAYS, ChronoUnit.SECONDS).type();
+          }
+          case org.apache.arrow.flatbuf.Type.Utf8, org.apache.arrow.flatbuf.Type.LargeUtf8 ->
+              Type.VARCHAR;
+          case org.apache.arrow.flatbuf.Type.Binary, org.apache.arrow.flatbuf.Type.LargeBinary ->
+              Type.BINARY;
+          case org.apache.arrow.flatbuf.Type.List, org.apache.arrow.flatbuf.Type.LargeList ->
+              Type.array(children.get(0).type());
+          case org.apache.arrow.flatbuf.Type.Map ->
+              Type.map(children.get(0).type().key(), children.get(0).type().value());
+          case org.apache.arrow.flatbuf.Type.Struct_ -> Type.struct(children);
+          default -> throw unsupported(org.apache.arrow.flatbuf.Type.name(field.typeType()));
+        });
+  }
+
+  private static void requireUnit(short unit, short wanted) {
+    if (unit != wanted) {
+      throw unsupported("time in this unit");
+    }
+  }
+
+  private static JobException unsupported(String type) {
+    return new JobException(
+        ErrorCode.NOT_SUPPORTED, "Arrow's %s is not supported in local rows.".formatted(type));
+  }
+
+  private int counted(long length) {
+    room -= length;
+    if (length < 0 || room < 0) {
+      throw new JobException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Local rows may have %d values in all. Write them to a file, and read that."
+              .formatted(MAX_VALUES));
+    }
+    return (int) length;
+  }
+
+  private List<@Nullable Object> column(org.apache.arrow.flatbuf.Field field, Type type) {
+    int length = counted(batch.nodes(nodes++).length());
+    if (field.typeType() == org.apache.arrow.flatbuf.Type.Null) {
+      return Collections.nCopies(length, null);
+    }
+    ByteBuffer valid = buffer();
+    IntFunction<Object> value = values(field, type);
+    List<@Nullable Object> values = new ArrayList<>();
+    for (int row = 0; row < length; row++) {
+      values.add(valid.limit() == 0 || isSet(valid, row) ? value.apply(row) : null);
+    }
+    return values;
+  }
+
+  private IntFunction<Object> values(org.apache.arrow.flatbuf.Field field, Type type) {
+    if (type.kind() == Type.Kind.STRUCT) {
+      var parts =
+          IntStream.range(0, type.children().size())
+              .mapToObj(i -> column(field.children(i), type.child(i)))
+              .toList();
+      return row -> parts.stream().<@Nullable Object>map(part -> part.get(row)).toList();
+    }
+    ByteBuffer data = buffer();
+    boolean large =
+        field.typeType() == org.apache.arrow.flatbuf.Type.LargeUtf8
+            || field.typeType() == org.apache.arrow.flatbuf.Type.LargeBinary
+            || field.typeType() == org.apache.arrow.flatbuf.Type.LargeList;
+    java.util.function.IntUnaryOperator offset =
+        row -> large ? Math.toIntExact(data.getLong(8 * row)) : data.getInt(4 * row);
+    return switch (type.kind()) {
+      case BOOLEAN -> row -> isSet(data, row) ? 1L : 0L;
+      case TINYINT -> row -> (long) data.get(row);
+      case SMALLINT -> row -> (long) data.getShort(2 * row);
+      case INTEGER, DATE -> row -> (long) data.getInt(4 * row);
+      case FLOAT -> row -> (double) data.getFloat(4 * row);
+      case DOUBLE -> row -> data.getDouble(8 * row);
+      case DECIMAL ->
+          row ->
+              new Int128().set(data.getLong(16 * row + 8), data.getLong(16 * row)).toBigInteger();
+      case VARCHAR, BINARY -> {
+        ByteBuffer text = buffer();
+        requireAscending(offset, data, large);
+        yield row ->
+            ByteString.copyFrom(
+                    text.slice(
+                        offset.applyAsInt(row),
+                        offset.applyAsInt(row + 1) - offset.applyAsInt(row)))
+                .toByteArray();
+      }
+      case ARRAY, MAP -> {
+        requireAscending(offset, data, large);
+        var elements = column(field.children(0), type.element());
+        yield row -> elements.subList(offset.applyAsInt(row), offset.applyAsInt(row + 1));
+      }
+      default -> row -> data.getLong(8 * row);
+    };
+  }
+
+  /** Otherwise many rows could share their parts, and a short stream stand for huge values. */
+  private void requireAscending(
+      java.util.function.IntUnaryOperator offset, ByteBuffer offsets, boolean large) {
+    long rows = Math.min(batch.nodes(nodes - 1).length(), offsets.limit() / (large ? 8 : 4) - 1);
+    for (int row = 0; row < rows; row++) {
+      if (offset.applyAsInt(row) > offset.applyAsInt(row + 1)) {
+        throw new IllegalArgumentException("The offsets fall");
+      }
+    }
+  }
+
+  private ByteBuffer buffer() {
+    var place = batch.buffers(buffers++);
+    if (place.offset() < end) {
+      throw new IllegalArgumentException("The buffers overlap");
+    }
+    end = place.offset() + place.length();
+    return body.slice(Math.toIntExact(place.offset()), Math.toIntExact(place.length()))
+        .order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  private static boolean isSet(ByteBuffer bits, int place) {
+    return (bits.get(place / 8) >> (place % 8) & 1) != 0;
+  }
+}

@@ -1,0 +1,212 @@
+package dev.daybreak.connect.plan;
+
+import com.google.protobuf.Message;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.sql.syntax.Expression.Name;
+import dev.daybreak.sql.syntax.Frames;
+import dev.daybreak.sql.syntax.Names;
+import dev.daybreak.sql.syntax.Query;
+import dev.daybreak.sql.syntax.SyntaxTrees;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.spark.connect.proto.Expression.SortOrder;
+import org.apache.spark.connect.proto.Relation;
+import org.apache.spark.connect.proto.SQL;
+import org.apache.spark.connect.proto.WithRelations;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds a plan's relations, each as one query over its inputs.
+ *
+ * @param references the relations that subqueries name by their ids
+ * @param outer the columns of the step in which this plan is a subquery
+ */
+record Steps(
+    Frames frames, Trees tree, Map<Long, Relation> references, @Nullable References outer) {
+
+  /** A relation of one input, and the folded names that later filters and sorts may use. */
+  private record Link(Relation relation, Set<String> wanted) {}
+
+  /** A chain of steps is bound in a loop, since it may be long. */
+  Frame bind(Relation last, Set<String> wantedLater) {
+    Deque<Link> chain = new ArrayDeque<>();
+    Relation first = last;
+    Set<String> wanted = wantedLater;
+    for (; inputOf(first) instanceof Relation input; first = input) {
+      chain.push(new Link(first, wanted));
+      wanted = wantedOfInput(first, wanted);
+    }
+    Frame frame = start(first);
+    for (Link link : chain) {
+      frame =
+          step(link.relation, frame, link.wanted).known(link.relation.getCommon(), List.of(frame));
+    }
+    return frame;
+  }
+
+  private static @Nullable Relation inputOf(Relation relation) {
+    if (relation.hasWithRelations()) {
+      return relation.getWithRelations().getRoot().hasSql()
+          ? null
+          : relation.getWithRelations().getRoot();
+    }
+    var kind = Relation.getDescriptor().findFieldByNumber(relation.getRelTypeCase().getNumber());
+    var input = kind == null ? null : kind.getMessageType().findFieldByName("input");
+    return input != null
+            && relation.getField(kind) instanceof Message step
+            && step.hasField(input)
+            && step.getField(input) instanceof Relation found
+        ? found
+        : null;
+  }
+
+  /** As in Spark, a filter or a sort may use a column that a projection has left out. */
+  private Set<String> wantedOfInput(Relation relation, Set<String> wanted) {
+    Stream<org.apache.spark.connect.proto.Expression> own =
+        switch (relation.getRelTypeCase()) {
+          case FILTER -> Stream.of(relation.getFilter().getCondition());
+          case SORT -> relation.getSort().getOrderList().stream().map(SortOrder::getChild);
+          case PROJECT,
+              DROP,
+              WITH_COLUMNS,
+              WITH_COLUMNS_RENAMED,
+              TO_DF,
+              LIMIT,
+              OFFSET,
+              HINT,
+              REPARTITION,
+              REPARTITION_BY_EXPRESSION,
+              FILL_NA,
+              DROP_NA,
+              REPLACE,
+              WITH_RELATIONS ->
+              Stream.empty();
+          default -> null;
+        };
+    return own == null
+        ? Set.of()
+        : Stream.concat(
+                wanted.stream(),
+                own.flatMap(
+                        value -> SyntaxTrees.find(new Expressions(tree).item(value), Name.class))
+                    .flatMap(name -> name.parts().stream())
+                    .map(Names::fold))
+            .collect(Collectors.toSet());
+  }
+
+  private Frame start(Relation relation) {
+    var leaves = new Leaves(this);
+    List<Frame> inputs = new ArrayList<>();
+    Function<Relation, Frame> input =
+        part -> {
+          inputs.add(bind(part, Set.of()));
+          return inputs.getLast();
+        };
+    Frame frame =
+        switch (relation.getRelTypeCase()) {
+          case READ -> leaves.read(relation.getRead());
+          case SQL -> leaves.sql(relation.getSql(), WithRelations.getDefaultInstance());
+          case WITH_RELATIONS ->
+              leaves.sql(
+                  relation.getWithRelations().getRoot().getSql(), relation.getWithRelations());
+          case LOCAL_RELATION -> leaves.local(relation.getLocalRelation());
+          case RANGE -> leaves.range(relation.getRange());
+          case UNRESOLVED_TABLE_VALUED_FUNCTION ->
+              leaves.generated(relation.getUnresolvedTableValuedFunction());
+          case PROJECT -> step(relation, leaves.oneRow(), Set.of());
+          case JOIN ->
+              new Joins(this)
+                  .join(
+                      relation.getJoin(),
+                      input.apply(relation.getJoin().getLeft()),
+                      input.apply(relation.getJoin().getRight()));
+          case LATERAL_JOIN ->
+              new Joins(this)
+                  .lateral(
+                      relation.getLateralJoin(), input.apply(relation.getLateralJoin().getLeft()));
+          case SET_OP -> new SetOperations(this).of(relation.getSetOp(), input);
+          default -> throw Messages.unsupported(relation.getRelTypeCase());
+        };
+    return frame.known(relation.getCommon(), inputs);
+  }
+
+  private Frame step(Relation relation, Frame input, Set<String> wanted) {
+    var columns = new Projections(this, input, wanted);
+    var rows = new Selections(this, input, wanted);
+    return switch (relation.getRelTypeCase()) {
+      case PROJECT -> columns.project(relation.getProject());
+      case WITH_COLUMNS -> columns.withColumns(relation.getWithColumns());
+      case WITH_COLUMNS_RENAMED -> columns.rename(relation.getWithColumnsRenamed());
+      case TO_DF -> columns.rename(relation.getToDf().getColumnNamesList());
+      case TO_SCHEMA -> columns.to(relation.getToSchema().getSchema());
+      case DROP -> columns.drop(relation.getDrop());
+      case SUBQUERY_ALIAS ->
+          input.with(
+              input.shown().stream()
+                  .map(column -> column.in(relation.getSubqueryAlias().getAlias()))
+                  .toList());
+      case FILTER -> rows.filter(relation.getFilter());
+      case SORT -> rows.sort(relation.getSort());
+      case LIMIT -> rows.slice(null, tree.number(relation.getLimit().getLimit()));
+      case OFFSET -> rows.slice(tree.number(relation.getOffset().getOffset()), null);
+      case TAIL -> rows.tail(relation.getTail().getLimit());
+      case DEDUPLICATE -> rows.distinct(relation.getDeduplicate());
+      case SAMPLE -> rows.sample(relation.getSample());
+      case SAMPLE_BY -> rows.sample(relation.getSampleBy());
+      case AGGREGATE -> new Groupings(this, input).aggregate(relation.getAggregate());
+      case UNPIVOT -> new Groupings(this, input).unpivot(relation.getUnpivot());
+      case FILL_NA -> columns.replacing(new MissingValues(tree, input).fill(relation.getFillNa()));
+      case REPLACE ->
+          columns.replacing(new MissingValues(tree, input).replace(relation.getReplace()));
+      case DROP_NA -> rows.where(new MissingValues(tree, input).areFew(relation.getDropNa()));
+      case SUMMARY, DESCRIBE, COV, CORR, APPROX_QUANTILE, FREQ_ITEMS ->
+          new Statistics(this, input).of(relation);
+      // These change no row of a batch.
+      case HINT, REPARTITION, REPARTITION_BY_EXPRESSION, WITH_WATERMARK, WITH_RELATIONS -> input;
+      default -> throw Messages.unsupported(relation.getRelTypeCase());
+    };
+  }
+
+  References referencesOf(boolean seesDropped, Frame... inputs) {
+    return new References(tree, List.of(inputs), seesDropped, outer);
+  }
+
+  Expressions valuesOf(Frame... inputs) {
+    return new Expressions(tree, referencesOf(false, inputs), this);
+  }
+
+  /** Binds a query all of whose columns are new. */
+  Frame fresh(Query query, boolean local) {
+    return Frame.of(frames.bind(query), local, tree);
+  }
+
+  Query subquery(long planId, References around) {
+    if (!(references.get(planId) instanceof Relation plan)) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT, "A subquery's plan is missing, or uses itself.");
+    }
+    Map<Long, Relation> others = new HashMap<>(references);
+    others.remove(planId);
+    return new Steps(frames, tree, others, outer).subquery(plan, around);
+  }
+
+  Query subquery(Relation plan, References around) {
+    return new Query.Frame(
+        tree.at(),
+        List.of(),
+        inner ->
+            new Presentation(tree)
+                .of(
+                    new Steps(inner, tree, references, around).bind(plan, Set.of()),
+                    PlanText.Form.TABLE));
+  }
+}

@@ -1,0 +1,35 @@
+package dev.daybreak.coordinator.http;
+
+import static dev.daybreak.coordinator.http.Route.Access.TOKEN;
+
+import dev.daybreak.api.Api;
+import dev.daybreak.api.KeptSession;
+import dev.daybreak.coordinator.results.KeptSessions;
+import java.time.Instant;
+import java.util.List;
+
+/** The routes that keep a client's session, so that any coordinator can go on with it. */
+record SessionRoutes(KeptSessions sessions) {
+  List<Route> routes() {
+    return List.of(
+        Route.of("GET", Api.KEPT_SESSION, TOKEN, "Gives a session that the pool keeps")
+            .gives(KeptSession.class)
+            .by(request -> sessions.get(request.team(null), request.variable("id"))),
+        Route.of("PUT", Api.KEPT_SESSION, TOKEN, "Replaces one version of such a session")
+            .takes(KeptSession.class)
+            .gives(KeptSession.class)
+            .by(
+                request ->
+                    sessions.put(
+                        request.team(null),
+                        request.variable("id"),
+                        request.body(KeptSession.class),
+                        Instant.now())),
+        Route.of("DELETE", Api.KEPT_SESSION, TOKEN, "Ends such a session")
+            .by(
+                request -> {
+                  sessions.delete(request.team(null), request.variable("id"));
+                  return Route.DONE;
+                }));
+  }
+}

@@ -1,0 +1,111 @@
+package dev.daybreak.coordinator.results;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.daybreak.api.KeptSession;
+import dev.daybreak.coordinator.disks.StateFolder;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.storage.store.Condition;
+import dev.daybreak.storage.store.ObjectInfo;
+import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.StoreException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.regex.Pattern;
+
+/**
+ * The folder of clients' sessions in the state store. Each is a line with the time of its writing,
+ * and then its client's text. Writes are conditional, so a deposed leader can undo none. Calls
+ * block.
+ */
+public final class KeptSessions {
+  private static final Pattern ID = Pattern.compile("[\\w-]{1,64}");
+  private static final KeptSession NONE = new KeptSession(null, null);
+  private static final Duration SWEPT_EVERY = Duration.ofHours(1);
+
+  private final ObjectStore store;
+  private final StateFolder state;
+  private volatile Instant swept = Instant.EPOCH;
+
+  KeptSessions(ObjectStore store, StateFolder state) {
+    this.store = store;
+    this.state = state;
+  }
+
+  public KeptSession get(String team, String id) {
+    return state
+        .call(() -> store.get(urlOf(team, id)))
+        .map(
+            found ->
+                new KeptSession(new String(found.bytes(), UTF_8).split("\n", 2)[1], found.etag()))
+        .orElse(NONE);
+  }
+
+  public KeptSession put(String team, String id, KeptSession next, Instant now) {
+    String url = urlOf(team, id);
+    if (next.version() == null
+        && state.call(() -> store.list(folderOf(team), KeptSession.MAX_OF_TEAM)).size()
+            == KeptSession.MAX_OF_TEAM) {
+      throw new JobException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A team may have %d sessions. Stop each when its work is done, or it stays for %d hours."
+              .formatted(KeptSession.MAX_OF_TEAM, KeptSession.KEPT_FOR.toHours()));
+    }
+    byte[] bytes = (now + "\n" + requireNonNullElse(next.content(), "")).getBytes(UTF_8);
+    Condition condition =
+        next.version() instanceof String version
+            ? new Condition.IfMatch(version)
+            : Condition.IF_ABSENT;
+    try {
+      return new KeptSession(null, state.call(() -> store.put(url, bytes, condition)));
+    } catch (StoreException e) {
+      // The client reads it again, and so learns whether a doubtful write has taken effect.
+      if (e.kind() == StoreException.Kind.CONDITION_FAILED
+          || e.kind() == StoreException.Kind.DOUBTFUL
+          || e.kind() == StoreException.Kind.GIVEN_UP) {
+        return NONE;
+      }
+      throw e;
+    }
+  }
+
+  public void delete(String team, String id) {
+    store.delete(urlOf(team, id));
+  }
+
+  /** Deletes those that have expired, unless it has looked lately. */
+  public void sweep(Instant now) {
+    if (swept.plus(SWEPT_EVERY).isAfter(now)) {
+      return;
+    }
+    for (ObjectInfo file :
+        state.call(() -> store.list(state.url() + "/sessions/", Integer.MAX_VALUE))) {
+      if (store
+          .get(file.url())
+          .map(found -> Instant.parse(new String(found.bytes(), UTF_8).split("\n", 2)[0]))
+          .filter(written -> written.plus(KeptSession.KEPT_FOR).isBefore(now))
+          .isPresent()) {
+        store.delete(file.url());
+      }
+    }
+    swept = now;
+  }
+
+  private String folderOf(String team) {
+    return state.url()
+        + "/sessions/"
+        + java.util.HexFormat.of().formatHex(team.getBytes(UTF_8))
+        + "/";
+  }
+
+  private String urlOf(String team, String id) {
+    if (!ID.matcher(id).matches()) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          "A session's id is 1 to 64 letters, digits, hyphens and underscores.");
+    }
+    return folderOf(team) + id;
+  }
+}
