@@ -41,7 +41,8 @@ public sealed interface Event {
    * @param wanted every stage of the job, old or new, that must be complete and stay so: the
    *     remainder's inputs, or in the end the current upload stage. Each is reported complete once.
    *     Any other stage runs only as far as a wanted one needs it, so leaving a stage out retires
-   *     it.
+   *     it. Those that are needed soonest come first. The host says them again after each that
+   *     completes, even if it adds no stage.
    * @param laterCostMicros an estimate of the slot time of the stages that are still to be added
    * @param outputBytes an estimate of what those will write to the store
    */

@@ -104,6 +104,9 @@ final class Execution {
     if (step != null) {
       leader.propose(
           new Change.Stepped(id, job.logged().steps().size(), step.blob(), leader.now().wall()));
+    } else {
+      // The scheduler holds back stages that are needed later until it has heard this.
+      plan.retell();
     }
   }
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The part of a query that is not yet in stages.
  *
  * @param node only the stager reads this
- * @param inputs the stages that later ones will read
+ * @param inputs the stages that later ones will read, those that are needed soonest first
  * @param costMicros an estimate of the slot time of all later stages
  * @param nextStage the id of the next stage
  * @param nextId the first id that no symbol or leaf has

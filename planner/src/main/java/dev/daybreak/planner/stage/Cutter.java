@@ -385,7 +385,7 @@ public final class Cutter {
   /** The stages cut so far, with this much of the query still to come. */
   Step step(Node rest) {
     List<Remainder.Input> needed =
-        Stream.concat(Nodes.find(rest, Node.Read.class).stream().map(this::input), awaited.stream())
+        Stream.concat(awaited.stream(), ReadOrder.of(rest).reads().stream().map(this::input))
             .distinct()
             .toList();
     Sink output = new Sink.Encode(OutputStages.layout(query));

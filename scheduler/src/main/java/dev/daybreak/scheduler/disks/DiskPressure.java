@@ -161,12 +161,13 @@ public final class DiskPressure {
   }
 
   private void measurePool() {
-    wholePool.measured(
+    double bytes =
         state.pool.live.stream()
             .filter(w -> !w.member.draining)
             .mapToDouble(DiskPressure::measure)
-            .sum(),
-        state.now);
+            .sum();
+    wholePool.measured(bytes, state.now);
+    state.jobs.lookahead.poolBytes = bytes;
   }
 
   /**

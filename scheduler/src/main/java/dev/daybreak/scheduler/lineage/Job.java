@@ -35,6 +35,7 @@ public final class Job {
   private final Set<Integer> mutableBorrowedWanted = new TreeSet<>();
   private final Set<Worker> mutableWorkers = new LinkedHashSet<>();
   final List<StageState> mutableRunnable = new ArrayList<>();
+  private final Set<StageState> mutableOrder = new LinkedHashSet<>();
 
   public final String id;
   final long sequence;
@@ -47,6 +48,9 @@ public final class Job {
   public final boolean inherited;
   public final NavigableMap<Integer, StageState> stages =
       Collections.unmodifiableNavigableMap(mutableStages);
+
+  /** The wanted stages in the planner's order, each after all those of the job that it rests on. */
+  public final Set<StageState> inOrderOfNeed = Collections.unmodifiableSet(mutableOrder);
 
   /** The shared stages that it has added, by its own numbers for them. */
   public final Map<Integer, SharedStage> borrowed = Collections.unmodifiableMap(mutableBorrowed);
@@ -123,6 +127,21 @@ public final class Job {
     mutableBorrowedWanted.clear();
     wanted.stream().filter(borrowed::containsKey).forEach(mutableBorrowedWanted::add);
     stages.forEach((number, stage) -> stage.wanted = !stage.failed && wanted.contains(number));
+    stages.values().forEach(stage -> stage.acknowledged = stage.reported);
+    mutableOrder.clear();
+    wanted.stream().filter(stages::containsKey).map(this::stage).forEach(this::addInOrder);
+  }
+
+  /** The deepest input goes first, so that a shallow one does not lie unread meanwhile. */
+  private void addInOrder(StageState stage) {
+    if (stage.job == this && !mutableOrder.contains(stage)) {
+      List<StageState> inputs = new ArrayList<>(stage.inputs);
+      inputs.sort(Comparator.comparingInt(input -> -input.depth));
+      for (StageState input : inputs) {
+        addInOrder(input);
+      }
+      mutableOrder.add(stage);
+    }
   }
 
   /** All the slot time that it has had and is expected to need. */

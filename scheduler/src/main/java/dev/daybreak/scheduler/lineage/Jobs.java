@@ -2,6 +2,7 @@ package dev.daybreak.scheduler.lineage;
 
 import dev.daybreak.protocol.StageId;
 import dev.daybreak.scheduler.Event;
+import dev.daybreak.scheduler.disks.Lookahead;
 import dev.daybreak.scheduler.forecast.Pace;
 import dev.daybreak.scheduler.sharing.Team;
 import java.util.Collection;
@@ -40,6 +41,7 @@ public final class Jobs {
       new TreeSet<>(Comparator.comparingLong(job -> job.sequence));
 
   public final Pace pace = new Pace();
+  public final Lookahead lookahead = new Lookahead();
 
   private final Map<String, Job> byId = new LinkedHashMap<>();
   private final Map<String, Team> teams = new TreeMap<>();
@@ -128,7 +130,9 @@ public final class Jobs {
   public void index(Job job) {
     job.mutableRunnable.clear();
     boolean repairs = false;
+    Set<StageState> early = lookahead.tooEarly(job);
     for (StageState stage : job.stages.values()) {
+      stage.isEarly = early.contains(stage);
       if (stage.runnable()) {
         job.mutableRunnable.add(stage);
         repairs |= stage.isRepair();

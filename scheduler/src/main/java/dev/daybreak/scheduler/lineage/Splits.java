@@ -108,6 +108,10 @@ public final class Splits {
     return everDone.get(split);
   }
 
+  int everDoneCount() {
+    return everDone.cardinality();
+  }
+
   public boolean pending(int split) {
     return pending.get(split);
   }

@@ -95,6 +95,13 @@ public final class StageState {
 
   public boolean wanted;
   boolean reported;
+
+  /** The job's host has said which stages it wants since this one was reported complete. */
+  boolean acknowledged;
+
+  /** Its reader is so far off that it gets no tasks yet. */
+  public boolean isEarly;
+
   public boolean failed;
   @Nullable SummaryRound summaryRound;
 
@@ -191,7 +198,20 @@ public final class StageState {
   }
 
   boolean runnable() {
-    return splits.pendingCost() > 0 && readThroughout.stream().allMatch(StageState::satisfied);
+    return !isEarly
+        && splits.pendingCost() > 0
+        && readThroughout.stream().allMatch(StageState::satisfied);
+  }
+
+  /** Whether its reader may be about to be added. */
+  public boolean awaitsPlanner() {
+    return wanted && !acknowledged;
+  }
+
+  /** Of all its runs: by those that were made, or else by the planner's estimate. */
+  public double expectedBytes() {
+    int made = splits.everDoneCount();
+    return made == 0 ? (double) plan.outputBytes() : (double) madeBytes * splits.count() / made;
   }
 
   /** Whether it was complete once, so that what it lacks now holds up later stages. */

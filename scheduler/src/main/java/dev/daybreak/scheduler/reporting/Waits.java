@@ -44,6 +44,9 @@ final class Waits {
         return "lost runs of stage %d to be made again".formatted(input);
       }
     }
+    if (stage.isEarly) {
+      return "stages that are needed before it";
+    }
     if (hindrance(job) instanceof String hindrance) {
       return hindrance;
     }
