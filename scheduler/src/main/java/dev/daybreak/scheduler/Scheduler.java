@@ -41,7 +41,6 @@ import dev.daybreak.scheduler.placement.Stragglers;
 import dev.daybreak.scheduler.placement.TaskSize;
 import dev.daybreak.scheduler.replication.ReplicationPolicy;
 import dev.daybreak.scheduler.replication.Replicator;
-import dev.daybreak.scheduler.replication.RunCollector;
 import dev.daybreak.scheduler.reporting.Accounts;
 import dev.daybreak.scheduler.reporting.Views;
 import dev.daybreak.scheduler.sharing.Hogging;
@@ -88,7 +87,7 @@ public final class Scheduler {
   private final Stragglers stragglers;
   private final Replicator replicator;
   private final ReplicationPolicy replicationPolicy;
-  private final RunCollector collector;
+
   private final Draining draining;
   private final Sessions sessions;
   private final Views views;
@@ -125,8 +124,8 @@ public final class Scheduler {
     stealing = new Stealing(state, attempts, placement);
     stragglers = new Stragglers(state, attempts);
     replicator = new Replicator(state, runs);
-    replicationPolicy = new ReplicationPolicy(state, ranking, replicator);
-    collector = new RunCollector(state, runs, replicator);
+    replicationPolicy = new ReplicationPolicy(state, ranking, runs, replicator);
+
     draining = new Draining(state, attempts, replicator, adoption);
     sessions =
         new Sessions(state, term, runs, attempts, accounts, crashes, adoption, replicationPolicy);
@@ -499,9 +498,8 @@ public final class Scheduler {
     attempts.touchBlocked();
     if (reviews.isDue(state.now)) {
       reviews.charge(state.now, attempts.all().size() * Tuning.LOOK_MICROS);
-      blame.review();
-      collector.review();
       replicationPolicy.review();
+      blame.review();
       stragglers.duplicateLate();
       stealing.moveLoneTasks();
       loneLeases.review();

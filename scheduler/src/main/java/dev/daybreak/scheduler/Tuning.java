@@ -274,14 +274,11 @@ public record Tuning(
   /** While jobs take turns, one needs a turn to hold more than this part of the disks. */
   public static final double LIGHT_OF_DISKS = 0.05;
 
-  /** The crew's work between checkpoints, at the default rate of loss. */
+  /** The crew's work after which a checkpoint is due, however rare losses are. */
   public static final long CHECKPOINT_MICROS = MINUTE;
 
   /** The most that a checkpoint may be of the bytes that were written since the last. */
   public static final double CHECKPOINT_OF_BYTES = 0.11;
-
-  /** The same, once the disks are filling. */
-  public static final double PRESSED_CHECKPOINT_OF_BYTES = 0.18;
 
   /** Times as often as a steady one, a spot machine is assumed to go without notice. A guess. */
   public static final double SPOT_LOSSES = 10;

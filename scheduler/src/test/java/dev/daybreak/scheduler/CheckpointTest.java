@@ -10,6 +10,7 @@ import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -25,13 +26,42 @@ class CheckpointTest {
   private long runBytes = 1_000_000_000;
   private int smallStage = -1;
   private int stages;
+  private final List<Event.LoggedStage> logged = new ArrayList<>();
 
   @Test
-  void everyTenthStageIsCopiedAndLittleIsKeptBehindIt() {
+  void everyTenthStageIsCopiedAndNothingIsKeptBehindTwoOfThem() {
     advanceTo(33);
 
     assertThat(copiedStages()).containsExactly(9, 19, 29);
-    assertThat(heldStages()).containsExactly(19, 29, 30, 31, 32);
+    assertThat(heldStages()).isEqualTo(IntStream.range(19, 33).boxed().toList());
+  }
+
+  @Test
+  void aJobThatWouldFillTheDisksKeepsOnlyItsCheckpointAndWhatItReads() {
+    rig.disk = new ToLeader.Disk(0, 8 * runBytes);
+    nameRacks("a", "b", "c", "d");
+    advanceTo(36);
+
+    assertThat(copiedStages()).containsExactly(9, 19, 29);
+    assertThat(heldStages()).contains(29, 34, 35).hasSizeLessThan(8);
+    assertThat(redoneAfterLosing("w1")).isNotEmpty().allMatch(stage -> stage > 29);
+  }
+
+  @Test
+  void aNewLeaderKnowsTheCheckpointAndKeepsItWholeOnFullDisks() {
+    advanceTo(33);
+    rig.disk = new ToLeader.Disk(8 * runBytes, 10 * runBytes);
+    rig.kill("w0");
+    rig.replaceLeader(
+        new Event.JobAdded("job", "team", null, true),
+        new Event.StagesAdded("job", logged, List.of(32), HOUR));
+    Stream.of("w1", "w2", "w3").forEach(worker -> rig.tell(new Event.WorkerConnected(worker)));
+    rig.finished.clear();
+    rig.forEachTask(10, rig::finish);
+    rig.pass(SECOND);
+
+    assertThat(rig.finished).isNotEmpty().allMatch(task -> task.stage() > 29);
+    assertThat(redoneAfterLosing("w1")).isNotEmpty().allMatch(stage -> stage > 29);
   }
 
   @Test
@@ -120,7 +150,7 @@ class CheckpointTest {
     wantedAlso = List.of(0);
     advanceTo(33);
 
-    assertThat(heldStages()).containsExactly(0, 19, 29, 30, 31, 32);
+    assertThat(heldStages()).startsWith(0, 19, 20);
   }
 
   private void advanceTo(int count) {
@@ -149,9 +179,8 @@ class CheckpointTest {
             .toList();
     Stage stage = Rig.withSplits(id, splits, 1);
     List<Integer> wanted = Nodes.concat(wantedAlso, List.of(id));
-    rig.tell(
-        new Event.StagesAdded(
-            "job", List.of(new Event.LoggedStage(stage, "digest")), wanted, HOUR));
+    logged.add(new Event.LoggedStage(stage, "digest"));
+    rig.tell(new Event.StagesAdded("job", List.of(logged.getLast()), wanted, HOUR));
   }
 
   private List<Integer> redoneAfterLosing(String... workers) {

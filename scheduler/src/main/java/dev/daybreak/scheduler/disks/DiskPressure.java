@@ -332,7 +332,8 @@ public final class DiskPressure {
 
   /** A running task requires nothing, but on a full disk it may well fail and need its input. */
   private static boolean isSpent(Run run) {
-    return !run.needed()
+    return run.stage.job.hasLineage
+        && !run.needed()
         && run.stage.job.stages.values().stream()
             .noneMatch(reader -> !reader.satisfied() && reader.inputs.contains(run.stage));
   }

@@ -92,12 +92,12 @@ public final class DiskTurns {
       if (takesTurns(job)
           && !going.contains(job)
           && !job.disk.waitsForTurn
-          && heldBytes(job) > Tuning.LIGHT_OF_DISKS * capacity) {
+          && job.heldBytes > Tuning.LIGHT_OF_DISKS * capacity) {
         holdBack(job);
       }
     }
     // Twice as many get a turn once it has seemed for a while that they would fit.
-    if (going.stream().mapToDouble(DiskTurns::heldBytes).sum() > Tuning.TIGHT_DISK / 2 * capacity) {
+    if (going.stream().mapToDouble(job -> job.heldBytes).sum() > Tuning.TIGHT_DISK / 2 * capacity) {
       roomySince = state.now;
     } else if (state.now - roomySince >= Tuning.RETURN_MICROS) {
       roomySince = state.now;
@@ -163,12 +163,5 @@ public final class DiskTurns {
     job.disk.unusedTurnMicros = 0;
     job.disk.progressed(state.now);
     job.disk.widen();
-  }
-
-  private static double heldBytes(Job job) {
-    return job.stages.values().stream()
-        .flatMap(stage -> stage.holders.values().stream())
-        .mapToDouble(holding -> holding.bytes)
-        .sum();
   }
 }

@@ -16,7 +16,7 @@ import java.util.Set;
  */
 public final class Lookahead {
   /** Set by {@link DiskPressure}. */
-  double poolBytes;
+  public double poolBytes;
 
   /** The stages that must wait for earlier ones, though they may have their inputs. */
   public Set<StageState> tooEarly(Job job) {

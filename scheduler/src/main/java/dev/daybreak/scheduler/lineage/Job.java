@@ -61,6 +61,9 @@ public final class Job {
   /** Set if it is no team's job, and only runs this. */
   public @Nullable SharedStage shared;
 
+  /** Of all its runs, with their copies. */
+  public long heldBytes;
+
   public long laterCostMicros;
 
   public boolean ended;
@@ -70,6 +73,9 @@ public final class Job {
 
   /** Whether {@link Lineage} must work out again which splits are required. */
   public boolean lineageStale;
+
+  /** Until it first has, as while a new leader waits for its workers, no run seems to be needed. */
+  public boolean hasLineage;
 
   /**
    * The stages that had splits to hand out when the job was last settled, in the order to do so.

@@ -44,6 +44,7 @@ public final class Lineage {
       }
     }
     shared.require(job, read.keySet());
+    job.hasLineage = true;
     return useless;
   }
 

@@ -34,6 +34,7 @@ public final class Runs {
           stage.mutableHolders.computeIfAbsent(worker, _ -> new StageState.Holding());
       holding.runs++;
       holding.bytes += run.bytes;
+      stage.job.heldBytes += run.bytes;
       holding.version = ++stage.version;
       stage.job.keptOn(worker);
       state.jobs.touch(stage.job);
@@ -52,6 +53,7 @@ public final class Runs {
     stage.copiedRuns -= run.holders.size() == 1 ? 1 : 0;
     StageState.Holding holding = Objects.requireNonNull(stage.holders.get(worker));
     holding.bytes -= run.bytes;
+    stage.job.heldBytes -= run.bytes;
     if (--holding.runs == 0) {
       stage.mutableHolders.remove(worker);
     }

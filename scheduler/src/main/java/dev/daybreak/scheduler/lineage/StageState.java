@@ -224,6 +224,11 @@ public final class StageState {
     return cost * pace.rate(job.estimate.rate(), (double) meanSplitCost());
   }
 
+  /** That of all its splits. */
+  public double totalMicros() {
+    return micros(splits.totalCost());
+  }
+
   /** How long its tasks have taken to fetch their input; 0 until one has started. */
   public double usualFetchMicros() {
     return inputWaits.rate(0, 1);

@@ -15,9 +15,6 @@ final class LossRates {
   private static final class History {
     final Deque<Loss> losses = new ArrayDeque<>();
     long watchedSince;
-
-    /** Whether there have been enough to speak of a rate, and not only of a warning. */
-    boolean isFull;
   }
 
   private final State state;
@@ -42,7 +39,6 @@ final class LossRates {
     history.losses.add(new Loss(worker, state.now));
     if (history.losses.size() > Tuning.SAMPLES) {
       history.watchedSince = history.losses.removeFirst().atMicros;
-      history.isFull = true;
     }
     return true;
   }
@@ -51,19 +47,9 @@ final class LossRates {
     historyOf(worker.peer.spot()).losses.removeIf(loss -> loss.worker == worker);
   }
 
-  /** It rises with the first loss, so it suits only copies that are weighed against their cost. */
+  /** It rises with the first loss, so it suits only what is weighed against a cost. */
   double perMicro(Worker worker) {
     return Math.max(assumed(worker.peer.spot()), seen(worker.peer.spot()));
-  }
-
-  /** Of the pool's average worker. One or two losses do not move it. */
-  double trustedPerMicro() {
-    double spotPart = (double) state.pool.spotWorkers / Math.max(1, state.pool.live.size());
-    return spotPart * trusted(true) + (1 - spotPart) * trusted(false);
-  }
-
-  private double trusted(boolean isSpot) {
-    return Math.max(assumed(isSpot), historyOf(isSpot).isFull ? seen(isSpot) : 0);
   }
 
   private double assumed(boolean isSpot) {

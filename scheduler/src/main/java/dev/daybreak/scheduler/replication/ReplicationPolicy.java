@@ -2,11 +2,11 @@ package dev.daybreak.scheduler.replication;
 
 import dev.daybreak.plan.stage.PoolShape;
 import dev.daybreak.scheduler.Tuning;
-import dev.daybreak.scheduler.core.Micros;
 import dev.daybreak.scheduler.core.Pacer;
 import dev.daybreak.scheduler.core.State;
 import dev.daybreak.scheduler.lineage.Job;
 import dev.daybreak.scheduler.lineage.Run;
+import dev.daybreak.scheduler.lineage.Runs;
 import dev.daybreak.scheduler.lineage.SharedStage;
 import dev.daybreak.scheduler.lineage.StageState;
 import dev.daybreak.scheduler.membership.Worker;
@@ -14,16 +14,11 @@ import dev.daybreak.scheduler.sharing.Ranking;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the runs that get a second copy: all those of a {@link Checkpoint} now and then, and of a
- * small stage that sums up much work, and any other whose loss is expected to cost more than a
- * copy.
+ * Chooses the runs that get a second copy: any whose loss is expected to cost more than a copy, and
+ * all those of a {@link Checkpoint}, which bounds what an unexpected loss can cost.
  */
 public final class ReplicationPolicy {
 
@@ -32,15 +27,17 @@ public final class ReplicationPolicy {
   private final Replicator replicator;
   private final LossRates rates;
   private final Rebalancing rebalancing;
+  private final RunCollector collector;
   private final Pacer secondLooks = new Pacer();
   private boolean riskHasRisen;
 
-  public ReplicationPolicy(State state, Ranking ranking, Replicator replicator) {
+  public ReplicationPolicy(State state, Ranking ranking, Runs runs, Replicator replicator) {
     this.state = state;
     this.ranking = ranking;
     this.replicator = replicator;
     rates = new LossRates(state);
     rebalancing = new Rebalancing(state, replicator);
+    collector = new RunCollector(state, runs, replicator, rates);
   }
 
   /** Call before the worker's runs are lost. */
@@ -52,6 +49,7 @@ public final class ReplicationPolicy {
 
   /** Call now and then. After a loss, runs that were not worth a copy may have become so. */
   public void review() {
+    collector.review();
     rebalancing.review();
     if (riskHasRisen && secondLooks.isDue(state.now)) {
       riskHasRisen = false;
@@ -79,17 +77,17 @@ public final class ReplicationPolicy {
         && !stage.isRepair()
         && stage.job.shared == null
         && !stage.plan.makesOutput()
-        && rates.trustedPerMicro() > 0
-        && crewWidth(stage.job) > 1) {
-      judge(run);
+        && state.tuning.lossesPerWorkerHour() > 0
+        && crewWidth(stage.job) > 1
+        && startsCheckpoint(run)) {
+      stage.copies.makeCheckpoint(stage.job);
     }
     if (stage.copies.timesOwnWork == 0) {
-      stage.copies.timesOwnWork = 1 + uncopiedMicrosBehind(stage) / Math.max(1, micros(stage));
+      stage.copies.timesOwnWork =
+          1 + uncopiedMicrosBehind(stage) / Math.max(1, stage.totalMicros());
     }
     if (StageCopies.lacksCopy(run)
-        || (run.holders.size() == 1
-            && run.needed()
-            && (stage.copies.partners != null || isWorthCopying(run)))) {
+        || (run.holders.size() == 1 && run.needed() && isWorthCopying(run))) {
       replicator.enqueue(run);
     }
   }
@@ -119,7 +117,7 @@ public final class ReplicationPolicy {
       if (seen.add(stage)
           && (stage.job == last.job || last.job.shared != null)
           && 2 * stage.copiedRuns <= stage.runs.size()) {
-        micros += micros(stage);
+        micros += stage.totalMicros();
         open.addAll(stage.inputs);
       }
     }
@@ -127,91 +125,44 @@ public final class ReplicationPolicy {
   }
 
   /**
-   * Judges a stage by its first run, so that the rest are copied while they are still in memory.
+   * Judges a stage by its first run, so that the rest are copied while they are still in memory. A
+   * checkpoint is due after a minute of the crew's work. A stage that sums up a tenth of that, as
+   * the totals of a large scan do, is one if it costs next to nothing.
    */
-  private void judge(Run first) {
+  private boolean startsCheckpoint(Run first) {
     StageState stage = first.stage;
+    Job job = stage.job;
     double bytes =
         (double) first.bytes
             * (double) stage.splits.totalCost()
             / (double) stage.splits.cost(first.range);
-    boolean checkpoint = startsCheckpoint(first, bytes);
-    if (checkpoint || sumsUpCheaply(stage, bytes)) {
-      stage.copies.partners =
-          new Checkpoint(stage.job.crew.members(), StageCopies.checkpointsOf(stage.job));
-      stage.copies.checkpoint = checkpoint ? stage.copies.partners : null;
-      stage.copies.wasCheckpoint |= checkpoint;
-    }
-  }
-
-  /**
-   * Whether a small stage, such as the totals of a large scan, spares a late loss much work. It is
-   * no checkpoint, so what lies behind it stays.
-   */
-  private boolean sumsUpCheaply(StageState stage, double bytes) {
-    double micros = 0;
     double earlierBytes = 0;
-    for (StageState exposed : exposed(stage, copies -> copies.partners)) {
-      micros += micros(exposed);
-      earlierBytes += (double) exposed.madeBytes;
+    double earlierMicros = 0;
+    for (StageState exposed : StageCopies.exposed(stage)) {
+      if (exposed != stage) {
+        earlierBytes += (double) exposed.madeBytes;
+        earlierMicros += exposed.totalMicros();
+      }
     }
-    return micros - micros(stage) >= Tuning.MINOR * microsBetweenCheckpoints(stage.job)
-        // A chain of equal stages has its checkpoints, and would otherwise be copied twice as
-        // often.
-        && bytes <= Tuning.CHECKPOINT_OF_BYTES / 2 * earlierBytes
-        && state.tuning.moveMicros(bytes) + PoolShape.MICROS_PER_PEER * stage.splits.count()
-            <= Tuning.NEGLIGIBLE * micros;
-  }
-
-  private boolean startsCheckpoint(Run first, double ownBytes) {
-    StageState stage = first.stage;
-    Job job = stage.job;
-    double bytes = ownBytes - (double) stage.madeBytes;
-    double micros = 0;
-    for (StageState exposed : exposed(stage, copies -> copies.checkpoint)) {
-      bytes += (double) exposed.madeBytes;
-      micros += micros(exposed);
-    }
-    double between = microsBetweenCheckpoints(job);
-    double diskBytes = (double) first.holders.getFirst().disk.capacityBytes() * crewWidth(job);
-    boolean pressed = bytes >= diskBytes / Tuning.FAR;
-    double laterMicros = (double) job.laterCostMicros * job.estimate.rate();
-    return (micros >= between || pressed)
-        && laterMicros >= between / Tuning.FAR
-        && (isNearlyFree(first)
-            || ownBytes
-                <= (pressed ? Tuning.PRESSED_CHECKPOINT_OF_BYTES : Tuning.CHECKPOINT_OF_BYTES)
-                    * bytes);
-  }
-
-  /** In slot time. It goes with the root of the time between losses. */
-  private double microsBetweenCheckpoints(Job job) {
-    return Tuning.CHECKPOINT_MICROS
-        * Math.sqrt(Tuning.DEFAULT.lossesPerWorkerHour() / Micros.HOUR / rates.trustedPerMicro())
-        * crewWidth(job)
-        * state.pool.slotsPerWorker();
+    double micros = earlierMicros + stage.totalMicros();
+    double between =
+        (double) Tuning.CHECKPOINT_MICROS * crewWidth(job) * state.pool.slotsPerWorker();
+    boolean due =
+        micros >= between
+            && (double) job.laterCostMicros * job.estimate.rate() >= between / Tuning.FAR
+            && (isNearlyFree(first)
+                || bytes <= Tuning.CHECKPOINT_OF_BYTES * (earlierBytes + bytes));
+    boolean sumsUp =
+        earlierMicros >= Tuning.MINOR * between
+            // A chain of equal stages would otherwise be copied twice as often.
+            && bytes <= Tuning.CHECKPOINT_OF_BYTES / 2 * earlierBytes
+            && state.tuning.moveMicros(bytes) + PoolShape.MICROS_PER_PEER * stage.splits.count()
+                <= Tuning.NEGLIGIBLE * micros;
+    return due || sumsUp;
   }
 
   private int crewWidth(Job job) {
     return Math.min(job.crew.width(), state.pool.usable.size());
-  }
-
-  private static double micros(StageState stage) {
-    return stage.micros(stage.splits.totalCost());
-  }
-
-  /** The stage, and those of its job that a loss of it may reach. */
-  private static Set<StageState> exposed(
-      StageState last, Function<StageCopies, @Nullable Checkpoint> shield) {
-    Set<StageState> reached = new LinkedHashSet<>(List.of(last));
-    for (StageState stage : last.job.stages.descendingMap().values()) {
-      if (reached.contains(stage)) {
-        stage.inputs.stream()
-            .filter(input -> input.job == last.job && shield.apply(input.copies) == null)
-            .forEach(reached::add);
-      }
-    }
-    return reached;
   }
 
   private boolean isNearlyFree(Run run) {
@@ -224,14 +175,17 @@ public final class ReplicationPolicy {
   }
 
   /**
-   * A job's own run is taken to be needed for half of the time that the job has left. A gathered
-   * exchange is needed until its last reader ends.
+   * A job's own run is taken to be needed for half of the time that the job has left, or until as
+   * much work as it sums up has been done again, when a later stage would be copied in its place. A
+   * gathered exchange is needed until its last reader ends.
    */
   private double neededMicros(StageState stage) {
     if (stage.job.shared instanceof SharedStage shared && !stage.inputs.isEmpty()) {
       return Rebalancing.microsNeeded(shared, state.now);
     }
-    return Math.max(0, stage.job.estimate.forecastMicros - state.now) / 2.0;
+    double summedUp = stage.copies.timesOwnWork * stage.totalMicros();
+    return Math.max(0, stage.job.estimate.forecastMicros - state.now)
+        * Math.min(0.5, summedUp / Math.max(1, stage.job.estimate.remainingMicros));
   }
 
   /**

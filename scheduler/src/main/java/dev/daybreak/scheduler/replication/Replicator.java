@@ -105,7 +105,7 @@ public final class Replicator {
    * are scattered, so that workers which fail together, and name no rack, seldom hold both copies.
    */
   private @Nullable Worker target(Worker from, StageState stage) {
-    Checkpoint checkpoint = stage.copies.partners;
+    Checkpoint checkpoint = stage.copies.checkpoint;
     List<Worker> crew = checkpoint == null ? stage.job.crew.members() : checkpoint.crew();
     int start = checkpoint == null ? turn++ * 7919 : checkpoint.partnerOf(from);
     Predicate<Worker> hasRoom = to -> to != from && hasRoom(to);

@@ -9,44 +9,63 @@ import dev.daybreak.scheduler.lineage.StageState;
 import dev.daybreak.scheduler.membership.Worker;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
- * Deletes the runs that a job has left behind a {@link Checkpoint}, but for the one before.
+ * Deletes the stages that a job has finished reading. With them a loss costs the lost worker's
+ * share of each, and without them all of it, so they stay until two {@link Checkpoint}s shield
+ * them.
  *
- * <p>Other finished stages stay while there is room. With them a loss costs the lost worker's share
- * of each stage, and without them all of it.
+ * <p>A job that holds over a quarter of the disks leaves room for repairs and its next checkpoint.
+ * It keeps nothing behind the last, nor a later stage that it could cheaply make again.
  */
-public final class RunCollector {
-
+final class RunCollector {
   private final State state;
   private final Runs runs;
   private final Replicator replicator;
+  private final LossRates rates;
 
-  public RunCollector(State state, Runs runs, Replicator replicator) {
+  RunCollector(State state, Runs runs, Replicator replicator, LossRates rates) {
     this.state = state;
     this.runs = runs;
     this.replicator = replicator;
+    this.rates = rates;
   }
 
-  public void review() {
+  void review() {
     for (Job job : state.jobs.all()) {
-      if (StageCopies.checkpointsOf(job) > 0 && !job.lineageStale) {
-        review(job);
+      if (job.shared == null) {
+        job.stages.values().stream()
+            .filter(stage -> stage.copies.checkpoint == null && isAsGoodAsCheckpoint(stage))
+            .forEach(stage -> stage.copies.makeCheckpoint(job));
+        // A job that wants nothing is committing, or looking into a failure, and may yet go back.
+if (!job.lineageStale && job.stages.values().stream().anyMatch(stage -> stage.wanted)) {
+          review(job);
+        }
       }
     }
   }
 
   private void review(Job job) {
+    boolean overBudget = Tuning.FAR * (double) job.heldBytes > state.jobs.lookahead.poolBytes;
     // For each stage, the fewest whole checkpoints between it and work that is still to come.
     Map<StageState, Integer> shields = new HashMap<>();
+    Set<StageState> inUse = new HashSet<>();
     for (StageState stage : job.stages.descendingMap().values()) {
-      boolean live = stage.wanted || !stage.satisfied() || !stage.attempts.isEmpty();
+      boolean live = stage.wanted || stage.failed || !stage.satisfied() || !stage.attempts.isEmpty();
+      if (live) {
+        inUse.add(stage);
+        inUse.addAll(stage.inputs);
+      }
+
       int own = live ? 0 : shields.getOrDefault(stage, Tuning.KEPT_CHECKPOINTS);
       stage.copies.superseded |= own > 0;
-      if (own >= (stage.copies.checkpoint == null ? 1 : Tuning.KEPT_CHECKPOINTS)) {
+      if (own >= (overBudget ? 1 : Tuning.KEPT_CHECKPOINTS)
+          || (overBudget && !inUse.contains(stage) && isCheapToRemake(stage))) {
         collect(stage);
       } else if (stage.copies.checkpoint != null
           && !stage.copies.superseded
@@ -57,6 +76,28 @@ public final class RunCollector {
       int behind = own + (isWholeCheckpoint(stage) ? 1 : 0);
       stage.inputs.forEach(input -> shields.merge(input, behind, Math::min));
     }
+  }
+
+  /**
+   * Checkpoints are not logged, so a new leader knows them by their copies, of which a loss may
+   * just have taken some. A stage whose runs were each worth copying is one too.
+   */
+  private static boolean isAsGoodAsCheckpoint(StageState stage) {
+    return stage.splits.coveredCount() == stage.splits.count()
+        && (stage.job.inherited ? 2 : 1) * stage.copiedRuns >= stage.runs.size();
+  }
+
+  /**
+   * Whether going back to the last checkpoint would be a small part of the job, and is unlikely.
+   */
+  private boolean isCheapToRemake(StageState stage) {
+    if (stage.copies.checkpoint != null || stage.holders.isEmpty()) {
+      return false;
+    }
+    double micros = StageCopies.exposed(stage).stream().mapToDouble(StageState::totalMicros).sum();
+    double lossesPerMicro = stage.holders.keySet().stream().mapToDouble(rates::perMicro).sum();
+    return micros <= Tuning.SIGNIFICANT * stage.job.sizeMicros()
+        && lossesPerMicro * micros / state.pool.slots() <= Tuning.NEGLIGIBLE;
   }
 
   /** Copies are ordered when a run is made or loses a holder. This finds those that failed. */

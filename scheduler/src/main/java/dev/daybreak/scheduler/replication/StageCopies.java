@@ -2,17 +2,18 @@ package dev.daybreak.scheduler.replication;
 
 import dev.daybreak.scheduler.lineage.Job;
 import dev.daybreak.scheduler.lineage.Run;
+import dev.daybreak.scheduler.lineage.StageState;
 import dev.daybreak.scheduler.membership.Worker;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Whether a stage's runs are to have second copies. */
 public final class StageCopies {
   public @Nullable Checkpoint checkpoint;
-
-  /** Set for a checkpoint, and for any other stage whose runs are all copied while needed. */
-  @Nullable Checkpoint partners;
 
   /** It stays set once the checkpoint's runs have been deleted. */
   boolean wasCheckpoint;
@@ -50,7 +51,25 @@ public final class StageCopies {
   }
 
   /** How many of the job's stages have been made a checkpoint. */
-  static int checkpointsOf(Job job) {
+  private static int checkpointsOf(Job job) {
     return (int) job.stages.values().stream().filter(stage -> stage.copies.wasCheckpoint).count();
+  }
+
+  void makeCheckpoint(Job job) {
+    checkpoint = new Checkpoint(job.crew.members(), checkpointsOf(job));
+    wasCheckpoint = true;
+  }
+
+  /** The stage, and those of its job that a loss of it may reach. */
+  static Set<StageState> exposed(StageState last) {
+    Set<StageState> reached = new LinkedHashSet<>(List.of(last));
+    for (StageState stage : last.job.stages.descendingMap().values()) {
+      if (reached.contains(stage)) {
+        stage.inputs.stream()
+            .filter(input -> input.job == last.job && input.copies.checkpoint == null)
+            .forEach(reached::add);
+      }
+    }
+    return reached;
   }
 }

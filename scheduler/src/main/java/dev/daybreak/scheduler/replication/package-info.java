@@ -7,7 +7,7 @@
  *   <li>{@code LossRates}: how often each class of machine is lost.
  *   <li>{@code Replicator}: to which worker, by rack and class.
  *   <li>{@code Rebalancing}: which runs of a shared exchange go to workers that join.
- *   <li>{@code RunCollector}: which runs are deleted behind a checkpoint.
+ *   <li>{@code RunCollector}: when the stages that have been read are deleted.
  * </ul>
  */
 @NullMarked
