@@ -43,9 +43,6 @@ public final class DiskAccess {
   /** The disks that were surely too small for even one more of its splits. */
   final Set<Worker> exhausted = new HashSet<>();
 
-  /** The pool's version when it last gave up its later stages for a repair. */
-  long rewoundAtVersion = -1;
-
   private final Job job;
   private final Map<Worker, Narrowed> narrowed = new HashMap<>();
 
@@ -106,7 +103,7 @@ public final class DiskAccess {
   }
 
   /** What the worker has refused says nothing of the room that it has now. */
-  void foundRoomOn(Worker worker) {
+  private void foundRoomOn(Worker worker) {
     fullUntil.remove(worker);
     exhausted.remove(worker);
   }

@@ -72,11 +72,11 @@ public final class DiskPressure {
 
   public void review() {
     for (Worker worker : state.pool.live) {
-      if (worker.disk.usedBytes() > Tuning.TIGHT_DISK * worker.disk.capacityBytes()) {
+      if (isTight(worker)) {
         tryDrop(
             worker,
             worker.runs.stream()
-                .filter(run -> isSpent(run) && run.stage.copies.checkpoint == null)
+                .filter(run -> isSpent(run) && !run.stage.copies.isLastCheckpoint())
                 .toList());
       }
     }
@@ -109,7 +109,16 @@ public final class DiskPressure {
     // A failure just after runs were dropped may have crossed with that order.
     if (job.disk.waitsForTurn
         || state.now - worker.gauge.droppedAt < Tuning.CROSSING_MICROS
-        || tryDrop(worker, worker.runs.stream().filter(run -> isSpare(run, worker)).toList())) {
+        || tryDrop(
+            worker,
+            worker.runs.stream()
+                .filter(run -> isSpare(run, worker) && !run.stage.copies.isLastCheckpoint())
+                .toList())) {
+      return true;
+    }
+    measurePool();
+    job.disk.failed(state.now);
+    if (tryMakeLastRoom(attempt, run -> isSpare(run, worker))) {
       return true;
     }
     worker.gauge.fullAt = state.now;
@@ -118,7 +127,7 @@ public final class DiskPressure {
     if (worker.runs.isEmpty() && use.total <= Tuning.MINOR * largest) {
       quarantine.impose(worker, "its disk is full, and not of runs");
     }
-    job.disk.failed(state.now);
+
     if (job.disk.failures <= Tuning.STRIKES && fullDisksAreRare()) {
       keepOff(worker, job, Tuning.RETRY_MICROS);
       return true;
@@ -137,7 +146,8 @@ public final class DiskPressure {
       makeRoomOrKeepOff(worker, job);
       return true;
     }
-    if (job.disk.tryNarrow(attempt, state.newId())) {
+    if (tryMakeLastRoom(attempt, liesAfter(attempt.stage))
+        || job.disk.tryNarrow(attempt, state.newId())) {
       return true;
     }
     // The little that others hold may be just what it lacks.
@@ -153,11 +163,9 @@ public final class DiskPressure {
     }
     long aloneSince = Objects.requireNonNullElse(job.disk.aloneSince, state.now);
     job.disk.aloneSince = aloneSince;
-    measurePool();
     return !wholePool.isPresent()
         || !((filledAlone && surelyTooLarge(worker, job, use))
-            || fitsNowhereSince(attempt, aloneSince))
-        || tryRewindTo(attempt.stage);
+            || fitsNowhereSince(attempt, aloneSince));
   }
 
   private void measurePool() {
@@ -171,27 +179,29 @@ public final class DiskPressure {
   }
 
   /**
-   * A repair's stage did fit once, before the later ones were there. So those are given up, and the
-   * job goes on from it as it did then. That is tried once for each change of the pool.
+   * Drops runs that are dear to be without, such as a checkpoint's. While another worker has room,
+   * the task is first sent there.
    */
-  private boolean tryRewindTo(StageState repair) {
-    Job job = repair.job;
-    if (!repair.isRepair() || job.disk.rewoundAtVersion == state.pool.version) {
+  private boolean tryMakeLastRoom(Attempt refused, Predicate<Run> dear) {
+    List<Run> doomed = refused.worker.runs.stream().filter(dear).toList();
+    if (doomed.isEmpty()) {
       return false;
     }
-    job.disk.rewoundAtVersion = state.pool.version;
-    boolean dropped = false;
-    for (Worker worker : state.pool.live) {
-      if (tryDrop(
-          worker,
-          worker.runs.stream()
-              .filter(run -> run.stage.job == job && run.stage.plan.id() > repair.plan.id())
-              .toList())) {
-        job.disk.foundRoomOn(worker);
-        dropped = true;
-      }
-    }
-    return dropped;
+    keepOff(refused.worker, refused.job(), Tuning.PING_MICROS);
+    boolean roomElsewhere =
+        state.pool.usable.stream().anyMatch(other -> other != refused.worker && !isTight(other));
+    return (roomElsewhere && !refused.job().disk.isStuck(state.now))
+        || tryDrop(refused.worker, doomed);
+  }
+
+  /** A repair's stage did fit once, before the stages after it were there. */
+  private static Predicate<Run> liesAfter(StageState stage) {
+    Set<StageState> later =
+        stage.job.inOrderOfNeed.stream()
+            .dropWhile(other -> other != stage)
+            .skip(1)
+            .collect(Collectors.toSet());
+    return run -> stage.isRepair() && later.contains(run.stage);
   }
 
   private boolean tryContendWithLarge(Job job, Use use) {
@@ -318,6 +328,10 @@ public final class DiskPressure {
         .collect(
             Collectors.toMap(
                 run -> run.stage.job, run -> run.bytes, Long::sum, LinkedHashMap::new));
+  }
+
+  private static boolean isTight(Worker worker) {
+    return worker.disk.usedBytes() > Tuning.TIGHT_DISK * worker.disk.capacityBytes();
   }
 
   private static long measure(Worker worker) {

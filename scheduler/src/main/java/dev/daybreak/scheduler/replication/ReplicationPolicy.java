@@ -71,25 +71,25 @@ public final class ReplicationPolicy {
   /** Call when a run is made, and when it loses a holder. */
   public void consider(Run run) {
     StageState stage = run.stage;
-    if (stage.copies.checkpoint == null
-        && stage.runs.size() == 1
-        && !run.holders.isEmpty()
-        && !stage.isRepair()
-        && stage.job.shared == null
-        && !stage.plan.makesOutput()
-        && state.tuning.lossesPerWorkerHour() > 0
-        && crewWidth(stage.job) > 1
-        && startsCheckpoint(run)) {
-      stage.copies.makeCheckpoint(stage.job);
-    }
-    if (stage.copies.timesOwnWork == 0) {
+    if (stage.copies.timesOwnWork == 0 && !run.holders.isEmpty()) {
       stage.copies.timesOwnWork =
           1 + uncopiedMicrosBehind(stage) / Math.max(1, stage.totalMicros());
+      if (stage.copies.checkpoint == null && mayBeCheckpoint(stage) && startsCheckpoint(run)) {
+        stage.copies.makeCheckpoint(stage.job);
+      }
     }
     if (StageCopies.lacksCopy(run)
         || (run.holders.size() == 1 && run.needed() && isWorthCopying(run))) {
       replicator.enqueue(run);
     }
+  }
+
+  private boolean mayBeCheckpoint(StageState stage) {
+    return stage.job.shared == null
+        && !stage.plan.makesOutput()
+        && stage.splits.anyRequired()
+        && state.tuning.lossesPerWorkerHour() > 0
+        && crewWidth(stage.job) > 1;
   }
 
   /** The stall that a loss would cause is a rough guess, so it can justify only a cheap copy. */
@@ -108,16 +108,21 @@ public final class ReplicationPolicy {
     return stage.copies.timesOwnWork * stage.micros(stage.splits.cost(run.range));
   }
 
-  /** A shared stage is weighed for itself, and not again for each of its readers. */
-  private static double uncopiedMicrosBehind(StageState last) {
+  /**
+   * What has been deleted is made again whole, for the loss of any one worker. A shared stage is
+   * weighed for itself, and not again for each of its readers.
+   */
+  private double uncopiedMicrosBehind(StageState last) {
     Set<StageState> seen = new HashSet<>();
     Deque<StageState> open = new ArrayDeque<>(last.inputs);
     double micros = 0;
     while (open.poll() instanceof StageState stage) {
       if (seen.add(stage)
           && (stage.job == last.job || last.job.shared != null)
+          && stage.copies.checkpoint == null
           && 2 * stage.copiedRuns <= stage.runs.size()) {
-        micros += stage.totalMicros();
+        double deleted = 1 - (double) stage.splits.coveredCount() / stage.splits.count();
+        micros += stage.totalMicros() * Math.max(1, deleted * crewWidth(last.job));
         open.addAll(stage.inputs);
       }
     }
@@ -127,7 +132,8 @@ public final class ReplicationPolicy {
   /**
    * Judges a stage by its first run, so that the rest are copied while they are still in memory. A
    * checkpoint is due after a minute of the crew's work. A stage that sums up a tenth of that, as
-   * the totals of a large scan do, is one if it costs next to nothing.
+   * the totals of a large scan do, is one if it costs next to nothing. So is any stage of which
+   * every run would be worth copying.
    */
   private boolean startsCheckpoint(Run first) {
     StageState stage = first.stage;
@@ -158,7 +164,9 @@ public final class ReplicationPolicy {
             && bytes <= Tuning.CHECKPOINT_OF_BYTES / 2 * earlierBytes
             && state.tuning.moveMicros(bytes) + PoolShape.MICROS_PER_PEER * stage.splits.count()
                 <= Tuning.NEGLIGIBLE * micros;
-    return due || sumsUp;
+    boolean isSafestClass =
+        !first.holders.getFirst().peer.spot() || state.pool.spotWorkers == state.pool.live.size();
+    return due || sumsUp || (isSafestClass && isWorthCopying(first));
   }
 
   private int crewWidth(Job job) {

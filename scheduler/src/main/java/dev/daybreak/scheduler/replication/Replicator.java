@@ -85,7 +85,11 @@ public final class Replicator {
         && !backlog.runs.isEmpty()
         && backlog.runs.getFirst().stage == stage) {
       Run run = backlog.runs.removeFirst();
-      if (to != null && from.runs.contains(run) && (run.needed() || StageCopies.lacksCopy(run))) {
+      // The room of a stage that is far from being read is better left to the repairs before it.
+      if (to != null
+          && from.runs.contains(run)
+          && (run.needed() || StageCopies.lacksCopy(run))
+          && (!stage.isEarly || from.member.draining)) {
         batch.add(run);
       } else {
         copying.remove(run);

@@ -43,7 +43,7 @@ final class RunCollector {
             .filter(stage -> stage.copies.checkpoint == null && isAsGoodAsCheckpoint(stage))
             .forEach(stage -> stage.copies.makeCheckpoint(job));
         // A job that wants nothing is committing, or looking into a failure, and may yet go back.
-if (!job.lineageStale && job.stages.values().stream().anyMatch(stage -> stage.wanted)) {
+        if (!job.lineageStale && job.stages.values().stream().anyMatch(stage -> stage.wanted)) {
           review(job);
         }
       }
@@ -56,7 +56,8 @@ if (!job.lineageStale && job.stages.values().stream().anyMatch(stage -> stage.wa
     Map<StageState, Integer> shields = new HashMap<>();
     Set<StageState> inUse = new HashSet<>();
     for (StageState stage : job.stages.descendingMap().values()) {
-      boolean live = stage.wanted || stage.failed || !stage.satisfied() || !stage.attempts.isEmpty();
+      boolean live =
+          stage.wanted || stage.failed || !stage.satisfied() || !stage.attempts.isEmpty();
       if (live) {
         inUse.add(stage);
         inUse.addAll(stage.inputs);
@@ -67,8 +68,7 @@ if (!job.lineageStale && job.stages.values().stream().anyMatch(stage -> stage.wa
       if (own >= (overBudget ? 1 : Tuning.KEPT_CHECKPOINTS)
           || (overBudget && !inUse.contains(stage) && isCheapToRemake(stage))) {
         collect(stage);
-      } else if (stage.copies.checkpoint != null
-          && !stage.copies.superseded
+      } else if (stage.copies.isLastCheckpoint()
           && stage.attempts.isEmpty()
           && stage.copiedRuns < stage.runs.size()) {
         retryCopies(stage);
@@ -117,6 +117,7 @@ if (!job.lineageStale && job.stages.values().stream().anyMatch(stage -> stage.wa
 
   private void collect(StageState stage) {
     stage.copies.checkpoint = null;
+    stage.copies.timesOwnWork = 0;
     Map<Worker, List<Run>> doomed = new LinkedHashMap<>();
     for (Run run : stage.runs.values()) {
       if (!run.needed()) {

@@ -46,8 +46,11 @@ public final class StageCopies {
 
   /** Whether the run is of a current checkpoint, and on one worker only. */
   static boolean lacksCopy(Run run) {
-    StageCopies copies = run.stage.copies;
-    return copies.checkpoint != null && !copies.superseded && run.holders.size() == 1;
+    return run.stage.copies.isLastCheckpoint() && run.holders.size() == 1;
+  }
+
+  public boolean isLastCheckpoint() {
+    return checkpoint != null && !superseded;
   }
 
   /** How many of the job's stages have been made a checkpoint. */
@@ -58,6 +61,7 @@ public final class StageCopies {
   void makeCheckpoint(Job job) {
     checkpoint = new Checkpoint(job.crew.members(), checkpointsOf(job));
     wasCheckpoint = true;
+    superseded = false;
   }
 
   /** The stage, and those of its job that a loss of it may reach. */

@@ -69,7 +69,8 @@ final class Workloads {
    * pages, and then spreads them again for a window.
    */
   static JobSpec walk(int rounds) {
-    StageSpec pages = new StageSpec(8, 150 * MILLI, 173_000_000 / 8, 1).scanning(12 * MEGABYTE);
+    StageSpec pages =
+        new StageSpec(8, 150 * MILLI, 173_000_000 / 8, 1).scanning(12 * MEGABYTE).reading();
     StageSpec visits = new StageSpec(48, 290 * MILLI, 1_050_000_000 / 48, 1);
     List<StageSpec> stages = new ArrayList<>(List.of(visits.scanning(18 * MEGABYTE)));
     for (int round = 0; round <= rounds; round++) {

@@ -34,7 +34,14 @@ class FaultContestsTest {
     Tally tally = ModelPool.run(FaultContests.walk(1));
 
     assertThat(tally.longestStallMicros).isLessThan(10 * SECOND);
-    assertThat(tally.peakDiskBytes).isBetween(2e9, 9e9);
+    assertThat(tally.peakDiskBytes).isBetween(2e9, 7.2e9);
+  }
+
+  @Test
+  void aLongJobOnTightDisksEndsThoughAWorkerIsWipedEvery25Seconds() {
+    Ordeal wiped = Ordeal.run(FaultContests.walk(2), FaultContests.wipingEvery(25 * SECOND));
+
+    assertThat(wiped.overClean()).isLessThan(2);
   }
 
   @Test
