@@ -16,6 +16,9 @@ import dev.daybreak.plan.Use;
  * @param peerRequests messages that asked other workers for something
  * @param peerBlocks received from other workers
  * @param leaderBytes between the leader and the workers, both ways. Only the pool has any
+ * @param storeCalls reads and uploads of parts, each try counted
+ * @param storeCallS of those calls, with the store
+ * @param storeQueueS of those calls, held back by their worker so as not to overload the store
  */
 public record Account(
     double cpuS,
@@ -30,9 +33,46 @@ public record Account(
     double storeWaitS,
     @JsonSetter(nulls = Nulls.AS_EMPTY) long peerRequests,
     @JsonSetter(nulls = Nulls.AS_EMPTY) long peerBlocks,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) long leaderBytes) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) long leaderBytes,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) long storeCalls,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) double storeCallS,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) double storeQueueS) {
 
   public static final Account NONE = of(Use.NONE);
+
+  /** As 0.5.0 recorded one. */
+  public Account(
+      double cpuS,
+      long storeReadBytes,
+      long storeWrittenBytes,
+      long peerBytes,
+      long diskReadBytes,
+      long diskWrittenBytes,
+      long diskReads,
+      double inputWaitS,
+      double slotWaitS,
+      double storeWaitS,
+      long peerRequests,
+      long peerBlocks,
+      long leaderBytes) {
+    this(
+        cpuS,
+        storeReadBytes,
+        storeWrittenBytes,
+        peerBytes,
+        diskReadBytes,
+        diskWrittenBytes,
+        diskReads,
+        inputWaitS,
+        slotWaitS,
+        storeWaitS,
+        peerRequests,
+        peerBlocks,
+        leaderBytes,
+        0,
+        0,
+        0);
+  }
 
   public static Account of(Use use) {
     return of(use, 0);
@@ -52,7 +92,10 @@ public record Account(
         seconds(use.storeWaitMicros()),
         use.peerRequests(),
         use.peerBlocks(),
-        leaderBytes);
+        leaderBytes,
+        use.storeCalls(),
+        seconds(use.storeCallMicros()),
+        seconds(use.storeQueueMicros()));
   }
 
   public Account plus(Account other) {
@@ -78,7 +121,10 @@ public record Account(
         seconds(1e6 * (storeWaitS + sign * other.storeWaitS)),
         peerRequests + sign * other.peerRequests,
         peerBlocks + sign * other.peerBlocks,
-        leaderBytes + sign * other.leaderBytes);
+        leaderBytes + sign * other.leaderBytes,
+        storeCalls + sign * other.storeCalls,
+        seconds(1e6 * (storeCallS + sign * other.storeCallS)),
+        seconds(1e6 * (storeQueueS + sign * other.storeQueueS)));
   }
 
   /** To the millisecond. */

@@ -4,6 +4,9 @@ package dev.daybreak.protocol;
 public enum TaskKind {
   ORDINARY,
 
+  /** An ordinary task that may start in any slot which one that waits for the store has lent. */
+  STAND_IN,
+
   /** It sends {@link ToLeader.KeysSeen} before it finishes. */
   PROBE,
 

@@ -111,6 +111,11 @@ public sealed interface ToLeader {
    */
   record TaskPaused(long task, boolean paused) implements ToLeader {}
 
+  /**
+   * A started task has long waited for one read. It says so twice a second or more while it does.
+   */
+  record TaskStalled(long task) implements ToLeader {}
+
   /** The rows that a {@linkplain TaskKind#PROBE probe} wrote. */
   record KeysSeen(long task, KeySketch sketch) implements ToLeader {}
 

@@ -346,6 +346,7 @@ public final class Scheduler {
               });
       case ToLeader.TaskPaused(long task, boolean paused) ->
           withAttempt(worker, task, attempt -> attempts.setPaused(attempt, paused));
+      case ToLeader.TaskStalled(long task) -> withAttempt(worker, task, placement::stalled);
       case ToLeader.KeysSeen report ->
           withAttempt(worker, report.task(), attempt -> attempt.keys = report.sketch());
       case ToLeader.TaskFinished report ->

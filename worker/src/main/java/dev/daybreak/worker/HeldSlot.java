@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.daybreak.engine.memory.Billing;
 import dev.daybreak.engine.memory.Slot;
 import dev.daybreak.plan.Use;
+import dev.daybreak.protocol.Priorities;
 import dev.daybreak.worker.control.Event;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -29,6 +30,7 @@ final class HeldSlot implements Slot {
   private volatile int priority;
   private @Nullable SlotClock clock;
   private volatile @Nullable Thread holder;
+  private boolean hasStalled;
 
   HeldSlot(long task, int priority, SlotGate gate, Lease lease, Consumer<Event> events) {
     this.task = task;
@@ -61,6 +63,12 @@ final class HeldSlot implements Slot {
   }
 
   @Override
+  public void stalled() {
+    hasStalled = true;
+    events.accept(new Event.TaskStalled(task));
+  }
+
+  @Override
   public boolean isWanted() {
     return gate.isWantedFrom(priority) && Thread.currentThread().equals(holder);
   }
@@ -88,8 +96,14 @@ final class HeldSlot implements Slot {
   }
 
   private void awaitTurn() {
-    await(gate.join(task, priority), () -> true);
+    await(gate.join(task, priorityInLine()), () -> true);
     holder = Thread.currentThread();
+  }
+
+  /** A stalled task takes its slot back from a stand-in, which may be long, between two batches. */
+  private int priorityInLine() {
+    boolean returns = hasStalled && holder == null && priority != Priorities.BACKGROUND;
+    return returns ? Math.min(priority, -1) : priority;
   }
 
   private void await(SlotGate.Turn turn, BooleanSupplier mayWait) {
@@ -100,7 +114,7 @@ final class HeldSlot implements Slot {
         paused = true;
         events.accept(new Event.TaskPaused(task, true));
       }
-      gate.move(turn, mayWait.getAsBoolean() ? priority : Integer.MIN_VALUE);
+      gate.move(turn, mayWait.getAsBoolean() ? priorityInLine() : Integer.MIN_VALUE);
     }
     if (paused) {
       events.accept(new Event.TaskPaused(task, false));

@@ -44,7 +44,7 @@ final class SqlComputation implements Computation {
       TaskSlots slots,
       Consumer<KeySketch> keys) {
     return switch (work.kind()) {
-      case ORDINARY -> runner.run(task(work), context, inputs, output);
+      case ORDINARY, STAND_IN -> runner.run(task(work), context, inputs, output);
       case WIDE -> runner.runWide(task(work), context, slots, output);
       case PROBE -> {
         var sketch = new KeySketch.Builder();

@@ -39,6 +39,9 @@ public interface Slot {
    */
   void giveWay(BooleanSupplier mayWait);
 
+  /** Says that a wait for the store, during which the slot is lent, has been long and goes on. */
+  default void stalled() {}
+
   /** Whether whoever gave the task out is known to count on it still. Any thread may ask. */
   default boolean isCountedOn() {
     return true;

@@ -116,6 +116,10 @@ public final class Attempt {
     return kind == TaskKind.WIDE;
   }
 
+  public boolean standsIn() {
+    return kind == TaskKind.STAND_IN;
+  }
+
   public Job job() {
     return stage.job;
   }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -32,12 +33,21 @@ import org.jspecify.annotations.Nullable;
  * the whole pool as its crew.
  */
 public final class Placement {
+  /** Why a worker can take a task. */
+  private enum Opening {
+    QUEUE,
+    /** It has a slot with nothing else to do. */
+    IDLE_SLOT,
+    /** See {@link StoreStalls}. */
+    STALLED_SLOT
+  }
 
   private final State state;
   private final Attempts attempts;
   private final TaskSize taskSize;
   private final OwnedSplits owners;
   private final WideTasks wide;
+  private final StoreStalls stalls;
   private final Pacer urgentLooks = new Pacer();
 
   public Placement(State state, Attempts attempts, TaskSize taskSize) {
@@ -46,10 +56,43 @@ public final class Placement {
     this.taskSize = taskSize;
     owners = new OwnedSplits(state);
     wide = new WideTasks(state, taskSize);
+    stalls = new StoreStalls(state, attempts);
   }
 
   /** Places what it can. Urgent jobs, and those that have just become runnable, pass the queues. */
   public void place(Collection<Job> newlyRunnable) {
+    fillQueues(newlyRunnable);
+    fillSlotsOfStalledTasks();
+  }
+
+  /** The task has long waited for the store. */
+  public void stalled(Attempt attempt) {
+    stalls.reported(attempt);
+  }
+
+  private void fillSlotsOfStalledTasks() {
+    Set<Worker> open = new LinkedHashSet<>(stalls.workersIfDue());
+    open.removeIf(worker -> !stalls.lacksStandIn(worker));
+    if (open.isEmpty()) {
+      return;
+    }
+    taskSize.survey();
+    Predicate<StageState> moving = stage -> !stalls.holdsUp(stage) && soonerAway(stage);
+    byRank(
+        open,
+        job -> job.runnable.stream().anyMatch(moving),
+        job -> {
+          for (Worker worker : List.copyOf(open)) {
+            while (open.contains(worker) && tryHandOut(job, worker, moving, Opening.STALLED_SLOT)) {
+              if (!stalls.lacksStandIn(worker)) {
+                open.remove(worker);
+              }
+            }
+          }
+        });
+  }
+
+  private void fillQueues(Collection<Job> newlyRunnable) {
     newlyRunnable.forEach(this::gatherCrew);
     List<Job> urgent = urgentIfDue();
     if (state.jobs.runnable.isEmpty()
@@ -235,7 +278,7 @@ public final class Placement {
     for (Worker worker : firstOf(idle, job)) {
       boolean more = true;
       while (more && idle.contains(worker)) {
-        more = tryHandOut(job, worker, this::soonerAway, true);
+        more = tryHandOut(job, worker, this::soonerAway, Opening.IDLE_SLOT);
       }
     }
   }
@@ -331,11 +374,11 @@ public final class Placement {
   }
 
   private boolean tryHandOut(Job job, Worker worker, Predicate<StageState> allowed) {
-    return tryHandOut(job, worker, allowed, false);
+    return tryHandOut(job, worker, allowed, Opening.QUEUE);
   }
 
-  /** {@code idle} says that the worker has a slot with nothing else to do. */
-  private boolean tryHandOut(Job job, Worker worker, Predicate<StageState> allowed, boolean idle) {
+  private boolean tryHandOut(
+      Job job, Worker worker, Predicate<StageState> allowed, Opening opening) {
     if (!job.mayGrow(state.now) || !job.mayUse(worker, state.now)) {
       return false;
     }
@@ -350,7 +393,10 @@ public final class Placement {
           || worker.queue.isBlockedOn(stage)) {
         continue;
       }
-      if (choose(stage, worker, idle) instanceof WideTasks.Grant(Range range, TaskKind kind)) {
+      boolean standsIn = opening == Opening.STALLED_SLOT;
+      if (choose(stage, worker, opening == Opening.IDLE_SLOT)
+              instanceof WideTasks.Grant(Range range, TaskKind kind)
+          && !(standsIn && (kind == TaskKind.WIDE || stage.suspects.anyIsolated(range)))) {
         taskSize.handedOut(stage, range);
 
         attempts.handOut(
@@ -358,8 +404,7 @@ public final class Placement {
             stage,
             range,
             stage.isRepair() ? Tier.REPAIR_PRIORITY : job.standing.priority,
-            kind);
-
+            standsIn ? TaskKind.STAND_IN : kind);
         return true;
       }
     }

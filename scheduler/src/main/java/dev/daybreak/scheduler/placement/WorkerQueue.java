@@ -55,9 +55,18 @@ public final class WorkerQueue {
         && worker.wide == 0
         && hogged < worker.slots
         // More than its slots are running when some wait for the store and have lent theirs.
-        && (worker.active < Math.max(worker.slots, worker.running) + ahead()
+        && (worker.active - queuedStandIns() < Math.max(worker.slots, worker.running) + ahead()
             || (worker.active < 4 * worker.slots
                 && worker.activeMicros < worker.slots * Tuning.ROUND_TRIP_MICROS));
+  }
+
+  /** They take no place from the jobs whose slots they fill. */
+  private int queuedStandIns() {
+    int count = 0;
+    for (Attempt attempt : worker.attempts) {
+      count += attempt.standsIn() && attempt.queued() ? 1 : 0;
+    }
+    return count;
   }
 
   /** Whether a task of this priority would overtake or displace enough to be worth adding. */

@@ -26,6 +26,9 @@ public final class BackgroundReads {
   private static final long BRIEF_WAIT_MILLIS = 3;
   private static final long CANCEL_CHECK_MILLIS = 50;
 
+  /** A read that was asked for ahead of need seldom keeps a task waiting for so many checks. */
+  private static final int POLLS_OF_STALL = 8;
+
   /** For so long a caller's reads may keep later callers from every thread. */
   private static final long LONG_BUSY_NANOS = 5_000_000_000L;
 
@@ -73,9 +76,12 @@ public final class BackgroundReads {
     return slot.lendDuring(
         () -> {
           T result;
-          while ((result = poll(read, CANCEL_CHECK_MILLIS)) == null) {
+          for (int polls = 1; (result = poll(read, CANCEL_CHECK_MILLIS)) == null; polls++) {
             if (task != null) {
               task.checkCancelled();
+            }
+            if (polls % POLLS_OF_STALL == 0) {
+              slot.stalled();
             }
           }
           return result;

@@ -3,12 +3,15 @@ package dev.daybreak.storage.store;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.daybreak.engine.memory.Billing;
+import dev.daybreak.plan.Use;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 
@@ -25,6 +28,9 @@ import software.amazon.awssdk.awscore.exception.AwsServiceException;
  * An overdue call takes a place from its own caller alone. Once one has timed out, that caller
  * sends one call at a time, outside the window, until one is answered.
  *
+ * <p>Stages whose calls are not quick share a second window. So the readers of a slow server queue
+ * behind each other, and neither hold up the other stages nor narrow their window more than once.
+ *
  * <p>A leader's pin or commit always has one place, so that it does not queue behind another's slow
  * prefix. A stage has none, since that would multiply the least load of a large pool.
  */
@@ -38,7 +44,12 @@ final class CallWindow {
   private static final int LOOKS_PER_TIMEOUT = 20;
 
   /** A call in flight. It is a probe if its caller was silent. */
-  private record Call(Caller caller, long startNanos, @Nullable Silence probed) {}
+  private record Call(Caller caller, long startNanos, long weight, @Nullable Silence probed) {}
+
+  private static final class Window {
+    int size = FIRST;
+    long lastQuick;
+  }
 
   private static final class Silence {
     boolean probing;
@@ -53,15 +64,16 @@ final class CallWindow {
           .expireAfterAccess(Duration.ofHours(1))
           .<Caller, Silence>build()
           .asMap();
+  private final Map<Caller, Boolean> slowStages;
+  private final Window usual = new Window();
+  private final Window ofSlowStages = new Window();
   private final long overdueNanos;
   private final int most;
   private final long quickNanos;
   private final long slowNanos;
   private final ReentrantLock lock = new ReentrantLock(true);
   private final java.util.concurrent.locks.Condition room = lock.newCondition();
-  private int size = FIRST;
   private long entered;
-  private long lastQuick;
   private long leastNanos;
 
   /** Keeps calls well short of the time after which they are given up. */
@@ -70,22 +82,31 @@ final class CallWindow {
     overdueNanos = stallTimeout.toNanos();
     quickNanos = stallTimeout.toNanos() / 5;
     slowNanos = stallTimeout.toNanos() * 2 / 5;
+    slowStages =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .expireAfterWrite(stallTimeout.multipliedBy(2))
+            .<Caller, Boolean>build()
+            .asMap();
   }
 
   /** A call that moves many bytes is judged by its time for each {@link #USUAL_BYTES}. */
   <T> T run(long bytes, S3Calls.Attempt<T> attempt) throws IOException {
-    long call = enter();
+    long asked = System.nanoTime();
+    long weight = Math.max(1, bytes / USUAL_BYTES);
+    long call = enter(weight);
     long start = System.nanoTime();
     long tookNanos = FAILED;
     try {
       T result = attempt.run();
-      tookNanos = queued((System.nanoTime() - start) / Math.max(1, bytes / USUAL_BYTES));
+      tookNanos = queued((System.nanoTime() - start) / weight);
       return result;
     } catch (AwsServiceException | StoreException answered) {
       tookNanos = Math.max(quickNanos, System.nanoTime() - start);
       throw answered;
     } finally {
       leave(call, tookNanos);
+      Billing.charge(Use.storeCall((start - asked) / 1000, Billing.microsSince(start)));
     }
   }
 
@@ -94,15 +115,19 @@ final class CallWindow {
     lock.lock();
     try {
       long beyond = Math.max(0, tookNanos - leastNanos);
-      leastNanos = size <= FIRST ? tookNanos : Math.min(leastNanos, tookNanos);
+      leastNanos = size() <= FIRST ? tookNanos : Math.min(leastNanos, tookNanos);
       return beyond;
     } finally {
       lock.unlock();
     }
   }
 
-  /** Waits for a place, and returns the call's number. */
   long enter() throws InterruptedIOException {
+    return enter(1);
+  }
+
+  /** Waits for a place, and returns the call's number. */
+  private long enter(long weight) throws InterruptedIOException {
     Caller caller = Caller.current();
     lock.lock();
     try {
@@ -119,7 +144,7 @@ final class CallWindow {
       if (silence != null) {
         silence.probing = true;
       }
-      calls.put(++entered, new Call(caller, System.nanoTime(), silence));
+      calls.put(++entered, new Call(caller, System.nanoTime(), weight, silence));
       return entered;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -131,12 +156,49 @@ final class CallWindow {
 
   private boolean isFullFor(Caller caller) {
     long now = System.nanoTime();
-    return calls.size() >= size
+    noteSlowStages(now);
+    Window window = windowOf(caller);
+    return calls.size() >= window.size
         && !hasPlaceOfItsOwn(caller)
-        && calls.values().stream()
+        && callsIn(window)
                 .filter(call -> call.caller.equals(caller) || holdsUpOthers(call, now))
                 .count()
-            >= size;
+            >= window.size;
+  }
+
+  private Window windowOf(Caller caller) {
+    return slowStages.containsKey(caller) ? ofSlowStages : usual;
+  }
+
+  private Stream<Call> callsIn(Window window) {
+    return calls.values().stream().filter(call -> windowOf(call.caller) == window);
+  }
+
+  private void noteSlowStages(long now) {
+    for (Call call : calls.values()) {
+      if (now - call.startNanos < quickNanos) {
+        // The rest are younger.
+        return;
+      }
+      if (call.caller.isStage() && (now - call.startNanos) / call.weight >= quickNanos) {
+        noteSlow(call.caller);
+      }
+    }
+  }
+
+  /** The map's size would count entries that have expired. */
+  private boolean anyIsSlow() {
+    return slowStages.keySet().iterator().hasNext();
+  }
+
+  private void noteSlow(Caller stage) {
+    if (!anyIsSlow()) {
+      ofSlowStages.size = usual.size;
+    }
+    if (slowStages.put(stage, true) == null) {
+      // If it is the whole store that is slow, each new stage must begin with fewer calls.
+      usual.size = Math.max(LEAST, usual.size / 2);
+    }
   }
 
   private boolean hasPlaceOfItsOwn(Caller caller) {
@@ -153,6 +215,7 @@ final class CallWindow {
     lock.lock();
     try {
       long now = System.nanoTime();
+      noteSlowStages(now);
       boolean someAreStuck = !calls.values().stream().allMatch(call -> holdsUpOthers(call, now));
       Call call = requireNonNull(calls.remove(number));
       boolean timedOut = tookNanos == FAILED && now - call.startNanos > slowNanos;
@@ -162,12 +225,12 @@ final class CallWindow {
         silent.remove(call.caller);
       }
       if (call.probed == null) {
-        resize(number, tookNanos);
+        resize(windowOf(call.caller), number, tookNanos);
       } else {
         call.probed.probing = false;
         call.probed.failedProbes += timedOut ? 1 : 0;
       }
-      if (someAreStuck || timedOut) {
+      if (someAreStuck || timedOut || anyIsSlow()) {
         // The first who wait may be those who cannot go.
         room.signalAll();
       } else {
@@ -179,17 +242,20 @@ final class CallWindow {
     }
   }
 
-  private void resize(long call, long tookNanos) {
-    lastQuick = tookNanos < quickNanos ? Math.max(lastQuick, call) : lastQuick;
+  private void resize(Window window, long call, long tookNanos) {
     if (tookNanos > slowNanos) {
-      size = Math.max(LEAST, call < lastQuick ? size - 1 : size / 2);
-    } else if (tookNanos < quickNanos && 2 * (calls.size() + 1) > size) {
+      window.size = Math.max(LEAST, call < window.lastQuick ? window.size - 1 : window.size / 2);
+    } else if (tookNanos < quickNanos) {
+      window.lastQuick = Math.max(window.lastQuick, call);
       // A window that is not in use has shown nothing about a wider one.
-      size = Math.min(most, size + 1);
+      if (2 * (callsIn(window).count() + 1) > window.size) {
+        window.size = Math.min(most, window.size + 1);
+      }
     }
   }
 
+  /** That of the calling thread's window. */
   int size() {
-    return size;
+    return windowOf(Caller.current()).size;
   }
 }

@@ -3,11 +3,18 @@ package dev.daybreak.storage.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.daybreak.engine.memory.Billing;
+import dev.daybreak.plan.Use;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -96,6 +103,64 @@ class CallWindowTest {
     var other = new FutureTask<>(() -> patient.run(1, () -> "read"));
     Thread.startVirtualThread(other);
     assertThat(other.get()).isEqualTo("read");
+  }
+
+  @Test
+  @Timeout(120)
+  void aStageIsNotHeldUpByAnothersSlowReads() throws Exception {
+    var slowReads = new AtomicInteger();
+    var othersDone = new AtomicBoolean();
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int read = 0; read < 200; read++) {
+        threads.execute(
+            () ->
+                readAs(
+                    "slow",
+                    () -> {
+                      // It is not quick, and never becomes overdue.
+                      LockSupport.parkNanos(othersDone.get() ? 0 : 1_500_000_000);
+                      return slowReads.incrementAndGet();
+                    }));
+      }
+      while (slowReads.get() == 0) {
+        Thread.sleep(10);
+      }
+      for (int read = 0; read < 100; read++) {
+        readAs("other", () -> 0);
+      }
+      assertThat(slowReads).hasValueLessThan(100);
+      othersDone.set(true);
+    }
+  }
+
+  @Test
+  void aCallIsChargedWithItsTimeAtTheStore() {
+    List<Use> charged = new ArrayList<>();
+    Billing.run(
+        charged::add,
+        () ->
+            readAs(
+                "stage",
+                () -> {
+                  for (long start = System.nanoTime(); Billing.microsSince(start) < 2000; ) {
+                    Thread.onSpinWait();
+                  }
+                  return 0;
+                }));
+    assertThat(charged.getFirst().storeCalls()).isOne();
+    assertThat(charged.getFirst().storeCallMicros()).isGreaterThanOrEqualTo(2000);
+  }
+
+  private void readAs(String stage, S3Calls.Attempt<Integer> read) {
+    new Caller(stage)
+        .serve(
+            () -> {
+              try {
+                var _ = window.run(1, read);
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
   }
 
   private List<Long> enter(int count) throws IOException {

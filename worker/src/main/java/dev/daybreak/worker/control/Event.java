@@ -74,6 +74,9 @@ public sealed interface Event {
   /** A running task has begun to wait for the store, or has stopped waiting. */
   record SlotLent(long task, boolean lent) implements Event {}
 
+  /** As {@link dev.daybreak.protocol.ToLeader.TaskStalled}. */
+  record TaskStalled(long task) implements Event {}
+
   /** A running task has waited a while for a slot, or has one again. */
   record TaskPaused(long task, boolean paused) implements Event {}
 

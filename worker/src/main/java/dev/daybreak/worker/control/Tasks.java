@@ -70,6 +70,9 @@ final class Tasks {
     boolean lent;
     boolean paused;
 
+    /** It began in a lent slot, beyond those that other tasks may take. */
+    boolean standsIn;
+
     Running(Waiting task, Blob output, List<Blob> inputs) {
       this.task = task;
       this.output = output;
@@ -236,7 +239,7 @@ final class Tasks {
 
   /** Fills free slots, and speaks for the tasks that are left waiting. Called after every event. */
   void advance() {
-    while (startNext()) {
+    while (startNext() || startStandIn()) {
       // Each round fills one slot.
     }
     for (Waiting task : waiting.values()) {
@@ -304,19 +307,36 @@ final class Tasks {
     if (slotsBeside(best) >= slots && !(hasLentSlot() && isBrief(best)) && !displacesOne(best)) {
       return false;
     }
-    start(best);
+    var _ = start(best);
     return true;
+  }
+
+  private boolean startStandIn() {
+    for (Waiting task : waiting.values()) {
+      if (task.order.kind() == TaskKind.STAND_IN
+          && task.hasInput()
+          && slotsOf(run -> !run.lent) < slots
+          && slotsOf(_ -> true) < Priorities.MOST_BEGUN_PER_SLOT * slots
+          && !anyAlone()) {
+        start(task).standsIn = true;
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The slots of the started tasks, but for those in the background if this one is not. */
   private int slotsBeside(Waiting task) {
     return slotsOf(
         run ->
-            task.priority == Priorities.BACKGROUND || run.task.priority != Priorities.BACKGROUND);
+            !run.standsIn
+                && (task.priority == Priorities.BACKGROUND
+                    || run.task.priority != Priorities.BACKGROUND));
   }
 
   private boolean hasLentSlot() {
-    return slotsOf(_ -> true) < MOST_STARTED_PER_SLOT * slots && slotsOf(run -> !run.lent) < slots;
+    return slotsOf(run -> !run.standsIn) < MOST_STARTED_PER_SLOT * slots
+        && slotsOf(run -> !run.lent && !run.standsIn) < slots;
   }
 
   private int slotsOf(Predicate<Running> counted) {
@@ -343,7 +363,7 @@ final class Tasks {
     return alone != older.order.alone() ? alone : newer.priority < older.priority;
   }
 
-  private void start(Waiting task) {
+  private Running start(Waiting task) {
     long id = task.order.task();
     List<Blob> inputs = new ArrayList<>();
     task.needs.forEach(need -> inputs.addAll(need.blobs()));
@@ -351,7 +371,8 @@ final class Tasks {
     Blob output = blobs.expect(task.stage, task.order.run().range(), null);
     blobs.retain(output);
     waiting.remove(id);
-    running.put(id, new Running(task, output, inputs));
+    var run = new Running(task, output, inputs);
+    running.put(id, run);
     out.tell(new ToLeader.TaskStarted(id));
     out.add(
         new Command.Start(
@@ -359,6 +380,7 @@ final class Tasks {
             task.priority,
             output.file,
             task.inputs.stream().map(input -> input.need().toInput(input.stage())).toList()));
+    return run;
   }
 
   private void tellWhatIsLacking(Waiting task, StageState input) {

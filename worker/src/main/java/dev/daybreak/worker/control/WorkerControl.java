@@ -111,6 +111,7 @@ public final class WorkerControl {
         }
       }
       case Event.SlotLent(long task, boolean lent) -> tasks.setLent(task, lent);
+      case Event.TaskStalled(long task) -> out.tell(new ToLeader.TaskStalled(task));
       case Event.TaskPaused(long task, boolean paused) -> tasks.setPaused(task, paused);
       case Event.KeysSeen(long task, KeySketch sketch) ->
           out.tell(new ToLeader.KeysSeen(task, sketch));

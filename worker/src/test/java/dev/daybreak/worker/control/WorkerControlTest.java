@@ -15,6 +15,7 @@ import dev.daybreak.plan.stage.Split;
 import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.RunId;
+import dev.daybreak.protocol.TaskKind;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import java.util.ArrayList;
@@ -99,6 +100,18 @@ class WorkerControlTest {
     assertThat(all(Command.Start.class)).map(s -> s.work().task()).containsExactly(1L, 2L);
     step(new Event.TaskSealed(1, 1, 1, 0));
     assertThat(all(Command.Start.class)).map(s -> s.work().task()).containsExactly(3L);
+  }
+
+  @Test
+  void aStandInOfAnyLengthTakesALentSlotAndNoPlaceOfTheOthers() {
+    var hour = new Split(List.of(), List.of(), 1, 3_600_000_000L, null);
+    order(produce(1, 0, 1), produce(2, 1, 2), produce(3, 2, 3));
+    step(new Event.SlotLent(1, true));
+    order(new ToWorker.RunTask(4, run(3, 4), List.of(hour), 5, false, TaskKind.STAND_IN));
+    assertThat(all(Command.Start.class)).map(s -> s.work().task()).containsExactly(1L, 2L);
+    step(new Event.SlotLent(2, true));
+    step(new Event.TaskSealed(1, 1, 1, 0));
+    assertThat(all(Command.Start.class)).map(s -> s.work().task()).containsExactly(4L, 3L);
   }
 
   @Test

@@ -1,0 +1,74 @@
+package dev.daybreak.scheduler;
+
+import static dev.daybreak.scheduler.core.Micros.MILLI;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.protocol.TaskKind;
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.scheduler.Rig.Held;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A worker of one slot, whose first job's reads take very long. */
+class StoreStallsTest {
+  private final Rig rig = new Rig(1, 1);
+
+  @BeforeEach
+  void fillTheWorkerWithStalledTasks() {
+    rig.submit("slow", Rig.scan(0, 40));
+    rig.submit("next", Rig.scan(0, 60));
+    rig.submit("last", Rig.scan(0, 80));
+    List.copyOf(rig.tasks).forEach(rig::begin);
+    assertThat(rig.tasks).extracting(Held::job).containsOnly("slow");
+    stall();
+  }
+
+  @Test
+  void otherJobsRunMeanwhileAndTheSlowOneKeepsItsPlaces() {
+    List<Held> before = of("slow");
+    for (int round = 0; round < 200 && !standIns().isEmpty(); round++) {
+      standIns().forEach(rig::finish);
+      stall();
+    }
+    assertThat(rig.finished.stream().mapToInt(task -> task.order().splits().size()).sum())
+        .isEqualTo(60 + 80);
+    assertThat(of("slow")).containsAll(before);
+  }
+
+  @Test
+  void aStandInThatStallsTooMakesWayForAnotherJobs() {
+    Held first = standIns().getFirst();
+    assertThat(first.job()).isEqualTo("next");
+    rig.begin(first);
+    rig.say(first.worker(), new ToLeader.TaskStalled(first.order().task()));
+    stall();
+    assertThat(rig.tasks).doesNotContain(first);
+    assertThat(standIns()).extracting(Held::job).contains("last");
+  }
+
+  @Test
+  void noneIsSentOnceTheStoreAnswers() {
+    rig.pass(2000 * MILLI);
+    standIns().forEach(rig::finish);
+    rig.pass(200 * MILLI);
+    assertThat(standIns()).isEmpty();
+  }
+
+  private void stall() {
+    for (Held task : of("slow")) {
+      if (rig.started.contains(task.order().task())) {
+        rig.say(task.worker(), new ToLeader.TaskStalled(task.order().task()));
+      }
+    }
+    rig.pass(100 * MILLI);
+  }
+
+  private List<Held> of(String job) {
+    return rig.tasks.stream().filter(task -> task.job().equals(job)).toList();
+  }
+
+  private List<Held> standIns() {
+    return rig.tasks.stream().filter(task -> task.order().kind() == TaskKind.STAND_IN).toList();
+  }
+}
