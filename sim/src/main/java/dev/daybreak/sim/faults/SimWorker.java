@@ -258,13 +258,17 @@ final class SimWorker {
         lending.remove(task);
       }
       handle(new Event.SlotLent(task, lent));
+      if (lent && running.containsKey(task)) {
+        handle(new Event.TaskStalled(task));
+      }
     }
   }
 
-  /** The tasks that want a slot, and would not give way to one of this priority. */
+  /** The tasks that want a slot, and would not give way to one of this priority. Stand-ins do. */
   long computingBeside(int priority) {
     return running.values().stream()
         .filter(other -> !lending.contains(other.work().task()))
+        .filter(other -> other.work().kind() != TaskKind.STAND_IN)
         .filter(other -> !Priorities.displaces(priority, other.priority()))
         .count();
   }
