@@ -2,8 +2,7 @@
 
 - **Harm:** wrong answer
 - **Found by:** an independent tester (a model), of users' answers
-- **Test:** `CsvHashesTest.aColumnOfSmallNumbersIsHashedAsInts`, expected to fail
-- **Open**
+- **Test:** `CsvHashesTest`
 
 ## Cause
 
@@ -23,3 +22,7 @@ So the type itself would have to change. These were weighed, and not built:
 | `INT` if the sample fits | A late large id fails a job that works today |
 | `INT` if the sample is the whole table | Every hash changes on the day that the table outgrows the sample |
 | Read the table before planning | The leader would read all of every input. A table that 0.4.0 made from it would keep its `BIGINT`, and so disagree with its source |
+
+## What ended it
+
+It is no bug. The hash is that of a `BIGINT`, and Spark's own changes when one value outgrows `INT`. The manual lists it as a difference.

@@ -2,8 +2,7 @@
 
 - **Harm:** wrong answer
 - **Found by:** an independent tester (a model), with views that 0.4.0 had stored
-- **Test:** `ViewMeaningsTest.anOldViewKeepsTheDatesOfJson`, `anOldViewKeepsTheNestedStringsOfJson`, `SharedScanTypesTest`, and `ViewMeaningsTest.anOldViewKeepsTheZerosOfAFolder`, which is expected to fail
-- **Open:** for all but nested JSON, and JSON columns of dates or timestamps with the year first
+- **Test:** `ViewMeaningsTest.anOldViewNeedsDeclaredFiles`
 
 ## How it showed
 
@@ -29,3 +28,7 @@ Dates with the year last, irregular nested values, CSV, folders and the order of
 To mend them all, a statement would have to pin one table twice, once under 0.4.0's inference. Grants, cached views and comparisons all know a table by its one name, so that was not built.
 
 **Costs.** A pinned table has one more field, and such a view parses its dates after the scan, or shares no exchange.
+
+## What ended it
+
+[One type for each column](../one-type-for-a-column.md): such a view is refused until it is created again, or its files are declared. The fix above is deleted.

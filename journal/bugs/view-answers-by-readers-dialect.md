@@ -2,8 +2,7 @@
 
 - **Harm:** wrong answer
 - **Found by:** an independent tester (a model), of users' answers
-- **Test:** `ViewMeaningsTest.aViewOfDuckDbsKeepsTheFoldersTextForSpark`, expected to fail
-- **Open**
+- **Test:** `ViewMeaningsTest.aViewReadsItsFilesInItsOwnDialect`, `aViewReadsItsFilesInItsOwnZone`
 
 ## How it showed
 
@@ -23,3 +22,7 @@ None was built. Only [JSON's dates](new-view-is-read-as-old.md) are kept for a v
 |---|---|
 | Pin a table in the dialect of the definitions that read it, if they agree | A view's rows would change when its statement also names the table, or caches it. So an `INSERT` from the view and a `DELETE` against it could disagree within one script |
 | Pin it once for each dialect and zone, under a further name | This is the right one. Both pins must have the same files, and cached views, which know a table by one name, must keep both. Declared types would have to be read at the pin, and no longer before it |
+
+## What ended it
+
+[One type for each column](../one-type-for-a-column.md): the second way, with the types that the view has recorded.

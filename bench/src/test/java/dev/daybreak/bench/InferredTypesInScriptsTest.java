@@ -3,9 +3,10 @@ package dev.daybreak.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.daybreak.plan.Field;
 import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.sql.syntax.Language;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,15 +72,28 @@ class InferredTypesInScriptsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"2026-01-14T23:00:00.120Z", "2026-01-14T23:00:00Z"})
-  void aMergeOnTheTextOfANestedTimeFindsItsRow(String time) throws IOException {
+  void aNestedTimeIsNotRespeltBesideItsStoredText(String time) throws IOException {
     give("a.json", "{\"p\": {\"seen\": \"%s\"}}\n".formatted(time));
-    String script =
-        """
-        CREATE TABLE lake.t AS SELECT '%s' seen;
-        MERGE INTO lake.t USING (SELECT p.seen::VARCHAR seen FROM f) x ON t.seen = x.seen WHEN NOT MATCHED THEN INSERT *;
-        INSERT INTO lake.t SELECT p.seen FROM f; FROM lake.t""";
-    assertThat(rig.run(Language.DUCKDB, script.formatted(time)))
-        .containsExactly("seen", time, time);
+    rig.run(
+        Language.DUCKDB,
+        "CREATE TABLE lake.t AS SELECT '%1$s' seen, {seen: '%1$s'} p".formatted(time));
+    String merge =
+        "MERGE INTO lake.t USING f ON t.seen = f.p.seen::VARCHAR WHEN NOT MATCHED THEN INSERT (seen) VALUES ('new')";
+    for (String change :
+        List.of(
+            merge,
+            "INSERT INTO lake.t (seen) SELECT p.seen FROM f",
+            "INSERT INTO lake.t (seen) SELECT p FROM f",
+            "INSERT INTO lake.t (p) SELECT p FROM f",
+            "UPDATE lake.t SET seen = f.p.seen FROM f")) {
+      assertThatThrownBy(() -> rig.run(Language.DUCKDB, change), "%s", change)
+          .hasMessageContaining("declare the table with");
+    }
+    var declared = List.of(new Field("p", SqlCompiler.type("STRUCT(seen VARCHAR)")));
+    rig.tables.put(
+        "f", new TableSpec(scratch.resolve("a.json").toString(), null, declared, List.of()));
+    assertThat(rig.run(Language.DUCKDB, merge + "; SELECT seen FROM lake.t"))
+        .containsExactly("seen", time);
   }
 
   @ParameterizedTest
@@ -173,8 +187,7 @@ class InferredTypesInScriptsTest {
     assertThat(rig.run(Language.DUCKDB, script.formatted("f.v::TIMESTAMP")))
         .containsExactly("n", "1");
     var rows = rig.run(Language.DUCKDB, script.formatted("f.v"));
-    KnownIssue.shows(
-        "json-nanoseconds-miss-their-row", "2", () -> assertThat(rows).containsExactly("n", "1"));
+    assertThat(rows).containsExactly("n", "1");
   }
 
   @ParameterizedTest

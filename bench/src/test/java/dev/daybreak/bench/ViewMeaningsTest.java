@@ -4,11 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.bench.faults.StoreRequest;
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.Names;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -281,27 +282,6 @@ class ViewMeaningsTest {
         .create();
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "2026-01-14, 2026-01-02, max(d + 1), 2026-01-15",
-    "2026-01-14, '', max(d + 1), 2026-01-15",
-    "2026-01-14, '', count(d), 1",
-    "9999-12-31, '', max(d - 1), 9999-12-30",
-    "0001-01-01, 9999-12-31, min(d + 1), 0001-01-02",
-    "9999-12-31 23:59:59.999999, '', hour(max(d)), 23",
-    "1970-01-01T01:00:03+01:00, 1970-01-01T00:00:04Z, max(unix_timestamp(d)), 4",
-    "2026-01-14T08:00:00, 2026-01-14 09:00:00, hour(max(d)), 9"
-  })
-  void anOldViewKeepsTheDatesOfJson(
-      String first, String second, String value, String expected, @TempDir Path folder)
-      throws IOException {
-    giveJson(folder, first, second);
-    oldViewOfJson(value);
-    for (Language language : Language.values()) {
-      assertThat(rig.run(language, "TABLE lake.v")).containsExactly("n", expected);
-    }
-  }
-
   @Test
   void aNewViewOfDuckDbsIsNotTakenForAnOldOne(@TempDir Path folder) throws IOException {
     giveJson(folder, "2026-01-14", "");
@@ -317,63 +297,69 @@ class ViewMeaningsTest {
     assertThat(rig.run("TABLE lake.v")).containsExactly("2026-01-15");
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '"',
-      value = {
-        "p.d <> '' | true",
-        "p.d LIKE '2026-01-%' | true",
-        "p.l[0] | 14-01-2026",
-        "substr(p.b, 1, 2) | 08",
-        "get_json_object(p, '$.b') | 08:00:00",
-        "left(to_json(p), 4) = concat('{', chr(34), 'd', chr(34)) | true"
-      })
-  void anOldViewKeepsTheNestedStringsOfJson(String value, String expected, @TempDir Path folder)
-      throws IOException {
-    String record =
-        "{\"p\": {\"d\": \"2026-01-14\", \"l\": [\"14-01-2026\"], \"b\": \"08:00:00\"}}";
-    rig.tables.put(
-        "e", TableSpec.of(Files.writeString(folder.resolve("e.jsonl"), record).toString()));
-    oldViewOfJson(value);
-    for (Language language : Language.values()) {
-      assertThat(rig.run(language, "TABLE lake.v")).containsExactly("n", expected);
+  private void giveFile(Path folder, String name, String text) throws IOException {
+    Files.createDirectories(folder.resolve(name).getParent());
+    Files.writeString(folder.resolve(name), text);
+    rig.tables.put("e", TableSpec.of(folder.toString()));
+  }
+
+  @Test
+  void aViewReadsItsFilesInItsOwnDialect(@TempDir Path folder) throws IOException {
+    giveFile(folder, "month=01/a.csv", "id,hub\n1,\"\"\n");
+    String view = "CREATE VIEW lake.%s AS SELECT concat(month, '-', hub IS NULL) AS n FROM e";
+    rig.run(Language.DUCKDB, view.formatted("duck"));
+    rig.run(view.formatted("spark"));
+    String all = "SELECT d.n d, s.n s, concat(month, '') e FROM lake.duck d, lake.spark s, e";
+    assertThat(rig.run(Language.DUCKDB, all)).containsExactly("d,s,e", "01-false,1-true,01");
+    assertThat(rig.run(all)).containsExactly("01-false,1-true,1");
+  }
+
+  @Test
+  void aViewReadsItsFilesInItsOwnZone(@TempDir Path folder) throws IOException {
+    giveFile(folder, "a.csv", "id,ts\n1,1970-01-01 09:00:00\n");
+    String view = "CREATE VIEW lake.%s AS SELECT unix_timestamp(ts) AS n FROM e";
+    String inTokyo = "SET TIME ZONE 'Asia/Tokyo';";
+    rig.run(view.formatted("utc") + ";" + inTokyo + view.formatted("tokyo"));
+    String both = "SELECT u.n u, t.n t FROM lake.utc u, lake.tokyo t";
+    assertThat(rig.run(both)).containsExactly("32400,0");
+    assertThat(rig.run(inTokyo + both)).containsExactly("32400,0");
+    assertThat(rig.run(Language.DUCKDB, both)).containsExactly("u,t", "32400,0");
+  }
+
+  @Test
+  void aViewKeepsTheTypesAndTheOrderOfItsFiles(@TempDir Path folder) throws IOException {
+    giveFile(folder, "a.json", "{\"to\": 1.5, \"a\": 2, \"p\": {\"y x\": 1, \"b\": 2}}\n");
+    rig.run(Language.DUCKDB, "CREATE VIEW lake.v AS FROM e UNION ALL SELECT 7, 8, NULL");
+    giveFile(folder, "a.json", "{\"to\": 1, \"a\": null, \"p\": {\"b\": 2, \"y x\": 1}}\n");
+    assertThat(rig.run("SELECT `to`, a, p.* FROM lake.v")).containsExactly("1.0,,1,2", "7.0,8,,");
+    giveFile(folder, "a.json", "{\"to\": 1, \"a\": 2.5, \"p\": null}\n");
+    rig.refuses("SELECT a FROM lake.v", "does not fit BIGINT");
+    var declared = List.of(new Field("a", Type.DOUBLE));
+    rig.tables.put("e", new TableSpec(folder.toString(), null, declared, List.of()));
+    rig.refuses("SELECT a FROM lake.v", "has recorded column \"a\"");
+  }
+
+  @Test
+  void aStoredFunctionDoesSoToo(@TempDir Path folder) throws IOException {
+    giveFile(folder, "month=01/a.csv", "id\n1\n");
+    rig.run(
+        "CREATE FUNCTION lake.f() RETURNS STRING RETURN (SELECT max(concat(month, '')) FROM e)");
+    assertThat(rig.run(Language.DUCKDB, "SELECT lake.f() f")).containsExactly("f", "1");
+  }
+
+  @Test
+  void anOldViewNeedsDeclaredFiles(@TempDir Path folder) throws IOException {
+    giveFile(folder, "month=01/a.csv", "id,hub\n1,\"\"\n");
+    oldViewOfJson("concat(month, '-', hub IS NULL)");
+    List<Field> hub = List.of(new Field("hub", Type.VARCHAR));
+    for (List<Field> columns : List.of(List.<Field>of(), hub)) {
+      rig.tables.put("e", new TableSpec(folder.toString(), null, columns, List.of()));
+      rig.refuses("TABLE lake.v", "Create it again");
     }
-  }
-
-  @Test
-  void aViewOfDuckDbsKeepsTheFoldersTextForSpark(@TempDir Path folder) throws IOException {
-    Files.writeString(
-        Files.createDirectory(folder.resolve("month=01")).resolve("a.csv"), "id\n1\n");
-    rig.tables.put("e", TableSpec.of(folder.toString()));
-    String view = "CREATE VIEW lake.v AS SELECT concat('2026-', month) AS n FROM e; FROM lake.v";
-    assertThat(rig.run(Language.DUCKDB, view)).containsExactly("n", "2026-01");
-    KnownIssue.shows(
-        "view-answers-by-readers-dialect",
-        "2026-1",
-        () -> assertThat(rig.run("TABLE lake.v")).containsExactly("2026-01"));
-  }
-
-  @Test
-  void besideSuchAViewTheyAreDates(@TempDir Path folder) throws IOException {
-    Path file = Files.writeString(folder.resolve("e.jsonl"), "{\"p\": {\"d\": \"2026-01-14\"}}");
-    rig.tables.put("e", TableSpec.of(file.toString()));
-    oldViewOfJson("p.d <> ''");
-    assertThat(rig.run(Language.DUCKDB, "SELECT n, p.d + 1 d, p ->> 'd' t FROM lake.v, e"))
-        .containsExactly("n,d,t", "true,2026-01-15,2026-01-14");
-  }
-
-  @Test
-  void anOldViewKeepsTheZerosOfAFolder(@TempDir Path folder) throws IOException {
-    Files.writeString(
-        Files.createDirectory(folder.resolve("month=01")).resolve("a.csv"), "id\n1\n");
-    rig.tables.put("e", TableSpec.of(folder.toString()));
-    oldViewOfJson("concat('2026-', month)");
-    assertThat(rig.run(Language.DUCKDB, "TABLE lake.v")).containsExactly("n", "2026-01");
-    KnownIssue.shows(
-        "old-view-gets-new-file-types",
-        "2026-1",
-        () -> assertThat(rig.run("TABLE lake.v")).containsExactly("2026-01"));
+    rig.tables.put(
+        "e",
+        new TableSpec(folder.toString(), null, hub, List.of(new Field("month", Type.VARCHAR))));
+    assertThat(rig.run("TABLE lake.v")).containsExactly("01-false");
   }
 
   @Test

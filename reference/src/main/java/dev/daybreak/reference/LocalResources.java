@@ -38,6 +38,11 @@ public record LocalResources(ObjectStore store, Catalog catalog, Map<String, Tab
   }
 
   @Override
+  public PinnedTable reread(String name, PinnedTable pinned, TableSpec spec) {
+    return new Tables(store, catalog).pin(spec, pinned, _ -> true, _ -> {}, () -> {});
+  }
+
+  @Override
   public void checkRead(String url) {}
 
   @Override

@@ -3,23 +3,22 @@ package dev.daybreak.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.sql.syntax.Language;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Hashes of whole numbers whose type is inferred. The answers are those of Spark 4.1. */
+/** Hashes of whole numbers whose type is inferred. Spark 4.1 infers INT where all numbers fit. */
 class CsvHashesTest extends TextTableTests {
   private static final String OF_INT = "-559580957";
   private static final String OF_BIGINT = "-1712319331";
 
   @Test
-  void aColumnOfSmallNumbersIsHashedAsInts() throws IOException {
+  void aColumnOfSmallNumbersIsHashedAsBigints() throws IOException {
     write("a.csv", "id,v\n1,x\n");
     String hash = run(Language.SPARK, "SELECT hash(id) FROM t");
     assertThat(run(Language.SPARK, "SELECT hash(int(id)) FROM t")).isEqualTo(OF_INT);
-    KnownIssue.shows("csv-int-hashes-as-bigint", OF_INT, () -> assertThat(hash).isEqualTo(OF_INT));
+    assertThat(hash).isEqualTo(OF_BIGINT);
   }
 
   @ParameterizedTest

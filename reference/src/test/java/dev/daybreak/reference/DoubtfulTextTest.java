@@ -72,7 +72,7 @@ class DoubtfulTextTest {
     write("a.tsv", "9", "10");
     write("b.tsv", odd);
     assertThatThrownBy(() -> run("SELECT max(x) FROM t"))
-        .hasMessageContainingAll("\"x\"", '"' + odd + '"', "b.tsv", "Declare");
+        .hasMessageContainingAll("\"x\"", '"' + odd + '"', "b.tsv", "eclare ");
     assertThat(run("SELECT sum(id) FROM t")).isEqualTo("4");
   }
 
@@ -299,7 +299,7 @@ class DoubtfulTextTest {
     assertThat(run("SELECT x FROM t")).isEqualTo("1.1 1.10 1.9");
     for (String sql : List.of("SELECT DISTINCT x FROM t", "SELECT sum(x) FROM t")) {
       assertThatThrownBy(() -> run(sql), sql)
-          .hasMessageContainingAll("\"1.10\"", "\"1.1\"", "b.tsv", "Declare");
+          .hasMessageContainingAll("\"1.10\"", "\"1.1\"", "b.tsv", "eclare ");
     }
     assertThat(run("SELECT count(DISTINCT x) FROM t", new Field("x", Type.VARCHAR))).isEqualTo("3");
 

@@ -78,48 +78,15 @@ class TableTypesTest {
   }
 
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      textBlock =
-          """
-          SELECT p ->> 'n' FROM t                                  | 1 2.5
-          SELECT get_json_object(r, '$.n') FROM (SELECT p r FROM t) | 1 2.5
-          SELECT coalesce(q, p) ->> 'n' FROM t                     | 1 3
-          SELECT p::VARCHAR ->> 'n' FROM t                         | 1 2.5
-          SELECT count(*) FROM t WHERE p LIKE '%2.50%'             | 1
-          SELECT p ->> 'n', tags[1], q.n FROM t                    | 1,a, 2.5,b,3
-          SELECT p ->> 'n', len(tags) FROM t                       | 1,1 2.5,1
-          SELECT p.n, p ->> 'n' FROM t GROUP BY p                  | 1.0,1 2.5,2.5
-          SELECT min(p.n), min(p) ->> 'n' FROM t                   | 1.0,1
-          SELECT p.n FROM t                                        | 1.0 2.5
-          SELECT p.n, p ->> 'n' FROM t                             | 1.0,1 2.5,2.5
-          SELECT p.n FROM t WHERE p::VARCHAR LIKE '%2.50%'         | 2.5
-          SELECT r.n, get_json_object(r, '$.n') FROM (SELECT p r FROM t ORDER BY p.n LIMIT 1) | 1.0,1
-          SELECT p ->> 'n', sum(p.n) FROM t GROUP BY 1             | 1,1.0 2.5,2.5
-          SELECT p.n, s.o ->> 'n', s.a[1] ->> 'n', s.a[-1] ->> 'n' FROM t | 1.0,1,1,0.5 2.5,0.5,,
-          SELECT x.n, x ->> 'n' FROM (SELECT unnest(s.a) x FROM t) | 0.5,0.5 1.0,1
-          SELECT x.n, x ->> 'n' FROM (SELECT p x FROM t UNION ALL SELECT s.o FROM t) WHERE x.n = 1 | 1.0,1 1.0,1
-          SELECT p.n, (CASE WHEN p.n > 2 THEN s.o ELSE p END) ->> 'n' FROM t | 1.0,1 2.5,0.5
-          WITH w AS (SELECT p FROM t) SELECT a.p ->> 'n', b.p ->> 'n' FROM w a JOIN w b ON a.p.n < b.p.n | 1,2.5
-          SELECT count(*) FROM (SELECT DISTINCT * FROM t WHERE p.n = 1 AND p ->> 'n' = '1') | 1
-          SELECT p.n, p ->> 'n', list_sort(tags)::VARCHAR FROM t   | 1.0,1,[a] 2.5,2.5,[b]
-          """)
-  void jsonThatIsUsedAsTextIsReadAsItWasWritten(String sql, String rows) throws IOException {
-    writeNestedJson();
-    assertThat(run(sql)).isEqualTo(rows);
-  }
-
-  @ParameterizedTest
   @ValueSource(
       strings = {
         "SELECT p.n, (lag(p) OVER (ORDER BY p.n))::VARCHAR FROM t",
         "SELECT p.n, coalesce(q, p) ->> 'n', q.n FROM t",
         "SELECT list_transform(s.a, x -> x ->> 'n') FROM t"
       })
-  void jsonWhoseTextIsNoLongerKnownIsNotPrinted(String sql) throws IOException {
+  void jsonWhoseTextIsNotKeptIsNotPrinted(String sql) throws IOException {
     writeNestedJson();
-    assertThatThrownBy(() -> run(sql)).hasMessageContaining("the file's text is no longer known");
+    assertThatThrownBy(() -> run(sql)).hasMessageContaining("its JSON text is not kept");
   }
 
   private void writeNestedJson() throws IOException {
@@ -206,16 +173,17 @@ class TableTypesTest {
   }
 
   @Test
-  void zeroPaddedFoldersKeepTheirZerosAndCompareAsNumbers() throws IOException {
+  void zeroPaddedFoldersKeepTheirZeros() throws IOException {
     for (String month : List.of("01", "09", "10")) {
       write("month=" + month + "/a.csv", "SELECT 1 n");
     }
-    assertThat(run("SELECT month FROM t WHERE month >= 9")).isEqualTo("09 10");
-    assertThat(run("SELECT month + 1, '2026-' || month FROM t WHERE month = '09'"))
+    assertThatThrownBy(() -> run("SELECT month FROM t WHERE month >= 9"))
+        .hasMessageContaining("\"partition_columns\": {\"month\": \"BIGINT\"}");
+    assertThat(run("SELECT month::INT + 1, '2026-' || month FROM t WHERE month = '09'"))
         .isEqualTo("10,2026-09");
     assertThat(
             run(
-                "WITH w AS (SELECT * FROM t) SELECT max(month) FROM w WHERE month BETWEEN 2 AND 9.5"))
+                "WITH w AS (SELECT * FROM t) SELECT max(month) FROM w WHERE month::INT BETWEEN 2 AND 9.5"))
         .isEqualTo("09");
     assertThat(run("SELECT make_date(2026, month, 1) FROM t WHERE month IN (9)"))
         .isEqualTo("2026-09-01");

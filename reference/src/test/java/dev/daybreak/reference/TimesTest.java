@@ -154,14 +154,19 @@ class TimesTest {
   }
 
   @Test
-  void textWithNanosecondsKeepsThem() throws IOException {
+  void textKeepsNanosecondsIfTheyAreDeclared() throws IOException {
     Files.writeString(
         file("a.csv"), "ts\n2026-01-01 00:00:00.0000001\n9999-12-31 23:59:59.9999999\n");
-    assertThat(run("SELECT * FROM t"))
+    assertThat(run("SELECT * FROM t")).isEqualTo("2026-01-01 00:00:00;9999-12-31 23:59:59.999999");
+    assertThat(run("SELECT * FROM t", new Field("ts", Type.TIMESTAMP_NS)))
         .isEqualTo("2026-01-01 00:00:00.0000001;9999-12-31 23:59:59.9999999");
     assertThatThrownBy(() -> run("SELECT * FROM t", new Field("ts", Type.TIMESTAMP)))
         .hasMessageContainingAll("a.csv", "00.0000001", "TIMESTAMP_NS");
-    assertThatThrownBy(() -> write("SELECT * FROM t", folder.resolve("out.parquet")))
+    assertThatThrownBy(
+            () ->
+                write(
+                    "SELECT ts FROM (VALUES ('9999-12-31 23:59:59.9999999'::TIMESTAMP_NS)) v(ts)",
+                    folder.resolve("out.parquet")))
         .hasMessageContainingAll("9999-12-31", "2262", "\"ts\"");
   }
 

@@ -56,6 +56,8 @@ public final class Binding {
   /** So that all queries of one statement read the same files. */
   private final Map<String, PinnedTable> pinned = new TreeMap<>();
 
+  private final RecordedFiles recordedFiles;
+
   /**
    * @param source with its variables filled in
    * @param format of the object in which a query's rows are returned
@@ -73,6 +75,7 @@ public final class Binding {
     this.format = format;
     this.origin =
         new Origin(source.placed(), Settings.spark(session, environment), session.namespace());
+    this.recordedFiles = new RecordedFiles(resources, origin);
   }
 
   /** The same statement in another session. */
@@ -174,6 +177,7 @@ public final class Binding {
     Map<String, PinnedTable> tables =
         pin(TableNames.usedBy(script, resources.tableNames(), resources.catalog().exists()));
     tables.putAll(CachedRows.earlierTables(script, tables, this));
+    tables.putAll(recordedFiles.readingsOf(script, tables));
     return tables;
   }
 

@@ -15,7 +15,6 @@ import dev.daybreak.sql.bind.ValuelessColumns;
 import dev.daybreak.sql.scalar.spark.VariantFunctions;
 import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.SparkSettings;
-import dev.daybreak.storage.source.FileKind;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
@@ -45,18 +44,17 @@ public final class QueryPlans {
       ToIntFunction<Select> misfits,
       BiFunction<Select, Map<String, PinnedTable>, Query> finish,
       Environment environment) {
-    Map<String, PinnedTable> pinned =
-        SqlCompiler.withJsonAsUsed(script, listed, FileKind::areAllJson, environment, misfits);
-    Select select = SqlCompiler.compile(script, schemasOf(pinned), environment, misfits);
+
+    Select select = SqlCompiler.compile(script, schemasOf(listed), environment, misfits);
     VariantFunctions.requireNone(select.fields());
-    Map<String, PinnedTable> guarded = PartialStars.guard(script, pinned, environment);
+    Map<String, PinnedTable> guarded = PartialStars.guard(script, listed, environment);
     Query query = finish.apply(select, inZoneOf(script, OrderedShapes.guard(select, guarded)));
     if (!(query.output() instanceof TableOutput output)) {
       return query;
     }
     TableOutput noted =
         output.definesTable()
-            ? output.guessing(guessed(script, pinned, misfits, environment))
+            ? output.guessing(guessed(script, listed, misfits, environment))
             : output;
     return new Query(query.select(), query.tables(), query.format(), noted.having(listed.values()));
   }
@@ -81,7 +79,7 @@ public final class QueryPlans {
     placed.replaceAll(
         (_, table) -> {
           TableSchema schema = table.schema();
-          return schema.text().options().readBySpark()
+          return schema.text().options().readBySpark() && schema.text().zone() == null
               ? table.with(schema.withText(schema.text().inZone(settings.zone().getId())))
               : table;
         });

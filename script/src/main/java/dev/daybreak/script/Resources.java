@@ -40,6 +40,9 @@ public interface Resources {
   /** Lists the tables, and refuses any that may not be read. */
   Map<String, PinnedTable> pin(Map<String, TableSpec> tables);
 
+  /** The files of one of {@link #tableNames} that have been pinned, read in another way. */
+  PinnedTable reread(String name, PinnedTable pinned, TableSpec spec);
+
   /** Throws for a place in the store that may not be read. */
   void checkRead(String url);
 

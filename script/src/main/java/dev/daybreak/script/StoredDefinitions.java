@@ -7,6 +7,7 @@ import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.sql.bind.BuiltIns;
 import dev.daybreak.sql.syntax.CatalogStatement;
 import dev.daybreak.sql.syntax.Expression;
@@ -99,7 +100,7 @@ final class StoredDefinitions {
               ErrorCode.INVALID_ARGUMENT, create.query(), "A view's columns need different names.");
     }
     // The catalog's list of names has commas between them.
-    Map<String, String> settings = new TreeMap<>(bare.settings());
+    Map<String, String> settings = withFileTypes(bare, alone.pin(script));
     List<String> sources = new ArrayList<>();
     for (Field field : fields) {
       if (field.name().contains(",")) {
@@ -142,7 +143,25 @@ final class StoredDefinitions {
     requireNoUseOf(
         binding.tableName(create.name()), definition.getClass(), script, create, binding);
     var _ = alone.check(script);
-    return sql;
+    return new StoredSql(
+        sql.sql(),
+        sql.dialect(),
+        sql.namespace(),
+        withFileTypes(sql, alone.pin(script)),
+        List.of(),
+        List.of(),
+        Map.of());
+  }
+
+  private static Map<String, String> withFileTypes(
+      StoredSql bare, Map<String, PinnedTable> tables) {
+    Map<String, String> settings = new TreeMap<>(bare.settings());
+    settings.putAll(RecordedFiles.settingsOf(outsideOf(bare), tables));
+    return settings;
+  }
+
+  private static List<String> outsideOf(StoredSql sql) {
+    return List.of(sql.settings().getOrDefault(TABLES, "").split(",", -1));
   }
 
   /** It would use itself once it has replaced its namesake. */
@@ -222,8 +241,9 @@ final class StoredDefinitions {
             source.placed(),
             spark,
             sql.namespace(),
-            Set.copyOf(List.of(settings.getOrDefault(TABLES, "").split(",", -1))),
-            isLenient(sql));
+            Set.copyOf(outsideOf(sql)),
+            isLenient(sql),
+            RecordedFiles.typesIn(settings, outsideOf(sql)));
     return new Script.Definition(
         origin,
         switch (source.parse(language, Map.of())) {
@@ -244,10 +264,7 @@ final class StoredDefinitions {
         clock);
   }
 
-  /**
-   * The types of plain files are inferred at each use, so a view of those keeps none. Nor does one
-   * of 0.4.0.
-   */
+  /** A view of plain files keeps their types in place of its own. One of 0.4.0 keeps none. */
   private static Statement.View viewOf(String name, Query query, StoredSql sql) {
     List<String> sources =
         IntStream.range(0, sql.sources().size())

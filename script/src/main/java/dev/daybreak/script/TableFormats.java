@@ -1,5 +1,6 @@
 package dev.daybreak.script;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Field;
@@ -27,6 +28,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -159,7 +161,9 @@ record TableFormats(Binding binding) {
     }
     Resources resources = binding.resources();
     Map<String, DeclaredFormat> sources = new HashMap<>();
-    for (String table : Sets.difference(binding.pin(query).keySet(), resources.tableNames())) {
+    Set<String> ofIceberg =
+        Maps.filterValues(binding.pin(query), table -> table.schema().fieldIds() != null).keySet();
+    for (String table : Sets.difference(ofIceberg, resources.tableNames())) {
       if (AsOf.in(table) == null) {
         CatalogNames.forReading(resources)
             .table(table)

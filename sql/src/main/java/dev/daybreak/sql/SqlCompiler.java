@@ -2,24 +2,18 @@ package dev.daybreak.sql;
 
 import dev.daybreak.plan.Select;
 import dev.daybreak.plan.Type;
-import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.plan.table.TextOptions;
-import dev.daybreak.sql.bind.IrregularJson;
-import dev.daybreak.sql.bind.JsonColumns;
-import dev.daybreak.sql.bind.JsonTexts;
 import dev.daybreak.sql.bind.ValuelessColumns;
+import dev.daybreak.sql.bind.WrittenForms;
 import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.Parser;
 import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.TableNames;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 
 /**
@@ -58,31 +52,6 @@ public final class SqlCompiler {
         : scalar.apply(name);
   }
 
-  /** The tables, with those nested columns of JSON files as text that the query uses as text. */
-  public static Map<String, PinnedTable> withJsonAsUsed(
-      Script script,
-      Map<String, PinnedTable> tables,
-      Predicate<PinnedTable> isJson,
-      Environment environment,
-      ToIntFunction<Select> misfits) {
-    Map<String, TableSchema> schemas = new TreeMap<>();
-    Set<String> inferred = new HashSet<>();
-    tables.forEach(
-        (name, table) -> {
-          schemas.put(name, table.schema());
-          if (table.schema().origin() != TableSchema.Origin.DECLARED && isJson.test(table)) {
-            inferred.add(name);
-          }
-        });
-    Map<String, TableSchema> used =
-        new JsonColumns(
-                schemas, inferred, trial -> compile(script, trial, environment, misfits), misfits)
-            .asUsed();
-    Map<String, PinnedTable> changed = new TreeMap<>(tables);
-    changed.replaceAll((name, table) -> table.with(used.getOrDefault(name, table.schema())));
-    return changed;
-  }
-
   /** Checks a query against its tables, and builds its operator tree. */
   public static Select compile(
       String sql, Map<String, TableSchema> tables, Environment environment) {
@@ -102,8 +71,8 @@ public final class SqlCompiler {
               .bind();
       DoubtfulHeaders.check(script, tables);
       MixedUnits.check(select, tables);
-      return IrregularJson.admit(
-          JsonTexts.supply(DoubtfulColumns.check(select, tables), tables), tables);
+      WrittenForms.check(select, tables);
+      return DoubtfulColumns.check(select, tables);
     } catch (SqlException e) {
       UnusableColumns.blame(e, script, tables.values());
       throw e;

@@ -20,6 +20,11 @@ public final class SqlException extends JobException {
     this.suggestions = suggestions;
   }
 
+  /** The same refusal, with a further line. */
+  SqlException advising(String advice) {
+    return new SqlException(code(), getMessage() + "\n" + advice, line, column, suggestions);
+  }
+
   /** Counted from 1. */
   public int line() {
     return line;

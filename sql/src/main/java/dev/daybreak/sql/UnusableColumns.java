@@ -2,6 +2,7 @@ package dev.daybreak.sql;
 
 import com.google.common.collect.Maps;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Field;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSchema;
@@ -13,7 +14,9 @@ import dev.daybreak.sql.syntax.SyntaxTrees;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Finds the real cause when a query that names an unusable column cannot be bound. Such a column
@@ -37,15 +40,38 @@ final class UnusableColumns {
                     unusable.putIfAbsent(name, new Unusable(failure.code(), doubt.reason())));
       }
     }
-    if (unusable.isEmpty()) {
-      return;
-    }
     SqlText text = script.text();
     for (Name name : SyntaxTrees.find(script, Name.class).toList()) {
       for (String part : suspects(name, failure, text)) {
         if (unusable.get(part) instanceof Unusable why) {
           throw text.error(why.code(), name, why.reason());
         }
+      }
+    }
+    if (failure.code() == ErrorCode.TYPE_MISMATCH) {
+      tables.forEach(table -> advise(failure, script, table));
+    }
+  }
+
+  /** Adds the declaration under which a nested column is text, or folders of digits are numbers. */
+  private static void advise(SqlException failure, Script script, TableSchema table) {
+    Set<String> used = new TreeSet<>(NameCase.ORDER);
+    SyntaxTrees.find(script, Name.class).forEach(name -> used.addAll(name.parts()));
+    String problem = String.valueOf(failure.getMessage());
+    for (Field column : table.columns()) {
+      boolean digits = table.digits().contains(column.name());
+      boolean json = column.type().nested() && table.text().written().containsKey(column.name());
+      if ((digits || json)
+          && used.contains(column.name())
+          && problem.lines().findFirst().orElse("").contains(column.type().toString())) {
+        throw failure.advising(
+            "Column \"%s\" of %s is inferred as %s. To read it as %s, declare the table with %s."
+                .formatted(
+                    column.name(),
+                    table.url(),
+                    column.type(),
+                    digits ? "a number" : "text",
+                    Declarations.with(table, column.name(), digits ? Type.BIGINT : Type.VARCHAR)));
       }
     }
   }

@@ -7,6 +7,7 @@ import dev.daybreak.plan.Query;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.plan.stage.Stager;
 import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.storage.iceberg.Catalog;
 import java.time.Instant;
 import java.util.Collection;
@@ -33,6 +34,12 @@ public interface Planning {
   default Map<String, PinnedTable> pin(
       String team, Map<String, TableDefinition> tables, @Nullable Grants grants) {
     return Map.of();
+  }
+
+  /** The same files as a table has, read in another way. */
+  default PinnedTable reread(
+      String team, PinnedTable table, TableSpec spec, @Nullable Grants grants) {
+    return table;
   }
 
   /** Pins the files that a statement's filters keep. */

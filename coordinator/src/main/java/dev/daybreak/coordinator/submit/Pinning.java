@@ -6,6 +6,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.storage.store.HeapBudget;
 import dev.daybreak.storage.store.ObjectStores;
@@ -56,13 +57,7 @@ final class Pinning {
       Map<String, TableDefinition> wanted,
       @Nullable Grants grants,
       Map<String, PinnedTable> earlier) {
-    Turns own =
-        byTeam.computeIfAbsent(
-            team,
-            _ ->
-                new Turns(
-                    new Semaphore(SHORT_OF_TEAM_AT_ONCE, true),
-                    new Semaphore(LONG_AT_ONCE / 2, true)));
+    Turns own = turnsOf(team);
     var files = new AtomicLong();
     Map<String, CompletableFuture<PinnedTable>> pinning = new TreeMap<>();
     HeapBudget.Share room = HeapBudget.current();
@@ -73,7 +68,7 @@ final class Pinning {
                 Async.start(
                     () ->
                         pin(
-                            table,
+                            table.toSpec(SqlCompiler::declaredType),
                             earlier.get(name),
                             table.grantsIn(grants),
                             own,
@@ -84,8 +79,21 @@ final class Pinning {
     return pinned;
   }
 
+  PinnedTable reread(String team, PinnedTable table, TableSpec spec, @Nullable Grants grants) {
+    return pin(
+        spec, table, grants, turnsOf(team), new AtomicLong(), new Held(HeapBudget.current()));
+  }
+
+  private Turns turnsOf(String team) {
+    return byTeam.computeIfAbsent(
+        team,
+        _ ->
+            new Turns(
+                new Semaphore(SHORT_OF_TEAM_AT_ONCE, true), new Semaphore(LONG_AT_ONCE / 2, true)));
+  }
+
   private PinnedTable pin(
-      TableDefinition table,
+      TableSpec table,
       @Nullable PinnedTable earlier,
       @Nullable Grants grants,
       Turns own,
@@ -98,7 +106,7 @@ final class Pinning {
               held,
               () ->
                   tables.pin(
-                      table.toSpec(SqlCompiler::declaredType),
+                      table,
                       earlier,
                       url -> {
                         requireRoom(files.incrementAndGet());

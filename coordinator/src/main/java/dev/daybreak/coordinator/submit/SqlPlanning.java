@@ -19,6 +19,7 @@ import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableOutput;
+import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.planner.AdaptiveStager;
@@ -140,6 +141,12 @@ public final class SqlPlanning implements Planning {
   public Map<String, PinnedTable> pin(
       String team, Map<String, TableDefinition> tables, @Nullable Grants grants) {
     return pinning.pin(team, tables, grants);
+  }
+
+  @Override
+  public PinnedTable reread(
+      String team, PinnedTable table, TableSpec spec, @Nullable Grants grants) {
+    return pinning.reread(team, table, spec, grants);
   }
 
   @Override

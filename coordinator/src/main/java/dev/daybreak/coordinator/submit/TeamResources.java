@@ -76,6 +76,11 @@ record TeamResources(
     return pinned;
   }
 
+  @Override
+  public PinnedTable reread(String name, PinnedTable pinned, TableSpec spec) {
+    return planning.reread(team, pinned, spec, requireNonNull(tables.get(name)).grantsIn(grants));
+  }
+
   private @Nullable Grants ownGrantsOf(String name) {
     return tables.get(name) instanceof TableDefinition table ? table.grants() : null;
   }

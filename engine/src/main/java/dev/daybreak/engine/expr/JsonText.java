@@ -24,10 +24,7 @@ final class JsonText {
   private enum Reading {
     TRINO,
     DUCKDB(JsonReadFeature.ALLOW_TRAILING_COMMA, JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS),
-    SPARK(JsonReadFeature.ALLOW_SINGLE_QUOTES, JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS),
-    /** Text that is no array or object is a value as it was written, less any quotes. */
-    DUCKDB_OR_STRING(
-        JsonReadFeature.ALLOW_TRAILING_COMMA, JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
+    SPARK(JsonReadFeature.ALLOW_SINGLE_QUOTES, JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS);
 
     final JsonFactory json;
 
@@ -64,9 +61,7 @@ final class JsonText {
     try (JsonParser parser =
         reading.json.createParser(ObjectReadContext.empty(), row.text(0).toString())) {
       boolean empty = parser.nextToken() == null;
-      if (reading == Reading.DUCKDB_OR_STRING && !empty && isBare(parser)) {
-        return ofNoJson(row, path, reading, "");
-      }
+
       String value = null;
       if (!empty
           && path.stream().allMatch(step -> enter(parser, step, reading))
@@ -85,25 +80,18 @@ final class JsonText {
         parser.nextToken();
       }
       if (reading != Reading.SPARK && (empty || parser.nextToken() != null)) {
-        return ofNoJson(row, path, reading, "the text must be one JSON value.");
+        return ofNoJson(row, reading, "the text must be one JSON value.");
       }
       return value;
     } catch (JacksonException _) {
-      return ofNoJson(row, path, reading, "the text is not JSON.");
+      return ofNoJson(row, reading, "the text is not JSON.");
     }
   }
 
-  /** A string has kept its quotes only if it spells an array or an object. */
-  private static boolean isBare(JsonParser parser) {
-    String text = parser.getString().stripLeading();
-    return !text.startsWith("{") && !text.startsWith("[");
-  }
-
-  private static @Nullable String ofNoJson(
-      Row row, List<Literal> path, Reading reading, String problem) {
+  private static @Nullable String ofNoJson(Row row, Reading reading, String problem) {
     return switch (reading) {
       case DUCKDB -> throw row.invalid(problem + " TRY gives null.");
-      case DUCKDB_OR_STRING -> path.isEmpty() ? row.text(0).toString() : null;
+
       case TRINO, SPARK -> null;
     };
   }

@@ -47,7 +47,6 @@ public final class SparkKernels {
     defineWithState("xxhash64", () -> new Hashes(true));
     defineWithState("to_json", JsonPrinter::new);
     defineWithState("from_json", JsonReader::new);
-    define("json_part", new JsonPart());
     defineWithState("from_xml", XmlReader::new);
     defineWithState("xpath", XmlPaths::new);
   }

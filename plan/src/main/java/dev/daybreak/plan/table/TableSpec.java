@@ -1,16 +1,33 @@
 package dev.daybreak.plan.table;
 
 import dev.daybreak.plan.Field;
+import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.Type;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A table as a user gives it: a file, folder or glob, with whatever they declare of it. */
+/**
+ * A table as a user gives it: a file, folder or glob, with whatever they declare of it.
+ *
+ * @param recorded types that stand in for those that would be inferred. Like those, they take only
+ *     values that they keep unchanged
+ */
 public record TableSpec(
     String url,
     @Nullable TableFormat format,
     List<Field> columns,
     List<Field> partitionColumns,
-    TextOptions options) {
+    TextOptions options,
+    List<Field> recorded) {
+  public TableSpec(
+      String url,
+      @Nullable TableFormat format,
+      List<Field> columns,
+      List<Field> partitionColumns,
+      TextOptions options) {
+    this(url, format, columns, partitionColumns, options, List.of());
+  }
+
   public TableSpec(
       String url, @Nullable TableFormat format, List<Field> columns, List<Field> partitionColumns) {
     this(url, format, columns, partitionColumns, TextOptions.NONE);
@@ -20,7 +37,15 @@ public record TableSpec(
   public TableSpec forSpark() {
     return IcebergUrl.is(url)
         ? this
-        : new TableSpec(url, format, columns, partitionColumns, options.forSpark());
+        : new TableSpec(url, format, columns, partitionColumns, options.forSpark(), recorded);
+  }
+
+  public @Nullable Type recordedType(String column) {
+    return recorded.stream()
+        .filter(each -> NameCase.same(each.name(), column))
+        .map(Field::type)
+        .findFirst()
+        .orElse(null);
   }
 
   public static TableSpec of(String url) {

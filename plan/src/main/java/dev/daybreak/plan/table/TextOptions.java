@@ -101,6 +101,10 @@ public record TextOptions(
   }
 
   public TextOptions forSpark() {
+    return readBy(true);
+  }
+
+  public TextOptions readBy(boolean isSpark) {
     return new TextOptions(
         header,
         delimiter,
@@ -111,7 +115,7 @@ public record TextOptions(
         decimalMark,
         emptyRows,
         mayBeEmpty,
-        true,
+        isSpark ? true : null,
         quotedEmpty);
   }
 

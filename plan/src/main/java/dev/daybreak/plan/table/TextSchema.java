@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.daybreak.plan.Field;
-import dev.daybreak.plan.Type;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param refusesOnlyEmpty whether it does so in a file that has no other rows
  * @param irregular the paths within inferred JSON values that take any value, as its text
  * @param mixed those of them to which DuckDB gives its type JSON, and not VARCHAR
- * @param quotedTimes by name, the date or timestamp that 0.4.0 inferred for a column of JSON
- *     strings that is now text, or its type for a nested one, whose strings were all text
+ * @param written by name, for the inferred columns that are nested or have lost nanoseconds
  * @param files how many of the table's files may be CSV, if there are several
  * @param zone in which an instant with no offset is written, unless that is UTC
  */
@@ -43,7 +41,7 @@ public record TextSchema(
         boolean refusesOnlyEmpty,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> irregular,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> mixed,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Type> quotedTimes,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, WrittenForm> written,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) int files,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zone) {
   public static final TextSchema PLAIN =
@@ -69,7 +67,7 @@ public record TextSchema(
     assumed = Objects.requireNonNullElse(assumed, Assumptions.NONE);
     irregular = Objects.requireNonNullElse(irregular, List.of());
     mixed = Objects.requireNonNullElse(mixed, List.of());
-    quotedTimes = Objects.requireNonNullElse(quotedTimes, Map.of());
+    written = Objects.requireNonNullElse(written, Map.of());
   }
 
   /** The path of a part of a nested column, as in {@code stops.element.hub}. */
@@ -95,7 +93,7 @@ public record TextSchema(
         refusesOnlyEmpty,
         irregular,
         mixed,
-        quotedTimes,
+        written,
         files,
         zone);
   }
@@ -113,7 +111,7 @@ public record TextSchema(
         refusesOnlyEmpty,
         irregular,
         mixed,
-        quotedTimes,
+        written,
         files,
         zone);
   }
@@ -131,7 +129,7 @@ public record TextSchema(
         false,
         irregular,
         mixed,
-        quotedTimes,
+        written,
         files,
         zone);
   }
@@ -149,7 +147,7 @@ public record TextSchema(
         true,
         irregular,
         mixed,
-        quotedTimes,
+        written,
         files,
         zone);
   }
@@ -167,7 +165,7 @@ public record TextSchema(
         refusesOnlyEmpty,
         irregular,
         mixed,
-        quotedTimes,
+        written,
         files,
         other);
   }

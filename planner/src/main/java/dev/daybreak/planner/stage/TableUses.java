@@ -4,7 +4,6 @@ import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
-import dev.daybreak.plan.Type;
 import dev.daybreak.plan.stage.TableUse;
 import dev.daybreak.plan.table.ColumnStats;
 import dev.daybreak.plan.table.PinnedTable;
@@ -15,7 +14,6 @@ import dev.daybreak.storage.table.TableBuckets;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /** Finds the scans of a query that could read a shared exchange, and the keys that suit them. */
 public final class TableUses {
@@ -86,33 +84,7 @@ public final class TableUses {
     return rows >= (double) MIN_LANES * (double) sizing.laneRows()
         && estimator.rowsRead(scan) >= MIN_READ_SHARE * rows
         && scan.filters().stream()
-            .allMatch(filter -> Safety.cannotFail(filter, estimator.unfiltered(scan)))
-        && readsOwnTypes(scan);
-  }
-
-  /** An exchange has the table's types. A view of 0.4.0 may read nested JSON in others. */
-  private boolean readsOwnTypes(Node.Scan scan) {
-    Map<String, Type> read = new TreeMap<>();
-    scan.columns().forEach(column -> read.put(column.name(), column.type()));
-    return estimator.table(scan).schema().columns().stream()
-        .filter(column -> column.type().nested())
-        .allMatch(
-            column -> isPartOf(read.getOrDefault(column.name(), Type.UNTYPED), column.type()));
-  }
-
-  /** Whether the first type is the second, less any fields that were pruned. */
-  private static boolean isPartOf(Type part, Type whole) {
-    if (!part.nested()) {
-      return part.equals(Type.UNTYPED) || part.equals(whole);
-    }
-    List<Field> own = part.children();
-    List<Field> all = whole.children();
-    return own.size() == all.size()
-        && IntStream.range(0, own.size())
-            .allMatch(
-                i ->
-                    own.get(i).name().equals(all.get(i).name())
-                        && isPartOf(own.get(i).type(), all.get(i).type()));
+            .allMatch(filter -> Safety.cannotFail(filter, estimator.unfiltered(scan)));
   }
 
   private TableUse useOf(Node.Scan scan, List<Symbol> groupedBy) {

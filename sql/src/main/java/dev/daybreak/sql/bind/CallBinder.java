@@ -179,13 +179,10 @@ final class CallBinder {
     if (context.spark) {
       return context.dialect.call(name, nested.arguments(call, this::sparksArgument));
     }
-    return DigitColumns.call(
-        context,
-        nested.arguments(call, Functions.takesMonths(name) ? exprs::bindOperand : exprs::bind),
-        values -> {
-          Optional<Expr> item = new Lists(exprs).subscript(call, values);
-          return item.isPresent() ? item.get() : Functions.callWritten(name, values);
-        });
+    List<Expr> values =
+        nested.arguments(call, Functions.takesMonths(name) ? exprs::bindOperand : exprs::bind);
+    Optional<Expr> item = new Lists(exprs).subscript(call, values);
+    return item.isPresent() ? item.get() : Functions.callWritten(name, values);
   }
 
   /** Beside a decimal, a numeral has just its own digits. A variable or a call has its type's. */

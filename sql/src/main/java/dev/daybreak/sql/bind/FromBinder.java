@@ -16,7 +16,6 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
-import dev.daybreak.plan.table.JsonTextColumn;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.sql.scalar.Dialect;
 import dev.daybreak.sql.scalar.Literals;
@@ -223,20 +222,17 @@ final class FromBinder {
       return text.at(name, named::use);
     }
     String table =
-        ClockedView.versionOf(
-            TableNames.resolve(
-                name, context.tables.keySet(), scope.withQueries().keySet(), context.origin),
-            context);
+        context.origin.reading(
+            ClockedView.versionOf(
+                TableNames.resolve(
+                    name, context.tables.keySet(), scope.withQueries().keySet(), context.origin),
+                context),
+            context.tables.keySet());
     TableSchema schema = Objects.requireNonNull(context.tables.get(table));
-    List<Field> fields =
-        schema.columns().stream().filter(field -> !JsonTextColumn.isOne(field.name())).toList();
+    List<Field> fields = schema.columns();
     context.count(fields.size());
     List<Symbol> columns =
-        fields.stream()
-            .map(
-                field ->
-                    context.ids.symbol(field.name(), JsonTimes.scannedType(field, schema, context)))
-            .toList();
+        fields.stream().map(field -> context.ids.symbol(field.name(), field.type())).toList();
     var scan = new Node.Scan(context.ids.fresh(), table, columns, List.of(), columns);
     var unseen = new UnseenColumns(scan, schema, context);
     Map<Symbol, Expr> computed = new LinkedHashMap<>();
@@ -252,10 +248,7 @@ final class FromBinder {
         Symbol instant = context.ids.symbol(column.name(), Type.TIMESTAMPTZ);
         computed.put(instant, context.cast(value, instant.type()));
         value = instant;
-      } else if (JsonTimes.of(column, schema, context) instanceof Expr time) {
-        Symbol times = context.ids.symbol(column.name(), time.type());
-        computed.put(times, time);
-        value = times;
+
       } else if (context.asWritten(column, schema) instanceof Call written) {
         Symbol integers = context.ids.symbol(column.name(), written.type());
         computed.put(integers, written);

@@ -68,7 +68,7 @@ final class NumberParameters {
   private NumberParameters(Context context) {
     Predicate<Expr> isDecimal = context.numberParameters::contains;
     Predicate<Expr> isParameter =
-        isDecimal.and(parameter -> DigitColumns.isNumber(((Literal.Text) parameter).value()));
+        isDecimal.and(parameter -> isNumber(((Literal.Text) parameter).value()));
     this.context = context;
     this.origins = new TextOrigins(context, isParameter);
     this.ofDecimals = new TextOrigins(context, isDecimal);
@@ -220,7 +220,7 @@ final class NumberParameters {
   }
 
   private List<Expr> parametersIn(Expr value) {
-    return textsIn(value).filter(DigitColumns::isNumber).<Expr>map(Literal::of).toList();
+    return textsIn(value).filter(NumberParameters::isNumber).<Expr>map(Literal::of).toList();
   }
 
   private Stream<String> textsIn(Expr value) {
@@ -404,5 +404,10 @@ final class NumberParameters {
 
   private Set<Origin> originsOf(List<Expr> values) {
     return values.stream().flatMap(value -> origins.of(value).stream()).collect(toSet());
+  }
+
+  /** Whether this is how a number is written, and not only how a code is. */
+  private static boolean isNumber(String text) {
+    return text.matches("0|[1-9]\\d{0,17}");
   }
 }

@@ -25,9 +25,9 @@ public record FileKind(TableFormat format, Compression compression, boolean tabs
     BZIP2
   }
 
-  public static boolean areAllJson(PinnedTable table) {
+  public static boolean areAllParquet(PinnedTable table) {
     return table.files().stream()
-        .allMatch(file -> of(file.url(), table.schema().format()).format == TableFormat.JSONL);
+        .allMatch(file -> of(file.url(), table.schema().format()).format == TableFormat.PARQUET);
   }
 
   /** The declared format, or else the one that the file's extension gives. */

@@ -6,11 +6,9 @@ import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Symbol;
-import dev.daybreak.plan.table.JsonTextColumn;
 import dev.daybreak.plan.table.TableSchema;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * What a scan wants from the inside of files.
@@ -40,13 +38,7 @@ public record ScanRequest(
   private boolean mustSeeEveryColumn() {
     return schema.origin() == TableSchema.Origin.SAMPLED_FOR_STAR
         || (schema.origin() == TableSchema.Origin.SAMPLED
-            && countSources(columns.stream().map(Symbol::name))
-                == countSources(schema.columns().stream().map(Field::name))
-                    - schema.partitionColumnCount());
-  }
-
-  private static long countSources(Stream<String> columns) {
-    return columns.map(JsonTextColumn::sourceOf).distinct().count();
+            && columns.size() == schema.columns().size() - schema.partitionColumnCount());
   }
 
   /** Fails if a column that the sample missed would otherwise be dropped or mistaken in silence. */

@@ -2,6 +2,7 @@ package dev.daybreak.storage.table;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.WrittenForm;
 import dev.daybreak.storage.parquet.Footer;
 import dev.daybreak.storage.parquet.page.FileColumn;
 import dev.daybreak.storage.parquet.page.Storage;
@@ -123,13 +124,11 @@ final class ColumnEvidence {
     return (spark || text.sawBlankString()) && types.isEmpty() && text.areQuotedMoments();
   }
 
-  /** What 0.4.0 made of its JSON strings, if that was another type and can still be read. */
-  @Nullable Type quotedTimes() {
-    if (text.type().nested() && types.isEmpty() && typesOfNulls.isEmpty()) {
-      Type plain = text.typeWithPlainStrings(false);
-      return ofText().equals(new Inferred.Typed(plain)) ? null : plain;
-    }
-    return isPlainString() && text.type().moment() && text.dateOrder() == null ? text.type() : null;
+  /** Null if the inferred type keeps all that the text files have written. */
+  @Nullable WrittenForm written() {
+    return types.isEmpty() && typesOfNulls.isEmpty() && !isPlainString()
+        ? text.written(spark)
+        : null;
   }
 
   /** Makes the column unusable, whatever its type. The first reason is kept. */
@@ -181,7 +180,7 @@ final class ColumnEvidence {
     // Spark infers instants. Beside Parquet's own times, text is of their kind.
     Type type =
         spark && types.isEmpty() && text.type().kind() == Type.Kind.TIMESTAMP
-            ? Type.timestamp(true, text.type().nanos())
+            ? Type.TIMESTAMPTZ
             : text.type();
     boolean unlikeParquet =
         types.keySet().stream().anyMatch(other -> Widening.common(other, type) == null);

@@ -57,7 +57,10 @@ final class PartitionColumns {
 
     private final boolean spark;
 
-    private Column(String name, boolean spark) {
+    private final @Nullable Type recorded;
+
+    private Column(String name, boolean spark, @Nullable Type recorded) {
+      this.recorded = recorded;
       this.name = name;
       this.spark = spark;
     }
@@ -112,6 +115,21 @@ final class PartitionColumns {
     }
 
     private Inferred fromValues(@Nullable Type inside) {
+      if (recorded != null) {
+        return values.entrySet().stream()
+            .filter(
+                value ->
+                    !recorded.string()
+                        && (recorded.bytes() || !TextParser.holds(recorded, value.getKey())))
+            .<Inferred>map(
+                value ->
+                    new Inferred.Refused(
+                        ErrorCode.BAD_DATA,
+                        "The folder %s does not fit %s, which a view has recorded for \"%s\". Create the view again."
+                            .formatted(value.getValue(), recorded, name)))
+            .findFirst()
+            .orElse(new Inferred.Typed(recorded));
+      }
       if (inside != null
           && !inside.moment()
           && values.keySet().stream()
@@ -194,11 +212,10 @@ final class PartitionColumns {
   }
 
   private final Map<String, Column> columns = new LinkedHashMap<>();
-
-  private final boolean spark;
+  private final TableSpec spec;
 
   PartitionColumns(Listing listing, TableSpec spec) {
-    spark = spec.options().readBySpark();
+    this.spec = spec;
     spec.partitionColumns().forEach(field -> column(field.name()).declared = field.type());
     Set<String> folders = new LinkedHashSet<>();
     listing.files().forEach(file -> folders.add(Partitions.folderOf(file.url())));
@@ -253,7 +270,9 @@ final class PartitionColumns {
   }
 
   private Column column(String name) {
-    return columns.computeIfAbsent(ScanRequest.keyOf(name), _ -> new Column(name, spark));
+    return columns.computeIfAbsent(
+        ScanRequest.keyOf(name),
+        _ -> new Column(name, spec.options().readBySpark(), spec.recordedType(name)));
   }
 
   /** The declared ones, then the others from the outermost folder in. */

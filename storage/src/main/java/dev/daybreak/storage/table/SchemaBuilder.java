@@ -58,7 +58,7 @@ final class SchemaBuilder {
           .forEach(
               (name, inferred) -> {
                 if (stored.test(name)) {
-                  add(name, inferred, survey.sawEveryRow());
+                  add(name, asRecorded(name, inferred), survey.sawEveryRow());
                 }
               });
     } else {
@@ -91,6 +91,12 @@ final class SchemaBuilder {
         null,
         List.copyOf(inSessionZone),
         false);
+  }
+
+  private Inferred asRecorded(String column, Inferred inferred) {
+    return spec.recordedType(column) instanceof Type type && !(inferred instanceof Inferred.Refused)
+        ? new Inferred.Typed(type)
+        : inferred;
   }
 
   private void addUnit(String column) {

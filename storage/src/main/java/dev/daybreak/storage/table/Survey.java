@@ -13,6 +13,7 @@ import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.plan.table.TextSchema;
 import dev.daybreak.plan.table.Unusable;
+import dev.daybreak.plan.table.WrittenForm;
 import dev.daybreak.storage.parquet.Footer;
 import dev.daybreak.storage.parquet.RangeIndex;
 import dev.daybreak.storage.parquet.page.FileColumn;
@@ -267,12 +268,12 @@ final class Survey {
     kinship.requireNoStranger(
         spec.columns().stream().map(column -> ScanRequest.keyOf(column.name())).toList());
     Map<Field, TextValues> values = new HashMap<>();
-    Map<String, Type> quotedTimes = new TreeMap<>();
+    Map<String, WrittenForm> written = new TreeMap<>();
     for (Field column : columns) {
       ColumnEvidence evidence = seen.get(ScanRequest.keyOf(column.name()));
       values.compute(column, (_, _) -> evidence == null ? null : evidence.text());
       if (evidence != null && spec.columns().isEmpty()) {
-        quotedTimes.compute(column.name(), (_, _) -> evidence.quotedTimes());
+        written.compute(column.name(), (_, _) -> evidence.written());
       }
     }
     boolean severalCsv = !onlyJson && files.size() > 1;
@@ -280,7 +281,7 @@ final class Survey {
         spec,
         textOptions,
         values,
-        quotedTimes,
+        written,
         firstLines,
         sawEveryRow(),
         severalCsv ? files.size() : 0);

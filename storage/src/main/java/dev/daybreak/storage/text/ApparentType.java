@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.daybreak.plan.Type;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** What a person would take a value for, whether or not a type can hold it. */
 enum ApparentType {
@@ -65,6 +67,14 @@ enum ApparentType {
           |\\d\\d-%1$s-(?:\\d\\d){1,2} \\d\\d\\.\\d\\d\\.\\d\\d.*\
           |\\d{1,3}:\\d\\d(?::\\d\\d(?:\\.\\d+)?)?(?:\\h?(?:[ap]m|z|[-+]\\d\\d(?::?\\d\\d)?))?"""
               .formatted(MONTH));
+
+  private static final Pattern UNIT = Pattern.compile("[\\p{Sc}%]");
+
+  /** The sign of a currency, or of per cent, which no option makes a part of a number. */
+  static @Nullable String unitOf(String formatted) {
+    Matcher sign = UNIT.matcher(formatted);
+    return sign.find() ? sign.group() : null;
+  }
 
   static ApparentType of(String value) {
     return of(value, TypeGuess.of(value));

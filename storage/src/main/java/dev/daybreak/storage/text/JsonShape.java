@@ -4,12 +4,14 @@ import dev.daybreak.plan.Field;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TextSchema;
+import dev.daybreak.plan.table.WrittenForm;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -203,19 +205,32 @@ final class JsonShape {
 
   /** Null unless all values are arrays, or all are regular objects. */
   @Nullable Type type() {
-    return isNested(root) ? typeOf(root, true, false) : null;
+    return isNested(root) ? typeOf(root, _ -> true, false) : null;
   }
 
   /** The same, where no string is a date or a time. Spark also orders fields by name. */
   @Nullable Type typeWithPlainStrings(boolean spark) {
-    return isNested(root) ? typeOf(root, false, spark) : null;
+    return isNested(root) ? typeOf(root, _ -> false, spark) : null;
   }
 
-  private static Type typeOf(Place place, boolean moments, boolean spark) {
+  /** Of a nested column. */
+  WrittenForm written(boolean spark) {
+    return new WrittenForm(
+        typeOf(root, times -> !spark && !times.areRespelt(), false), hasOffset(root));
+  }
+
+  private static boolean hasOffset(Place place) {
+    return (place.values != null && place.values.sawOffset())
+        || place.children.values().stream().anyMatch(JsonShape::hasOffset);
+  }
+
+  private static Type typeOf(Place place, Predicate<TextValues> moments, boolean spark) {
     if (!isNested(place)) {
       return switch (place.kind) {
         case STRING ->
-            moments && !place.values().stayTextIfNested() ? place.values().type() : Type.VARCHAR;
+            moments.test(place.values()) && !place.values().sawBlankString()
+                ? place.values().type()
+                : Type.VARCHAR;
         case NUMBER_OR_BOOLEAN -> place.guess.type();
         default -> Type.VARCHAR;
       };

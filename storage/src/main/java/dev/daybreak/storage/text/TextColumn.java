@@ -97,6 +97,9 @@ final class TextColumn {
     refusesNested = text.assumed().notNested().contains(symbol.name());
     strings = refusesNumbers || refusesNested ? new BitSet() : null;
     parser = type.bytes() ? null : new TextParser(type);
+    if (parser != null && inferred && type.kind() == Type.Kind.TIMESTAMP) {
+      parser.dropFinerDigits();
+    }
     if (parser != null && type.zoned() && text.zone() != null) {
       parser.assumeZone(ZoneId.of(text.zone()));
     }
@@ -344,6 +347,11 @@ final class TextColumn {
     if (type.moment() && Spelling.SHORT_YEAR.matcher(value).matches()) {
       return "%s has a year of two digits, and so no sure reading. Declare the column as VARCHAR, and use strptime"
           .formatted(Utf8.show(value));
+    }
+    if (ApparentType.of(value) == ApparentType.FORMATTED_NUMBER
+        && ApparentType.unitOf(value) instanceof String unit) {
+      return "%s is no %s, since it has the sign %s. Declare the column as VARCHAR, and remove that with replace"
+          .formatted(Utf8.show(value), type, unit);
     }
     String option =
         switch (ApparentType.of(value)) {

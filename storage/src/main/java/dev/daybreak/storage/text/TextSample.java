@@ -274,11 +274,14 @@ public record TextSample(
       } else if (!column.values.settled()) {
         String value = new String(bytes, start, length, UTF_8);
         String mark = csv ? options.decimalMark() : null;
+        if (!csv && !string) {
+          column.values.addJsonNumber();
+        }
         column.values.add(value, string, mark, options, url);
         if (mark == null && value.indexOf('.') >= 0) {
           column.values.addPoint(value, csv, url);
         }
-        if (column.versions && !",".equals(mark) && VersionTwins.endsInZero(value)) {
+        if (csv && column.versions && !",".equals(mark) && VersionTwins.endsInZero(value)) {
           column.values.addVersion(value, url);
         }
       }

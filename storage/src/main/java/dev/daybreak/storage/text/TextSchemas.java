@@ -7,6 +7,7 @@ import dev.daybreak.plan.table.Doubt;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.plan.table.TextSchema;
+import dev.daybreak.plan.table.WrittenForm;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,7 @@ public final class TextSchemas {
       TableSpec spec,
       TextOptions options,
       Map<Field, TextValues> columns,
-      Map<String, Type> quotedTimes,
+      Map<String, WrittenForm> written,
       FirstLines firstLines,
       boolean whole,
       int files) {
@@ -103,7 +104,7 @@ public final class TextSchemas {
         false,
         irregular.stream().sorted().toList(),
         mixed.stream().sorted().toList(),
-        quotedTimes,
+        written,
         files,
         null);
   }

@@ -7,7 +7,6 @@ import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.table.Assumptions;
 import dev.daybreak.plan.table.FilePiece;
-import dev.daybreak.plan.table.JsonTextColumn;
 import dev.daybreak.storage.source.BackgroundReads;
 import dev.daybreak.storage.source.FileKind;
 import dev.daybreak.storage.source.MalformedException;
@@ -85,7 +84,7 @@ public final class TextSource implements RowSource {
     request.schema().columns().forEach(column -> knownKeys.add(ScanRequest.keyOf(column.name())));
     cellsOf = new int[request.columns().size()];
     for (Symbol column : request.columns()) {
-      String key = ScanRequest.keyOf(JsonTextColumn.sourceOf(column.name()));
+      String key = ScanRequest.keyOf(column.name());
       cellsOf[columns.size()] = columnByKey.computeIfAbsent(key, _ -> columns.size());
       columns.add(new TextColumn(column, request, cells.capacity));
     }

@@ -4,13 +4,12 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.Doubt;
 import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.plan.table.TextOptions.DateOrder;
+import dev.daybreak.plan.table.WrittenForm;
 import dev.daybreak.storage.source.Utf8;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -26,15 +25,11 @@ public final class TextValues {
 
   private static final int MAX_REMARKS = 2;
 
-  /** DuckDB takes JSON strings for dates or times only if all are spelt in one of these ways. */
-  private static final List<Pattern> DUCKDB_SPELLINGS =
-      Stream.of(
-              "\\d+-\\d+-\\d+",
-              "\\d+-\\d+-\\d+ \\d+:\\d+:\\d+(\\.\\d{1,6})?",
-              "\\d+-\\d+-\\d+T\\d+:\\d+:\\d+Z",
-              "\\d\\d?:[\\d:.]+")
-          .map(Pattern::compile)
-          .toList();
+  /** The dates and times that are cast to the same text again. */
+  private static final Pattern AS_PRINTED =
+      Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)|(?:\\d{4}-\\d\\d-\\d\\d )?\\d\\d:\\d\\d:\\d\\d");
+
+  private static final Pattern OFFSET = Pattern.compile(":\\d\\d[\\d.]*[ a-zA-Z]*[-+][0:]*[1-9]");
 
   private static final Pattern HYPHENATED = Pattern.compile(" *\\d{4}-");
 
@@ -53,9 +48,6 @@ public final class TextValues {
 
   /** Two at most of the measures' shapes, such as 99:99. Values of one shape sort as text does. */
   private final Set<String> shapes = new HashSet<>();
-
-  /** Those of {@link #DUCKDB_SPELLINGS} that every JSON string has. */
-  private final List<Pattern> spellings = new ArrayList<>(DUCKDB_SPELLINGS);
 
   final JsonShape nested = new JsonShape();
 
@@ -81,7 +73,10 @@ public final class TextValues {
   private int otherCommas;
   private boolean sawBlank;
   private boolean sawBlankString;
-  private boolean sawZoneOrFraction;
+  private boolean sawRespelt;
+  private boolean sawPlainDate;
+  private boolean sawOffset;
+  private boolean sawJsonNumber;
   private boolean sawUnquoted;
   private long measureCount;
   private long quotedCount;
@@ -103,12 +98,18 @@ public final class TextValues {
     return sawBlankString;
   }
 
-  /**
-   * Whether these JSON strings stay text within a nested value, though they may spell times. As a
-   * time, {@code 2026-01-14T08:00:00Z} would be stored and cast to text in another spelling.
-   */
-  boolean stayTextIfNested() {
-    return sawBlankString || spellings.isEmpty() || sawZoneOrFraction;
+  /** Whether some of these JSON strings, as dates or times, would be cast to another text. */
+  boolean areRespelt() {
+    return sawRespelt || (sawPlainDate && !guess.type().equals(Type.DATE));
+  }
+
+  boolean sawOffset() {
+    return sawOffset;
+  }
+
+  /** Hears of a number of JSON, which is no code or version however it is spelt. */
+  void addJsonNumber() {
+    sawJsonNumber = true;
   }
 
   void addDumpedNull(String url) {
@@ -180,12 +181,12 @@ public final class TextValues {
       own = TypeGuess.TEXT;
       look = ApparentType.ODD_MOMENT;
     }
-    if (string && !spellings.isEmpty()) {
-      boolean yearLast = Spelling.YEAR_LAST.matcher(value).matches();
-      if (!yearLast || order == null) {
-        spellings.removeIf(spelling -> !spelling.matcher(value).matches());
-      }
-      sawZoneOrFraction |= !yearLast && (value.endsWith("Z") || value.contains("."));
+    if (string && !guess.settled()) {
+      Matcher printed = AS_PRINTED.matcher(value);
+      boolean same = printed.matches();
+      sawRespelt |= !same;
+      sawPlainDate |= same && printed.group(1) != null;
+      sawOffset |= !same && !own.settled() && OFFSET.matcher(value).find();
     }
     sawUnquoted |= !string;
     if (string) {
@@ -195,10 +196,10 @@ public final class TextValues {
       look = number ? ApparentType.QUOTED_NUMBER : look;
     }
     examples.computeIfAbsent(look, _ -> new Example(value, url));
-    if (!",".equals(mark)) {
+    if (!",".equals(mark) && !sawJsonNumber) {
       twins.add(value);
     }
-    if (!sawNoCode) {
+    if (!sawNoCode && !sawJsonNumber) {
       Matcher digits = CODE.matcher(value);
       sawNoCode = !digits.matches();
       if (!sawNoCode && code == null && digits.group(1) != null) {
@@ -259,7 +260,7 @@ public final class TextValues {
 
   /** Whether a later 1.10 would be in doubt, though no value so far is. */
   boolean mayBeVersions(String column) {
-    return twins.allBare() || VersionTwins.isNamed(column);
+    return !sawJsonNumber && (twins.allBare() || VersionTwins.isNamed(column));
   }
 
   /** Takes in the values of another file, and leaves those as they are. */
@@ -295,8 +296,10 @@ public final class TextValues {
     addOtherCommas(other.otherCommas);
     sawBlank |= other.sawBlank;
     sawBlankString |= other.sawBlankString;
-    spellings.retainAll(other.spellings);
-    sawZoneOrFraction |= other.sawZoneOrFraction;
+    sawRespelt |= other.sawRespelt;
+    sawPlainDate |= other.sawPlainDate;
+    sawOffset |= other.sawOffset;
+    sawJsonNumber |= other.sawJsonNumber;
     sawUnquoted |= other.sawUnquoted;
     measureCount += other.measureCount;
     quotedCount += other.quotedCount;
@@ -307,13 +310,26 @@ public final class TextValues {
     return guess.sawValue() || sawBlank;
   }
 
+  /** A table can store it, so a timestamp has microseconds. */
   public Type type() {
     if (nested.type() instanceof Type type) {
       return type;
     }
     boolean datesClear = dateSeparators.isEmpty() || dateOrder() != null;
     boolean numbersClear = maybeThousands() == null && twins.shorter() == null && version == null;
-    return datesClear && numbersClear && (code == null || sawNoCode) ? guess.type() : Type.VARCHAR;
+    Type type =
+        datesClear && numbersClear && (code == null || sawNoCode) ? guess.type() : Type.VARCHAR;
+    return type.nanos() ? Type.timestamp(type.zoned(), false) : type;
+  }
+
+  /** Null if {@link #type} keeps all that is written. Spark's dialect has no nanoseconds. */
+  public @Nullable WrittenForm written(boolean spark) {
+    if (type().nested()) {
+      return nested.written(spark);
+    }
+    return !spark && type().moment() && guess.type().nanos()
+        ? new WrittenForm(guess.type(), false)
+        : null;
   }
 
   /** Whether they are dates or times, and all are JSON strings. */
@@ -450,6 +466,14 @@ public final class TextValues {
 
   private @Nullable Doubt doubtOfMeasures(String column) {
     Example formatted = examples.getOrDefault(ApparentType.FORMATTED_NUMBER, maybeThousands());
+    if (formatted != null && ApparentType.unitOf(formatted.value) instanceof String unit) {
+      return doubt(
+          extentOfValues(),
+          column,
+          formatted,
+          "is no number, since it has the sign %s. Remove that with replace, and CAST the rest,"
+              .formatted(unit));
+    }
     if (formatted != null) {
       return doubt(
           extentOfValues(),

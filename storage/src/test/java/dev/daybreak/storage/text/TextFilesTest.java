@@ -162,10 +162,10 @@ class TextFilesTest {
     "2023-02-29, VARCHAR",
     "01/02/2024, VARCHAR",
     "2024-02-29 2024-02-29T01:02:03, TIMESTAMP",
-    "2024-02-29T01:02:03.123456789, TIMESTAMP_NS",
+    "2024-02-29T01:02:03.123456789, TIMESTAMP",
     "2024-02-29T01:02:03.1234567891, VARCHAR",
     "2024-02-29 2024-02-29T01:02:03-06:00, TIMESTAMPTZ",
-    "2024-02-29T01:02:03Z 2024-02-29T01:02:03.1234560, TIMESTAMPTZ_NS"
+    "2024-02-29T01:02:03Z 2024-02-29T01:02:03.1234560, TIMESTAMPTZ"
   })
   void anInferredTypeKeepsEveryValue(String values, String type) throws IOException {
     Path file = file("t.csv", "v\n" + values.replace(' ', '\n'));

@@ -4,9 +4,11 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.plan.table.WrittenForm;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Spark sorts the fields of JSON by name, and matches structs by position. A table that was made of
@@ -25,7 +27,14 @@ public record JsonFieldOrder(Collection<TableSchema> tables) {
         && names.equals(Set.copyOf(to.childNames()))
         && tables.stream()
             .filter(table -> table.text().options().readBySpark())
-            .flatMap(table -> table.text().quotedTimes().values().stream())
+            .flatMap(
+                table ->
+                    table.columns().stream()
+                        .flatMap(
+                            column ->
+                                Stream.ofNullable(table.text().written().get(column.name()))
+                                    .map(WrittenForm::type)
+                                    .filter(type -> !type.equals(column.type()))))
             .anyMatch(
                 column ->
                     SparkTypes.holds(
