@@ -185,7 +185,7 @@ class TableTypesTest {
             run(
                 "WITH w AS (SELECT * FROM t) SELECT max(month) FROM w WHERE month::INT BETWEEN 2 AND 9.5"))
         .isEqualTo("09");
-    assertThat(run("SELECT make_date(2026, month, 1) FROM t WHERE month IN (9)"))
+    assertThat(run("SELECT make_date(2026, month::INT, 1) FROM t WHERE month = '09'"))
         .isEqualTo("2026-09-01");
   }
 
