@@ -7,9 +7,10 @@ import sys
 from dataclasses import replace
 from pathlib import Path
 
-from . import certificates, compare, local, store
+from . import certificates, compare, efficiency, local, store
 from .daybreak_engine import make_credentials
 from .pool import TOOL, Failure, Layout, Machine, Pool, Role, size_in_bytes
+from .records import History
 from .step import Step
 from .timetable import parse_turn
 
@@ -37,6 +38,8 @@ def parser() -> argparse.ArgumentParser:
     running = command("run", run, "On every machine at once: take the turns of a timetable.")
     here = command("local", run_locally, "Load and run on this machine, in network namespaces. It needs root.")
     comparing = command("compare", compare.main, "Time engines in turn on loopback, each run on a new cluster.")
+    weighing = command("efficiency", show_efficiency, "Set a pool's runs against those of pools split off it.")
+    weighing.add_argument("folder", type=path, help="the client's, with runs.jsonl")
     for each in (describing, loading, running):
         each.add_argument("settings", type=path, help="the pool's folder of settings")
     for each in (loading, running):
@@ -69,7 +72,9 @@ def parser() -> argparse.ArgumentParser:
         each.add_argument(
             "--memory", default="5g", help="of each worker: Spark's heap and off-heap, Daybreak's process"
         )
-        each.add_argument("--port", type=int, default=7000, help="the first of 40")
+        each.add_argument(
+            "--port", type=int, default=7000, help="the first of 40, and of 40 more for each further pool or worker"
+        )
     for each in (running, here, comparing):
         each.add_argument("--store-tls", action="store_true", help="reach the store by HTTPS, as a real one is")
     compare.add_arguments(comparing)
@@ -135,6 +140,13 @@ def run_locally(args: argparse.Namespace) -> bool:
             pool.load(args.load)
         options = [f"--rounds={args.rounds}", *["--store-tls"] * args.store_tls]
         return pool.run([*(f"--engine={engine}" for engine in engines), *options, *args.turns])
+
+
+def show_efficiency(args: argparse.Namespace) -> bool:
+    if not (runs := History(args.folder / "runs.jsonl").all()):
+        raise Failure(f"{args.folder} has no runs.jsonl. Name the client's folder.")
+    print(efficiency.table(runs))
+    return True
 
 
 def main() -> int:

@@ -10,17 +10,22 @@ OWN_LEAF = "driver"
 
 
 class Caps:
-    def __init__(self, disk_of: Path, memory_bytes: int | None, settings: dict[str, str]) -> None:
+    """With no memory and no settings it caps nothing. `may_crawl` allows `limit_reads` once the node has started."""
+
+    def __init__(
+        self, disk_of: Path, name: str, memory_bytes: int | None, settings: dict[str, str], may_crawl: bool
+    ) -> None:
+        self.disk_of, self.name = disk_of, name
         self.folders: set[Path] = set()
+        self.rate = size_in_bytes(settings["disk-rate"]) if "disk-rate" in settings else None
         try:
             if memory_bytes:
                 self.set("memory", {"memory.limit_in_bytes": memory_bytes}, {"memory.max": memory_bytes})
-            rate = settings.get("disk-rate")
-            for unit, cap in {"iops": settings.get("disk-iops"), "bps": rate and size_in_bytes(rate)}.items():
-                if cap:
-                    disk = whole_disk(disk_of)
-                    first = {f"blkio.throttle.{way}_{unit}_device": f"{disk} {cap}" for way in ("read", "write")}
-                    self.set("blkio", dict(first), {"io.max": f"{disk} r{unit}={cap} w{unit}={cap}"})
+            for unit, cap in {"iops": int(settings.get("disk-iops", 0)), "bps": self.rate}.items():
+                for way in ("read", "write") if cap else ():
+                    self.limit(way, unit, cap)
+            if may_crawl:
+                self.limit_reads(None)
         except OSError as error:
             self.close()
             raise Failure(
@@ -28,12 +33,21 @@ class Caps:
                 " under `systemd-run --scope -p Delegate=yes`."
             ) from error
 
+    def limit_reads(self, bytes_per_s: int | None) -> None:
+        """None goes back to the turn's own rate."""
+        self.limit("read", "bps", bytes_per_s or self.rate)
+
+    def limit(self, way: str, unit: str, cap: int | None) -> None:
+        disk = whole_disk(self.disk_of)
+        for_v1: dict[str, object] = {f"blkio.throttle.{way}_{unit}_device": f"{disk} {cap or 0}"}
+        self.set("blkio", for_v1, {"io.max": f"{disk} {way[0]}{unit}={cap or 'max'}"})
+
     def set(self, controller: str, for_v1: dict[str, object], for_v2: dict[str, object]) -> None:
         parent, files = own_cgroup(controller), for_v1
         if not parent:
             parent, files = make_room(), for_v2
             (parent / "cgroup.subtree_control").write_text("+io" if controller == "blkio" else "+memory")
-        folder = parent / f"node-{os.getpid()}"
+        folder = parent / f"node-{os.getpid()}-{self.name}"
         folder.mkdir(exist_ok=True)
         self.folders.add(folder)
         for name, value in files.items():

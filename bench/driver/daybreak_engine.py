@@ -25,13 +25,14 @@ from .node import Node, output_of, tail
 from .pool import TOOL, Failure, Json, Pool, Port, Role
 from .s3 import BUCKET, RECORDS, STALE_KEY
 from .store import OUTPUTS
+from .timetable import worker_name
 
 SAMPLE_EVERY_S = 0.5
 PATIENCE_S = 10
 OUTPUT_WORK = {"redistribute", "spread by order", "sort", "encode", "upload"}
 
 
-def pool_config(pool: Pool, state: str, slots: int, memory: str, disk: str | None = None) -> str:
+def pool_config(pool: Pool, state: str, slots: int, memory: str, disk: str | None = None, worker: int = 0) -> str:
     ports = {"raft_port": Port.RAFT, "worker_port": Port.WORKERS, "http_port": Port.HTTP}
     addresses = {name: pool.port(port) for name, port in ports.items()}
     config = {
@@ -39,7 +40,7 @@ def pool_config(pool: Pool, state: str, slots: int, memory: str, disk: str | Non
         "credentials": "credentials",
         "state": f"s3://{RECORDS}/state/{state}",
         "coordinators": [{"name": host, "host": host, **addresses} for host in pool.coordinators],
-        "workers": {"slots": slots, "memory": memory, "disk": disk, "port": pool.port(Port.PEERS)},
+        "workers": {"slots": slots, "memory": memory, "disk": disk, "port": pool.port(Port.PEERS, worker)},
         "allowed": [],
         "denied": [],
     }
@@ -71,9 +72,14 @@ class BearerConnection(LeaderConnection):
 class Daybreak(Engine):
     """A pool with TLS, of which each machine starts its own node. The installation is a `daybreak` command."""
 
-    @property
+    @cached_property
     def cluster_file(self) -> Path:
-        return self.machine.settings / "credentials/cluster.json"
+        """The pool's own, with its ports, beside a copy of the credentials."""
+        file = self.machine.scratch / "config/credentials/cluster.json"
+        shutil.copytree(self.machine.settings / "credentials", file.parent, dirs_exist_ok=True)
+        urls = [f"https://{host}:{self.pool.port(Port.HTTP)}" for host in self.pool.coordinators]
+        file.write_text(json.dumps(json.loads(file.read_text()) | {"coordinators": urls}))
+        return file
 
     @cached_property
     def api(self) -> LeaderConnection:
@@ -88,20 +94,20 @@ class Daybreak(Engine):
         return self.env | {name: " ".join([self.env.get(name, ""), *options]).strip() for name in names}
 
     def nodes(self) -> list[Node]:
-        machine, turn = self.machine, self.turn
-        if machine.role not in (Role.WORKER, Role.COORDINATOR):
-            return []
-        config = machine.folder / "config/pool.json"
-        shutil.copytree(machine.settings / "credentials", config.parent / "credentials", dirs_exist_ok=True)
+        counts = {Role.WORKER: self.turn.per_machine, Role.COORDINATOR: 1}
+        return [self.node(number) for number in range(counts.get(self.machine.role, 0))]
+
+    def node(self, number: int) -> Node:
+        machine, turn, pool = self.machine, self.turn, self.pool
+        name, folder = worker_name(machine.host, number), machine.node_folder / str(number)
+        config = self.cluster_file.parents[1] / f"pool{number}.json"
         config.write_text(
-            pool_config(
-                self.pool, self.turn_name, turn.slots(self.pool), turn.memory(self.pool), turn.settings.get("disk")
-            )
+            pool_config(pool, self.turn_name, turn.slots(pool), turn.memory(pool), turn.settings.get("disk"), number)
         )
-        command = [self.installation, machine.role, "--config", config, "--name", machine.host]
-        command += ["--dir", machine.node_folder, *(["--host", machine.host] if machine.role == Role.WORKER else [])]
-        keys = {"AWS_ACCESS_KEY_ID": STALE_KEY} if machine.host in turn.spare_workers(self.pool) else {}
-        return [Node(command, self.node_env() | keys, machine.node_folder, self.log(machine.host))]
+        command = [self.installation, machine.role, "--config", config, "--name", name, "--dir", folder]
+        command += ["--host", machine.host] if machine.role == Role.WORKER else []
+        keys = {"AWS_ACCESS_KEY_ID": STALE_KEY} if machine.host in turn.spare_workers(pool) else {}
+        return Node(command, self.node_env() | keys, folder, self.log(name))
 
     def leader(self) -> str:
         return str(self.ask("/v1/pool")["leader"])
@@ -111,7 +117,7 @@ class Daybreak(Engine):
 
     def prepare(self, night: Night, jobs: list[Json], run_name: str, check: Callable[[], None]) -> None:
         self.night, self.jobs, self.run_name = night, jobs, run_name
-        folder = self.machine.folder / "night"
+        folder = self.machine.scratch / "night"
         shutil.rmtree(folder, ignore_errors=True)
         (folder / "sql").mkdir(parents=True)
         for job in jobs:
@@ -121,7 +127,10 @@ class Daybreak(Engine):
         for together in [[job] for job in listed] if night.drill == "alone" else [listed]:
             self.night_files.append(folder / f"night{len(self.night_files)}.json")
             self.night_files[-1].write_text(json.dumps({"tables": night.tables, "jobs": together}))
-        deadline, wanted = time.monotonic() + START_TIMEOUT_S, len(self.pool.coordinators + self.pool.workers)
+        deadline, wanted = (
+            time.monotonic() + START_TIMEOUT_S,
+            len(self.pool.coordinators + self.turn.workers(self.pool)),
+        )
         wanted -= 0 if night.drill == "hostile" else len(self.turn.spare_workers(self.pool))
         while (up := self.nodes_up()) < wanted:
             check()
@@ -210,7 +219,7 @@ class Daybreak(Engine):
 class LoopbackDaybreak(Daybreak):
     """A cluster from `daybreak up`, which every version has. The client starts it, and each machine adopts a node."""
 
-    @property
+    @cached_property
     def cluster_file(self) -> Path:
         return self.machine.settings / self.turn_name / "cluster.json"
 

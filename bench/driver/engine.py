@@ -36,7 +36,7 @@ class Engine(ABC):
 
     @abstractmethod
     def nodes(self) -> list[Node]:
-        """What this machine runs, not yet started. A fault strikes the first."""
+        """What this machine runs, not yet started. On a machine of workers, each is one of those."""
 
     @abstractmethod
     def leader(self) -> str:

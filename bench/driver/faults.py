@@ -1,52 +1,84 @@
-"""Does to this machine's node what a run's timetable says."""
+"""Does to one node of this machine what a run's timetable says."""
 
 import signal
 import time
+from contextlib import AbstractContextManager
 
+from . import grey
+from .cgroups import Caps
 from .engine import Engine
 from .node import Node
-from .pool import Json, Role
+from .pool import Failure, Json, Role
 from .signals import Signals
-from .timetable import BACK_AFTER_S, Action, Fault, Run, Target
+from .strikes import BACK_AFTER_S, GREY, Action, Strike, Target, strikes
+from .timetable import Run
 
 ASK_EARLY_S = 1
 
 
+def planned(engine: Engine, run: Run, clean_s: float) -> list[Strike]:
+    turn = engine.turn
+    return strikes(run.faults, len(turn.workers(engine.pool)), clean_s, turn.timeout_s, turn.seed)
+
+
 class Saboteur:
-    def __init__(self, engine: Engine, node: Node, signals: Signals, run_name: str) -> None:
-        self.engine, self.node, self.signals, self.run_name = engine, node, signals, run_name
+    def __init__(self, engine: Engine, name: str, node: Node, caps: Caps, signals: Signals, run_name: str) -> None:
+        self.engine, self.name, self.node, self.caps = engine, name, node, caps
+        self.signals, self.run_name = signals, run_name
         self.struck: list[Json] = []
         self.is_down = False
 
     def strike(self, run: Run) -> None:
         """Returns after its last fault, or when the run ends."""
-        machine = self.engine.machine
-        if machine.role == Role.WORKER:
-            place = machine.pool.workers.index(machine.host)
-            faults = [fault for fault in run.faults if fault.target == Target.WORKER and fault.place == place]
-        else:
-            faults = [f for f in run.faults if f.target != Target.WORKER and machine.role == Role.COORDINATOR]
-        if not faults:
+        is_worker = self.engine.machine.role == Role.WORKER
+        if not any((fault.target == Target.WORKER) == is_worker for fault in run.faults):
             return
         began = self.signals.wait(f"{self.run_name}/began")
-        for fault in sorted(faults, key=lambda fault: fault.at_s(began["clean_s"])):
-            at = began["time"] + fault.at_s(began["clean_s"])
+        self.planned = planned(self.engine, run, began["clean_s"])
+        for strike in filter(self.may_be_victim, self.planned):
+            at = began["time"] + strike.at_s
             # It asks early, so that no coordinator can hear of the next leader instead.
             if self.is_down or self.ends_before(at - ASK_EARLY_S):
                 return
-            if self.is_victim(fault) and not self.ends_before(at):
-                self.struck.append({"action": fault.action, "at_s": round(time.time() - began["time"], 1)})
-                self.act(fault.action)
+            if self.is_victim(strike) and not self.ends_before(at):
+                at_s = round(time.time() - began["time"], 1)
+                self.struck.append({"action": strike.action, "at_s": at_s, "host": self.name})
+                if strike.action in GREY:
+                    with self.ailing(strike):
+                        self.ends_before(began["time"] + strike.until_s)
+                else:
+                    self.act(strike.action)
 
     def ends_before(self, moment: float) -> bool:
         return self.signals.poll(f"{self.run_name}/ended", moment - time.time()) is not None
 
-    def is_victim(self, fault: Fault) -> bool:
-        if fault.target in (Target.WORKER, Target.COORDINATORS):
+    def may_be_victim(self, strike: Strike) -> bool:
+        if strike.target == Target.WORKER:
+            return self.engine.turn.workers(self.engine.pool)[strike.place] == self.name
+        return self.engine.machine.role == Role.COORDINATOR
+
+    def is_victim(self, strike: Strike) -> bool:
+        if strike.target in (Target.WORKER, Target.COORDINATORS):
             return True
         hosts = self.engine.pool.coordinators
-        place = hosts.index(self.engine.leader()) + (fault.target == Target.FOLLOWER)
+        place = hosts.index(self.engine.leader()) + (strike.target == Target.FOLLOWER)
         return hosts[place % len(hosts)] == self.engine.machine.host
+
+    def ailing(self, strike: Strike) -> AbstractContextManager[None]:
+        pool = self.engine.pool
+        match strike.action:
+            case Action.CRAWL:
+                return grey.crawling(self.caps, strike.degree)
+            case Action.SLOW:
+                return grey.slowed(self.node, strike.degree)
+            case Action.THIN:
+                return grey.thinned(strike.degree, pool.link_mb_s)
+            case Action.LOSSY:
+                return grey.dropping(grey.at_random(strike.degree))
+            case _:
+                cut = {other.place for other in self.planned if other.action == Action.CUT}
+                readers = [host for place, host in enumerate(pool.workers) if place not in cut]
+                return grey.dropping(grey.calls_from(readers[-int(strike.degree) :]))
 
     def act(self, action: Action) -> None:
         back_at = time.monotonic() + BACK_AFTER_S.get(action, 0)
@@ -65,8 +97,14 @@ class Saboteur:
         else:
             self.is_down = True
 
-    def mend(self) -> None:
-        """For the next run, replaces a node that stayed away."""
-        if self.is_down:
+    def mend(self) -> list[str]:
+        """For the next run, replaces a node that stayed away or has died. Returns how it died, if it has."""
+        deaths = []
+        try:
+            self.node.check()
+        except Failure as death:
+            deaths.append(f"{self.name}: {death}")
+        if self.is_down or deaths:
             self.node.wipe()
             self.node.start()
+        return deaths

@@ -12,7 +12,7 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from . import certificates, cgroups
+from . import certificates, cgroups, grey
 from .daybreak_engine import make_credentials
 from .node import output_of
 from .pool import TOOL, Failure, Layout, Pool, Role
@@ -50,7 +50,7 @@ class Shape:
             own = [self.pool_cores[(place * self.slots + slot) % len(self.pool_cores)] for slot in range(self.slots)]
             cores[host] = self.pool_cores if self.layout == Layout.LOOPBACK else own
         shape = self.slots, self.memory, self.first_port, secrets.token_hex(16), cores, self.store_latency_ms
-        return Pool(self.layout, client, stores, coordinators, workers, *shape, self.store_certificate)
+        return Pool(self.layout, client, stores, coordinators, workers, *shape, self.store_certificate, self.link_mb_s)
 
 
 def parse_cores(text: str) -> list[int]:
@@ -131,17 +131,16 @@ class LocalPool:
         for number, host in enumerate(self.pool.hosts):
             own, port = namespace(host), f"port{number}"
             self.namespaces[host] = own
-            peer = ["peer", "name", "link", "mtu", MTU, "netns", own]
+            peer = ["peer", "name", grey.LINK, "mtu", MTU, "netns", own]
             output_of(
                 ["ip", "-n", switch, "link", "add", port, "up", "mtu", MTU, "master", "switch", "type", "veth", *peer]
             )
-            output_of(["ip", "-n", own, "address", "add", f"{host}/16", "dev", "link"])
-            for device in ("link", "lo"):
+            output_of(["ip", "-n", own, "address", "add", f"{host}/16", "dev", grey.LINK])
+            for device in (grey.LINK, "lo"):
                 output_of(["ip", "-n", own, "link", "set", "dev", device, "up"])
             rate = link_mb_s * (STORE_LINKS if host in self.pool.stores else 1)
-            for side, device in ((own, "link"), (switch, port)) if rate else ():
-                shaper = ["tbf", "rate", f"{rate}mbps", "burst", "512kb", "latency", "50ms"]
-                output_of(["tc", "-n", side, "qdisc", "add", "dev", device, "root", *shaper])
+            for side, device in ((own, grey.LINK), (switch, port)) if rate else ():
+                grey.shape(rate, "-n", side, device=device)
 
     def give_disks(self, disk_bytes: int, stack: ExitStack) -> None:
         """Each worker gets a block device, which takes only the space that is in use, and is not cached twice."""

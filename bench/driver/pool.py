@@ -3,7 +3,7 @@
 import json
 import os
 import re
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict, dataclass, field, replace
 from enum import IntEnum, StrEnum
 from pathlib import Path
 from typing import Any, Self
@@ -51,6 +51,9 @@ class Port(IntEnum):
     SPARK_BLOCKS = 20
 
 
+PORTS = 40
+
+
 @dataclass(frozen=True)
 class Pool:
     """The client submits the jobs, runs Spark's master and driver, and stores the cluster's records."""
@@ -68,6 +71,10 @@ class Pool:
     store_latency_ms: int = 0
     # The folder of the stores' certificate, if they serve HTTPS.
     store_certificate: str | None = None
+    link_mb_s: int = 0
+    # Of a pool that is split off a larger one: its number from 1, and that one's stores, by which inputs are placed.
+    part: int = 0
+    all_stores: list[str] = field(default_factory=list)
 
     @classmethod
     def read(cls, settings: Path) -> Self:
@@ -94,8 +101,29 @@ class Pool:
                 return role
         raise Failure(f"{host} is not in the pool, whose hosts are {' '.join(self.hosts)}.")
 
-    def port(self, port: Port) -> int:
-        return self.first_port + port
+    def split(self, size: int) -> list[Self]:
+        """Pools of so many of its workers' machines, each with its part of the stores. They share all others."""
+        stores, uneven = divmod(len(self.stores) * size, len(self.workers))
+        if uneven or size > len(self.workers) or self.layout == Layout.LOOPBACK:
+            raise Failure(
+                f"Cannot split {size} machines off {len(self.workers)} with {len(self.stores)} stores: each pool needs"
+                " a whole number of stores, and none can be on loopback."
+            )
+        return [
+            replace(
+                self,
+                stores=self.stores[part * stores : (part + 1) * stores],
+                workers=self.workers[part * size : (part + 1) * size],
+                part=part + 1,
+                all_stores=self.stores,
+            )
+            for part in range(len(self.workers) // size)
+        ]
+
+    def port(self, port: Port, worker: int = 0) -> int:
+        """Each pool that is split off has ports of its own, and so has each further worker of a machine."""
+        is_shared = port in (Port.STORE, Port.RECORDS)
+        return self.first_port + port + (0 if is_shared else PORTS * (self.part + worker))
 
     def store_port(self, host: str) -> int:
         """The client's differs, because each MinIO also listens on the loopback address, which they may share."""
@@ -118,7 +146,12 @@ class Machine:
 
     @property
     def node_folder(self) -> Path:
-        return self.folder / "node"
+        return self.scratch / "node"
+
+    @property
+    def scratch(self) -> Path:
+        """For what each of the pools on this machine has to itself."""
+        return self.folder / f"pool{self.pool.part}" if self.pool.part else self.folder
 
 
 def size_in_bytes(text: str) -> int:

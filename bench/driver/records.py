@@ -9,7 +9,7 @@ from pathlib import Path
 
 from .engine import Outcome
 from .nights import SMALL_JOB_SUFFIX
-from .pool import Json, Pool, Role
+from .pool import Failure, Json, Pool, Role
 
 MOST_PROBLEMS_SHOWN = 3
 
@@ -38,6 +38,16 @@ def figures(pool: Pool, outcome: Outcome, meters: dict[str, Json]) -> Json:
     }
 
 
+def combined(parts: list[Json]) -> Json:
+    """Of pools that ran at once: the median pool's record, with what was wrong in any, and each one's times."""
+    ranked = sorted(parts, key=lambda part: part["makespan_s"])
+    times = ("part", "makespan_s", "small_job_p95_s")
+    return ranked[len(ranked) // 2] | {
+        "problems": [f"pool {part['part']}: {problem}" for part in parts for problem in part["problems"]],
+        "pools": [{name: part[name] for name in times} for part in ranked],
+    }
+
+
 def p95(values: list[float]) -> float:
     return sorted(values)[math.ceil(0.95 * len(values)) - 1]
 
@@ -62,6 +72,12 @@ def line(record: Json) -> str:
         "WRONG" if problems else "right",
         f"CPU {record['cpu_s'][Role.WORKER]:.0f} s",
     ]
+    if len(pools := record.get("pools", [])) > 1:
+        parts.append(
+            f"the median of {len(pools)} pools, {pools[0]['makespan_s']:.1f} to {pools[-1]['makespan_s']:.1f} s"
+        )
+    if ideal_s := record.get("ideal_s"):
+        parts.append(f"{record['makespan_s'] / ideal_s:.2f} times the ideal of {ideal_s:.1f} s")
     if record["tail_s"] is not None:
         parts.append(f"tail {record['tail_s']:.1f} s")
     if "data_files" in record["details"]:
@@ -105,6 +121,11 @@ class History:
 
     def all(self) -> list[Json]:
         return list(map(json.loads, self.file.read_text().splitlines())) if self.file.exists() else []
+
+    def clean_s(self, engine: str, workload: str) -> float:
+        if not (clean := self.last_clean(engine, workload)):
+            raise Failure(f"No clean run of {workload} on '{engine}' came first. Add one, or give times in s.")
+        return float(clean["makespan_s"])
 
     def last_clean(self, engine: str, workload: str) -> Json | None:
         for run in reversed(self.all()):

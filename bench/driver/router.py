@@ -16,7 +16,7 @@ from urllib.parse import parse_qsl
 
 from . import certificates
 from .aliases import Alias, alias_in, real_etag
-from .listings import Listings
+from .listings import INPUTS, Listings
 from .pool import Pool, Port
 from .s3 import RECORDS, STALE_KEY, signed_headers
 from .tables import DATA_FILE, METADATA
@@ -38,8 +38,13 @@ class Router:
         threading.Thread(target=self.accept, daemon=True).start()
 
     def accept(self) -> None:
-        while True:
-            threading.Thread(target=self.serve, args=(self.listener.accept()[0],), daemon=True).start()
+        with suppress(OSError):
+            while True:
+                threading.Thread(target=self.serve, args=(self.listener.accept()[0],), daemon=True).start()
+
+    def close(self) -> None:
+        self.listener.shutdown(socket.SHUT_RDWR)
+        self.listener.close()
 
     def serve(self, peer: socket.socket) -> None:
         with (
@@ -80,7 +85,8 @@ class Router:
     def store_of(self, key: str) -> str:
         table = DATA_FILE.fullmatch(key)
         number = first_number(key.rpartition("/")[2]) + (first_number(table["job"]) if table else 0)
-        return self.home_of(key) or self.pool.stores[number % len(self.pool.stores)]
+        stores = (key.startswith(INPUTS) and self.pool.all_stores) or self.pool.stores
+        return self.home_of(key) or stores[number % len(stores)]
 
     def signed_again(self, request: Head, path: str) -> Head:
         """The client's signature covers the name and the ETag that it knows."""

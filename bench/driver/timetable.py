@@ -1,12 +1,10 @@
 """What every machine is told on its command line: the clusters to start, their runs, and the faults of each."""
 
-import re
 from dataclasses import dataclass
-from enum import StrEnum
 
 from .pool import Failure, Pool, size_in_bytes
+from .strikes import Fault, Target, parse_fault
 
-BACK_AFTER_S = {"wipe": 2, "restart": 2, "pause": 5}
 LOSSES = "wipe@50%,wipe@70%,wipe@85%"
 SCENARIOS = {
     "warm": "",
@@ -16,37 +14,10 @@ SCENARIOS = {
     "failover": f"{LOSSES},restart-leader@60%",
 }
 SIZES = ("memory", "cache", "disk", "disk-rate")
-NUMBERS = ("slots", "disk-iops", "timeout", "spare")
+NUMBERS = ("slots", "disk-iops", "timeout", "spare", "seed", "per-machine", "split", "pools")
 FORMATS = ("format=csv", "format=iceberg")
-
-
-class Action(StrEnum):
-    WIPE = "wipe"
-    RESTART = "restart"
-    PAUSE = "pause"
-    SILENCE = "silence"
-    DESTROY = "destroy"
-
-
-class Target(StrEnum):
-    WORKER = "worker"
-    LEADER = "leader"
-    FOLLOWER = "follower"
-    COORDINATORS = "coordinators"
-
-
-@dataclass(frozen=True)
-class Fault:
-    """`at` is in seconds, or is a share of a clean run. `place` is a worker's number in the pool."""
-
-    action: Action
-    target: Target
-    place: int
-    at: float
-    is_share: bool
-
-    def at_s(self, clean_s: float) -> float:
-        return self.at * clean_s if self.is_share else self.at
+# These say how the machines are divided into pools, and nothing of the engine.
+DIVISIONS = ("split", "pools")
 
 
 @dataclass(frozen=True)
@@ -73,7 +44,7 @@ class Turn:
 
     @property
     def label(self) -> str:
-        shown = [f"{name}={value}" for name, value in self.settings.items() if name != "timeout"]
+        shown = [f"{name}={value}" for name, value in self.settings.items() if name not in ("timeout", "seed")]
         return " ".join([self.engine, *shown, *self.options])
 
     def memory(self, pool: Pool) -> str:
@@ -87,6 +58,29 @@ class Turn:
         return pool.workers[::-1][: int(self.settings.get("spare", 0))]
 
     @property
+    def per_machine(self) -> int:
+        return int(self.settings.get("per-machine", 1))
+
+    def workers(self, pool: Pool) -> list[str]:
+        """Their names. Neighbours in this list are on different machines."""
+        return [worker_name(host, number) for number in range(self.per_machine) for host in pool.workers]
+
+    def pools(self, whole: Pool) -> list[Pool]:
+        """Those that run it at once."""
+        if "split" not in self.settings:
+            if "pools" in self.settings:
+                raise Failure("The setting `pools` needs `split`, which gives their size.")
+            return [whole]
+        parts = whole.split(int(self.settings["split"]))
+        if (count := int(self.settings.get("pools", len(parts)))) > len(parts):
+            raise Failure(f"The machines make only {len(parts)} such pools.")
+        return parts[:count]
+
+    @property
+    def seed(self) -> int:
+        return int(self.settings.get("seed", 1))
+
+    @property
     def output_format(self) -> str:
         return self.settings.get("format", "parquet")
 
@@ -95,39 +89,40 @@ class Turn:
         return int(self.settings.get("timeout", 3600))
 
 
+def worker_name(host: str, number: int) -> str:
+    return f"{host}-{number}" if number else host
+
+
 def parse_turn(text: str, pool: Pool) -> Turn:
     if len(words := text.split()) < 2:
         raise Failure(f"'{text}' is not a turn, such as 'daybreak night:warm night night:losses'. Put it in quotes.")
-    turn = Turn(words[0], {}, [], [])
+    turn, runs = Turn(words[0], {}, [], []), []
     for word in words[1:]:
         name, is_setting, value = word.partition("=")
         if word.startswith(("-", "spark.")):
             turn.options.append(word)
-        elif not is_setting:
-            turn.runs.append(parse_run(word, pool))
-        elif name in SIZES and size_in_bytes(value) or name in NUMBERS and value.isdigit() or word in FORMATS:
+        elif not is_setting or ":" in name:
+            runs.append(word)
+        elif name in SIZES and size_in_bytes(value) or name in NUMBERS and is_number(name, value) or word in FORMATS:
             turn.settings[name] = value
         else:
             raise Failure(f"{word} is not a setting. Those are {', '.join(SIZES + NUMBERS + FORMATS)}.")
+    workers = len(turn.workers(turn.pools(pool)[0]))
+    turn.runs.extend(parse_run(word, workers) for word in runs)
     return turn
 
 
-def parse_run(word: str, pool: Pool) -> Run:
+def is_number(name: str, value: str) -> bool:
+    return value.isdigit() and (int(value) > 0 or name in ("spare", "seed"))
+
+
+def parse_run(word: str, workers: int) -> Run:
     workload, _, scenario = word.partition(":")
-    run = Run(workload, scenario or "clean", [])
-    struck = 0
-    for entry in filter(None, SCENARIOS.get(run.scenario, run.scenario).split(",")):
-        fault = re.fullmatch(rf"({'|'.join(Action)})(?:-({'|'.join(Target)}))?(?:x(\d+))?@(\d+\.?\d*)(%|s)", entry)
-        if not fault:
-            raise Failure(
-                f"{entry} is neither one of {', '.join(SCENARIOS)} nor a fault, such as wipe@70%, silencex3@200s or"
-                f" restart-leader@60%. The actions are {', '.join(Action)}, and the targets {', '.join(Target)}."
-            )
-        target, is_share = Target(fault[2] or Target.WORKER), fault[5] == "%"
-        for _ in range(int(fault[3] or 1)):
-            at = float(fault[4]) / (100 if is_share else 1)
-            run.faults.append(Fault(Action(fault[1]), target, struck, at, is_share))
-            struck += target == Target.WORKER
-    if struck > len(pool.workers):
-        raise Failure(f"{word} strikes {struck} workers, and the pool has {len(pool.workers)}.")
+    entries = SCENARIOS.get(scenario, scenario).split(",")
+    run = Run(
+        workload, scenario or "clean", [parse_fault(entry, workers, list(SCENARIOS)) for entry in entries if entry]
+    )
+    struck = sum(fault.count for fault in run.faults if fault.target == Target.WORKER and not fault.every)
+    if struck > workers:
+        raise Failure(f"{word} strikes {struck} workers, and the pool has {workers}.")
     return run

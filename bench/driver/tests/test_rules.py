@@ -1,28 +1,84 @@
 """Timetables, forecasts, and the verdict on a run's outputs."""
 
+import itertools
 import unittest
+from dataclasses import replace
 
 from ..drills import forecast_figures
-from ..pool import Failure, Json, Layout, Pool
+from ..efficiency import table
+from ..pool import Failure, Json, Layout, Pool, Port
+from ..records import combined
 from ..store import problems
+from ..strikes import Strike, ideal_s, strikes
 from ..timetable import parse_turn
 
 POOL = Pool(Layout.SEPARATE, "client", ["store"], ["c1"], ["w1", "w2", "w3", "w4"], 2, "5g", 7000, "secret")
 
 
 class TimetableTest(unittest.TestCase):
+    def strikes(self, turn: str, clean_s: float = 40) -> list[Strike]:
+        parsed = parse_turn(turn, POOL)
+        return strikes(parsed.runs[-1].faults, len(parsed.workers(POOL)), clean_s, parsed.timeout_s, parsed.seed)
+
     def test_each_fault_has_a_worker_of_its_own(self) -> None:
-        turn = parse_turn("old memory=1g -Da=b night night:wipex2@50%,restart-leader@3s,silence@7.5s", POOL)
+        text = "old memory=1g -Da=b night night:wipex2@50%,restart-leader@3s,silence@7.5s"
+        turn = parse_turn(text, POOL)
         self.assertEqual((turn.label, turn.runs[0].faults), ("old memory=1g -Da=b", []))
-        faults = [
-            (fault.action, fault.place, fault.at_s(40)) for fault in turn.runs[1].faults if fault.target == "worker"
-        ]
-        self.assertEqual(faults, [("wipe", 0, 20), ("wipe", 1, 20), ("silence", 2, 7.5)])
+        faults = [(each.action, each.place, each.at_s) for each in self.strikes(text) if each.target == "worker"]
+        self.assertEqual(faults, [("silence", 2, 7.5), ("wipe", 0, 20), ("wipe", 1, 20)])
+
+    def test_a_share_of_the_workers_is_lost_evenly(self) -> None:
+        lost = self.strikes("old per-machine=2 night:destroyx25%@50%..100%")
+        self.assertEqual([(each.place, each.at_s) for each in lost], [(0, 25), (1, 35)])
+        self.assertEqual(ideal_s(lost, 8, 40), round(35 + (320 - 200 - 70) / 6, 1))
+
+    def test_steady_loss_strikes_workers_again_but_only_when_they_are_up(self) -> None:
+        wipes = self.strikes("old timeout=100 night:crawl@1s,wipe@10s/1s")[1:]
+        self.assertEqual([each.at_s for each in wipes], list(range(10, 100)))
+        self.assertEqual({each.place for each in wipes}, {1, 2, 3})
+        self.assertTrue(all(one.place != other.place for one, other in itertools.pairwise(wipes)))
+        self.assertNotEqual(wipes, self.strikes("old timeout=100 seed=2 night:crawl@1s,wipe@10s/1s")[1:])
+        self.assertEqual(sorted(each.place for each in self.strikes("old night:destroy@5s/5s")), [0, 1, 2, 3])
+
+    def test_a_grey_fault_lasts_for_its_span(self) -> None:
+        ailing = self.strikes("old night:thin=5@25%..50%")
+        self.assertEqual([(each.degree, each.at_s, each.until_s) for each in ailing], [(5, 10, 20)])
+        self.assertEqual(ideal_s(ailing, 4, 40), 42.5)
 
     def test_mistakes_are_refused(self) -> None:
-        for turn in ("old", "old memory=lots n", "old colour=red n", "old n:wipe@5", "old n:lost", "old n:wipex5@1s"):
+        settings = ("old", "old memory=lots n", "old colour=red n", "old pools=1 n", "old split=3 n", "old split=0 n")
+        faults = (
+            "wipe@5",
+            "lost",
+            "wipex5@1s",
+            "wipe=2@1s",
+            "crawl@1s/1s",
+            "slow-leader@1s",
+            "wipe@1s/0s",
+            "slow=0@1s",
+        )
+        for turn in (*settings, *(f"old n:{fault}" for fault in faults)):
             with self.subTest(turn), self.assertRaises(Failure):
                 parse_turn(turn, POOL)
+
+
+class ControlTest(unittest.TestCase):
+    def test_pools_share_no_worker_store_or_port(self) -> None:
+        whole = replace(POOL, stores=[f"s{n}" for n in range(22)], workers=[f"w{n}" for n in range(220)])
+        pools = parse_turn("old split=30 n", whole).pools(whole)
+        self.assertEqual([(len(pool.workers), len(pool.stores)) for pool in pools], [(30, 3)] * 7)
+        self.assertEqual(len({host for pool in pools for host in pool.workers + pool.stores}), 7 * 33)
+        self.assertEqual(len({pool.port(Port.RAFT) for pool in pools}), 7)
+        self.assertEqual(parse_turn("old split=30 pools=1 n", whole).pools(whole), pools[:1])
+
+    def test_efficiency_is_against_the_median_pool(self) -> None:
+        def run(engine: str, seconds: float, part: int = 0) -> Json:
+            times = {"makespan_s": seconds, "small_job_p95_s": seconds / 4}
+            return {"engine": engine, "workload": "n", "scenario": "clean", "problems": [], "part": part} | times
+
+        control = combined([run("new split=2", seconds, part) for part, seconds in enumerate((95, 80, 90))])
+        runs = [run("new", 100), control, combined([run("new split=2 pools=1", 70)])]
+        self.assertEqual(table(runs).splitlines()[-1], "| new n:clean | 100.0 | 90.0 | 90% | 70.0 | 70% | 1.11 |")
 
 
 class ForecastTest(unittest.TestCase):
