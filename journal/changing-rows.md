@@ -10,7 +10,7 @@ Only the last was built. The others were weighed on paper.
 |---|---|
 | Two jobs: find the touched files, then join them to the source again and write them | It is Spark's way. The source is computed twice, and every row of a touched file is joined, moved and sorted. A script's statement would also have two jobs |
 | One query, with the touched files' rows in a union | The same moves. Rows would also be scattered by hash, so a table that another engine keeps sorted would lose its bounds |
-| Write position deletes | The fastest, but every later read pays, and the table then needs upkeep |
+| Write position deletes | The fastest, but every later read pays, and the table then needs upkeep. It was [added later](delete-files.md) |
 | **Give the numbers of the rows to remove, and copy the rest of each file** | |
 
 A scan of the target has one more column, the row's number across all its files. The query gives new rows and numbers, and stores them by range, with a bucket for each file.

@@ -238,6 +238,7 @@ class Draws:
                     "columns": columns,
                     "parted": rng.random() < 0.8,
                     "format": self.format,
+                    "rewrite": rng.choice(["merge-on-read", "merge-on-read", "copy-on-write"]),
                     "rows": rows(len(columns)) * (rng.random() < 0.6),
                 }
             case "clone":

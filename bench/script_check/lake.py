@@ -3,6 +3,7 @@
 import io
 import json
 import re
+import struct
 from contextlib import suppress
 from functools import lru_cache
 from typing import Any
@@ -11,6 +12,21 @@ import pyarrow.parquet as pq
 
 from avro import avro_records
 from pool import Json, Pool
+
+PATH_ID, POSITION_ID = 2147483546, 2147483545
+
+
+def positions_in(vector: bytes) -> list[int]:
+    """Of a deletion vector with one small container of Roaring's, which is a list of values or of runs."""
+    bitmap = vector[20:]
+    if bitmap[:4] == struct.pack("<I", 12346):
+        containers, _, last = struct.unpack_from("<IHH", bitmap, 4)
+        assert containers == 1
+        return list(struct.unpack_from(f"<{last + 1}H", bitmap, 16))
+    assert bitmap[:5] == struct.pack("<IB", 12347, 1)
+    (runs,) = struct.unpack_from("<H", bitmap, 9)
+    pairs = struct.iter_unpack("<HH", bitmap[11 : 11 + 4 * runs])
+    return [start + step for start, more in pairs for step in range(more + 1)]
 
 
 class Lake(Pool):
@@ -45,12 +61,29 @@ class Lake(Pool):
         return found[1]
 
     @lru_cache(20_000)
-    def entries(self, url: str) -> list[str]:
+    def live(self, url: str) -> list[Json]:
         """A list's manifests, or a manifest's live files."""
+        return [each.get("data_file", each) for each in avro_records(self.object(url)) if each.get("status") != 2]
+
+    def entries(self, url: str) -> list[str]:
+        return [each.get("manifest_path") or each["file_path"] for each in self.live(url)]
+
+    def deleted(self, file: Json) -> set[tuple[str, int]]:
+        """The data files and positions in a delete file."""
+        if file["file_format"] != "PUFFIN":
+            return {(row[PATH_ID], row[POSITION_ID]) for row in self.rows_by_id(file["file_path"])}
+        vector = self.object(file["file_path"])[file["content_offset"] :]
+        return {(file["referenced_data_file"], position) for position in positions_in(vector)}
+
+    def rows_of(self, snapshot: Json) -> list[dict[int, Any]]:
+        files = [file for manifest in self.entries(snapshot["manifest-list"]) for file in self.live(manifest)]
+        deleted = {row for file in files if file.get("content") for row in self.deleted(file)}
         return [
-            each.get("manifest_path") or each["data_file"]["file_path"]
-            for each in avro_records(self.object(url))
-            if each.get("status") != 2
+            row
+            for file in files
+            if not file.get("content")
+            for position, row in enumerate(self.rows_by_id(file["file_path"]))
+            if (file["file_path"], position) not in deleted
         ]
 
     @lru_cache(20_000)
@@ -78,14 +111,10 @@ class Lake(Pool):
                 ),
                 None,
             )
-            files = (
-                [file for manifest in self.entries(snapshot["manifest-list"]) for file in self.entries(manifest)]
-                if snapshot
-                else []
-            )
+            rows = self.rows_of(snapshot) if snapshot else []
             return {
                 "columns": [field["name"] for field in fields],
-                "rows": [[row.get(field["id"]) for field in fields] for file in files for row in self.rows_by_id(file)],
+                "rows": [[row.get(field["id"]) for field in fields] for row in rows],
                 "parted": any(field["transform"] == "identity" for field in spec),
                 "snapshot": (
                     snapshot["snapshot-id"]

@@ -88,9 +88,9 @@ def sql(op: Op, schema: str, spark: bool, bare: bool) -> list[str]:
     source, where = op.get("source") and named(op["source"]), op.get("where") and condition(op["where"])
     replace, absent = ("OR REPLACE " * (op.get("mode") == "replace"), "IF NOT EXISTS " * (op.get("mode") == "keep"))
     exists = "IF EXISTS " * bool(op.get("if_exists"))
-    layout = (
-        " PARTITIONED BY (p)" * bool(op.get("parted")) + f" TBLPROPERTIES ('format-version' = '{op.get('format')}')"
-    )
+    modes = "".join(f", 'write.{kind}.mode' = '{op.get('rewrite')}'" for kind in ("delete", "update", "merge"))
+    properties = f"'format-version' = '{op.get('format')}'" + modes * ("rewrite" in op)
+    layout = " PARTITIONED BY (p)" * bool(op.get("parted")) + f" TBLPROPERTIES ({properties})"
     past = f"TIMESTAMP AS OF '{op['time']}'" if op.get("time") else f"VERSION AS OF {op.get('snapshot')}"
     match op["op"]:
         case "insert":

@@ -229,6 +229,7 @@ class Group(User):
             if self.rng.random() < 0.5:
                 self.take_token()
             fields = {"mode": "new", "columns": ["k", "p", "x", "y"], "parted": True, "format": self.draws.format}
+            fields["rewrite"] = self.rng.choice(["merge-on-read", "copy-on-write"])
             self.send(
                 [
                     self.draws.next("create", t, rows=[[n, n % 3, n, n + 50] for n in range(6)] * (t == "a"), **fields)

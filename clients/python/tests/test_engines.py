@@ -120,3 +120,30 @@ def test_it_finds_rows_by_their_partitions_transforms(cluster: Cluster, engine: 
     cluster.client.wait(cluster.client.submit(sql, output=table, partition_by=by).id).check()
     assert engine.rows(kind, name, "i = 1 AND s = '7'") == ["1,7,1969-12-31 01:00:00"]
     assert engine.rows(kind, name, "s = '161' AND ts < '1970-01-01T00:00:00'") == ["23,161,1969-12-31 23:00:00"]
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_it_reads_daybreaks_delete_files(cluster: Cluster, engine: PyIceberg | Spark, kind: Kind, version: int) -> None:
+    name = f"marked{version}_{engine.folder.name}"
+    table = f"iceberg:{engine.folder}/lake/{name}" if kind == "path" else f"catalog:lake.{name}"
+    modes = "".join(f", 'write.{each}.mode' = 'merge-on-read'" for each in ("delete", "update", "merge"))
+    create = f"""
+        CREATE TABLE lake.{name} PARTITIONED BY (day) TBLPROPERTIES ('format-version' = '{version}'{modes})
+        AS SELECT range % 2 AS day, range AS id, 0 AS n FROM range(50000)"""
+    change = """
+        DELETE FROM t WHERE id IN (1, 2);
+        UPDATE t SET n = 7 WHERE id IN (2, 3, 4);
+        MERGE INTO t USING (SELECT 4 AS k) ON id = k WHEN MATCHED THEN UPDATE SET n = n + 1"""
+    warehouse = ["--warehouse", engine.folder] if kind == "path" else ["--config", cluster.file.parent / "pool.json"]
+    script = cluster.folder / f"{name}.sql"
+    script.write_text("CREATE SCHEMA IF NOT EXISTS lake;" + create)
+    cluster.command("reference", script, *warehouse)
+    cluster.client.wait(cluster.client.submit(change, tables={"t": table}).id).check()
+
+    assert engine.rows(kind, name, "id < 6") == ["0,0,0", "0,4,8", "1,3,7", "1,5,0"]
+    assert len(engine.rows(kind, name)) == 49998
+    if isinstance(engine, Spark):
+        assert engine.sql(f"SELECT count(*) FROM {kind}.lake.{name}.delete_files") == ["2"]
+        engine.sql(f"DELETE FROM {kind}.lake.{name} WHERE id = 5")
+        cluster.client.wait(cluster.client.submit("DELETE FROM t WHERE id = 7", tables={"t": table}).id).check()
+        assert engine.rows(kind, name, "day = 1 AND id < 10") == ["1,3,7", "1,9,0"]

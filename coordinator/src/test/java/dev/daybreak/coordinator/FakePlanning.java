@@ -66,7 +66,7 @@ public final class FakePlanning extends StandInPlanning implements Planning {
       if (submission.parameters().containsKey("deletes")) {
         var entry =
             new SnapshotEntry(
-                "", Map.of(), List.of(new SnapshotEntry.Deletes(pinned, null, List.of())));
+                "", Map.of(), List.of(new SnapshotEntry.Deletes(pinned, null, List.of(), 0)));
         pinned = new PinnedFile("s3://b/data", 1, "", entry);
       }
       tables.put("t", new PinnedTable(new TableSchema(List.of(), 0), List.of(pinned), 1, Map.of()));

@@ -16,6 +16,7 @@ import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.Select;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.table.DeleteFormat;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.RowEdit;
 import dev.daybreak.plan.table.RowLineage;
@@ -38,9 +39,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param own the names under which it may read that table, besides {@link RowEdit#ROWS}
  * @param added those of its columns that the statement adds
+ * @param deletes as {@link RowEdit#deletes}
  */
 public record TableStatement(
-    TargetTable table, TableWrite.Mode mode, Set<String> own, List<Field> added) {
+    TargetTable table,
+    TableWrite.Mode mode,
+    Set<String> own,
+    List<Field> added,
+    @Nullable DeleteFormat deletes) {
   /**
    * The query, optimised.
    *
@@ -91,7 +97,9 @@ public record TableStatement(
             null,
             false,
             reads.isEmpty(),
-            added);
+            added,
+            null,
+            edited == null ? null : deletes);
     return StrayFiles.setApart(
         new Query(optimized, tables, OutputFormat.PARQUET, fit.output().with(edit)));
   }

@@ -11,6 +11,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.DeclaredFormat;
+import dev.daybreak.plan.table.DeleteFormat;
 import dev.daybreak.plan.table.GuessedTypes;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedFile;
@@ -61,7 +62,8 @@ record RowChanges(Binding binding) {
       String url,
       TargetTable table,
       Map<String, String> properties,
-      boolean repartitioned) {}
+      boolean repartitioned,
+      int formatVersion) {}
 
   Bound bind(RowChange statement) {
     List<Target> targets = lookAtAll(statement.changes());
@@ -126,7 +128,8 @@ record RowChanges(Binding binding) {
         url,
         found.table(),
         found.properties(),
-        found.repartitioned());
+        found.repartitioned(),
+        found.formatVersion());
   }
 
   private String locate(String given) {
@@ -181,7 +184,10 @@ record RowChanges(Binding binding) {
     }
     var query =
         binding.plan(
-            script, tables, new TableStatement(table, changed.mode(), own, added)::queryOf);
+            script,
+            tables,
+            new TableStatement(table, changed.mode(), own, added, deletesOf(change, target))
+                ::queryOf);
     if (inserts == null) {
       return new Bound.Write(target.url, query);
     }
@@ -193,6 +199,20 @@ record RowChanges(Binding binding) {
             query.tables(),
             query.format(),
             output.with(requireNonNull(output.edit()).partOf(inserts.id()))));
+  }
+
+  /** Null if the files that lose rows must be rewritten, as they are by an overwrite. */
+  private static @Nullable DeleteFormat deletesOf(Change change, Target target) {
+    String mode =
+        switch (change) {
+          case Change.Insert _ -> null;
+          case Change.Delete _ -> DeleteFormat.DELETE_MODE;
+          case Change.Update _ -> DeleteFormat.UPDATE_MODE;
+          case Change.Merge _ -> DeleteFormat.MERGE_MODE;
+        };
+    return mode != null && DeleteFormat.isAskedBy(mode, target.properties)
+        ? DeleteFormat.ofVersion(target.formatVersion)
+        : null;
   }
 
   private PinnedTable rowsOf(Target target) {

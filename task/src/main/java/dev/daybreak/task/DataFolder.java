@@ -2,6 +2,8 @@ package dev.daybreak.task;
 
 import dev.daybreak.engine.memory.Billing;
 import dev.daybreak.plan.Use;
+import dev.daybreak.plan.stage.Sink;
+import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
@@ -25,6 +27,11 @@ record DataFolder(ObjectStore store, String url, boolean mayDiffer) {
 
   DataFolder(ObjectStore store, String url) {
     this(store, url, false);
+  }
+
+  static DataFolder of(Sink.Target target, ObjectStore store) {
+    return new DataFolder(
+        store, TableOutput.dataFolder(target.url(), target.uploadId()), target.mayPinAgain());
   }
 
   /** Whether the name has this content now. It is written if the name is free. */

@@ -18,6 +18,7 @@ import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.plan.table.FilePiece;
+import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.RowEdit;
 import dev.daybreak.plan.table.SnapshotEntry;
 import dev.daybreak.plan.table.TableSchema;
@@ -29,7 +30,8 @@ import java.util.List;
 /**
  * A split that takes rows out of a table. It has one piece of a file, and reads the numbers of the
  * rows to remove. It copies the others in their order, so the table stays sorted and bucketed as it
- * was. Or else it has empty pieces, of files that go whole.
+ * was. If the piece is empty, it only marks those rows in a delete file. With no numbers to read,
+ * its files go whole.
  */
 record FileRewrite(
     Task task, Sink.Upload sink, TaskContext context, Scanner scanner, ObjectStore store) {
@@ -41,7 +43,7 @@ record FileRewrite(
   StageSummary run(BatchStream removals) {
     List<FilePiece> pieces = task.splits().getFirst().parts().getFirst().pieces();
     List<String> urls = pieces.stream().map(piece -> piece.file().url()).toList();
-    if (pieces.getFirst().length() == 0) {
+    if (task.splits().getFirst().slices().isEmpty()) {
       return replace(urls, removals);
     }
     SnapshotEntry.Numbers numbers = pieces.getFirst().file().numbers();
@@ -56,6 +58,11 @@ record FileRewrite(
       BitSet removed = positions(removals, numbers);
       if (removed.isEmpty()) {
         return new TableFiles(task, sink, context, store).write(removals);
+      }
+      if (pieces.getFirst().length() == 0) {
+        PinnedFile file = pieces.getFirst().file();
+        scanner.addDeletedPositions(task.job(), rewritten(), file, context, removed);
+        return new DeleteFileWriter(task, sink, context, store).write(file, removed);
       }
       try (BatchStream kept = scan(pieces, numbers.first(), removed)) {
         return replace(urls, kept);
@@ -80,9 +87,13 @@ record FileRewrite(
     return positions;
   }
 
-  private BatchStream scan(List<FilePiece> pieces, long first, BitSet removed) {
+  private TableSchema rewritten() {
     RowEdit edit = requireNonNull(requireNonNull(sink.layout().files()).table().edit());
-    TableSchema schema = requireNonNull(edit.rewritten());
+    return requireNonNull(edit.rewritten());
+  }
+
+  private BatchStream scan(List<FilePiece> pieces, long first, BitSet removed) {
+    TableSchema schema = rewritten();
     Ids ids = new Ids(0);
     List<Symbol> columns =
         schema.columns().stream().map(column -> ids.symbol(column.name(), column.type())).toList();

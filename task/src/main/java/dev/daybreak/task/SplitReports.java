@@ -9,6 +9,7 @@ import dev.daybreak.storage.parquet.FileReport;
 import dev.daybreak.storage.parquet.SplitFiles;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reports of one split's files. A worker sends those of all its splits in one message, and the
@@ -54,11 +55,14 @@ final class SplitReports implements AutoCloseable {
     memory.resize(HELD_PER_PACKED_BYTE * packedBytes);
   }
 
-  /** Takes the URLs of the files that the split removes. */
-  StageSummary.Result result(int split, List<String> removed) {
+  /** Takes the rest of {@link SplitFiles}. */
+  StageSummary summary(int split, List<String> removed, @Nullable String marked) {
     long bytes = files.stream().mapToLong(FileReport::bytes).sum();
-    return new StageSummary.Result(
-        split, bytes, new SplitFiles(removed, FileReport.pack(files)).pack());
+    var result =
+        new StageSummary.Result(
+            split, bytes, new SplitFiles(removed, marked, FileReport.pack(files)).pack());
+    return new StageSummary(
+        new long[1], new long[1], List.of(), List.of(), List.of(), List.of(result));
   }
 
   @Override

@@ -66,16 +66,13 @@ final class TableFiles {
     mostFiles = layout.files().mostPerSplit();
     bucket = layout.files().bucketOf(task.firstSplit());
     Sink.Target target = requireNonNull(sink.target(), "The upload is not open");
-    var folder =
-        new DataFolder(
-            store, TableOutput.dataFolder(target.url(), target.uploadId()), target.mayPinAgain());
     firstFile = target.firstFile();
     encoder = OutputEncoder.of(table, requireNonNull(layout.version()));
     List<KeyBucket> buckets = layout.files().buckets();
     written = new SplitReports(buckets == null ? 1 : buckets.size(), context);
     uploads =
         new FileUploads(
-            folder,
+            DataFolder.of(target, store),
             context,
             number -> table.fileName(bucket, task.firstSplit(), number),
             written::add);
@@ -89,8 +86,7 @@ final class TableFiles {
 
   /** Writes the table's columns as they come, to take the place of the files with these URLs. */
   StageSummary replace(List<String> removed, BatchStream rows) {
-    partition =
-        table.partition().stream().<Literal>map(i -> new Literal.Null(table.typeAt(i))).toList();
+    partition = table.unknownPartition();
     return write(rows, IntStream.range(0, table.columns().size()).toArray(), removed);
   }
 
@@ -117,9 +113,7 @@ final class TableFiles {
       writer.finish();
       finishFile();
       uploads.finish();
-      var result = written.result(task.firstSplit(), removed);
-      return new StageSummary(
-          new long[1], new long[1], List.of(), List.of(), List.of(), List.of(result));
+      return written.summary(task.firstSplit(), removed, null);
     } finally {
       content.close();
     }

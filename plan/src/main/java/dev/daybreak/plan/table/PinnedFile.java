@@ -47,6 +47,20 @@ public record PinnedFile(
     return entry != null && !entry.deletes().isEmpty();
   }
 
+  /** An estimate: delete files may overlap, and those of keys or of several files count nothing. */
+  public long deletedRows() {
+    return entry == null
+        ? 0
+        : entry.deletes().stream()
+            .mapToLong(each -> each.vector() == null ? each.positions() : each.vector().rows())
+            .sum();
+  }
+
+  /** How a delete file must name it. */
+  public String location() {
+    return entry == null || entry.path().isEmpty() ? url : entry.path();
+  }
+
   /** This file, and those that say which of its rows are deleted. */
   public Stream<PinnedFile> withDeleteFiles() {
     return Stream.concat(

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *     been undone is no conflict
  * @param added the columns that the table gains in the same commit
  * @param statement what the commits of one insert into several tables have in common
+ * @param deletes null unless it may mark rows as deleted, in place of rewriting their files
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record RowEdit(
@@ -38,7 +39,8 @@ public record RowEdit(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) boolean blind,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Field> added,
-    @Nullable String statement) {
+    @Nullable String statement,
+    @Nullable DeleteFormat deletes) {
   /** The name under which a statement reads the rows that it may remove. */
   public static final String ROWS = "rows to change";
 
@@ -50,31 +52,22 @@ public record RowEdit(
       List<String> dropped,
       @Nullable TableSchema rewritten,
       @Nullable Map<String, String> properties) {
-    this(dependsOn, dropped, rewritten, properties, false, false, List.of());
-  }
-
-  public RowEdit(
-      Expr dependsOn,
-      List<String> dropped,
-      @Nullable TableSchema rewritten,
-      @Nullable Map<String, String> properties,
-      boolean keepsRows,
-      boolean blind,
-      List<Field> added) {
-    this(dependsOn, dropped, rewritten, properties, keepsRows, blind, added, null);
+    this(dependsOn, dropped, rewritten, properties, false, false, List.of(), null, null);
   }
 
   public RowEdit partOf(String whole) {
-    return new RowEdit(dependsOn, dropped, rewritten, properties, keepsRows, blind, added, whole);
+    return new RowEdit(
+        dependsOn, dropped, rewritten, properties, keepsRows, blind, added, whole, deletes);
   }
 
   /** Of a compaction of these files. */
   public static RowEdit rewriting(List<String> urls) {
-    return new RowEdit(Exprs.FALSE, urls, null, null, true, false, List.of());
+    return new RowEdit(Exprs.FALSE, urls, null, null, true, false, List.of(), null, null);
   }
 
   /** The part that workers need. */
   public RowEdit forWorkers() {
-    return new RowEdit(Exprs.TRUE, List.of(), rewritten, null);
+    return new RowEdit(
+        Exprs.TRUE, List.of(), rewritten, null, false, false, List.of(), null, deletes);
   }
 }

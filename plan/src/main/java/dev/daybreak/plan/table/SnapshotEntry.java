@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a table's snapshot says of one data file, as far as that changes its rows.
  *
- * @param path as the table spells it, which is how delete files name it; empty if there are none
+ * @param path as the table spells it, which is how delete files name it; empty if there are none,
+ *     and new ones would name it by its URL or are not asked for
  * @param partition by column, the value of every row, whatever the file holds
  * @param imported null unless the table has a name mapping, and so may have files without field ids
  * @param numbers null unless a statement may remove its rows
@@ -73,11 +74,15 @@ public record SnapshotEntry(
    * A Parquet file of the positions or the keys of deleted rows, or a vector inside a file.
    *
    * @param keys the columns by whose values it deletes; empty if it has positions
+   * @param positions how many it has, if it is a Parquet file that is known to be of this data file
+   *     alone; else 0
    */
   public record Deletes(
       PinnedFile file,
       @Nullable Vector vector,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> keys) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> keys,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          long positions) {
     public Deletes {
       keys = Objects.requireNonNullElse(keys, List.of());
     }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Ids;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import java.nio.charset.StandardCharsets;
@@ -162,7 +163,11 @@ public record TableOutput(
 
   /** The name that a data file gets in this table. */
   public String fileName(KeyBucket bucket, int split, long nth) {
-    String name = bucket.fileName(split, nth);
+    return fileName(bucket.fileName(split, nth));
+  }
+
+  /** The name that any file of a job gets in this table. */
+  public String fileName(String name) {
     if (hashedNames == null) {
       return name;
     }
@@ -228,6 +233,11 @@ public record TableOutput(
   /** What the table is partitioned by. */
   public List<TargetTable.PartitionField> partitionFields() {
     return partition.stream().map(this::fieldAt).toList();
+  }
+
+  /** For the report of a file that takes its partition from another. */
+  public List<Literal> unknownPartition() {
+    return partition.stream().<Literal>map(i -> new Literal.Null(typeAt(i))).toList();
   }
 
   /** The type of a column, or of a derived value after them. */

@@ -1,5 +1,6 @@
 package dev.daybreak.planner.stage;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.plan.Expr;
@@ -38,12 +39,22 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>What is left of a small file joins the new rows, or each night's MERGE would leave one more.
  *
+ * <p>If the table asks for delete files, a file that loses few rows gets one and stays. It is
+ * rewritten once scans would pass over too much of it, so the table needs no compaction.
+ *
  * <p>Invariant: which files are written depends on the table and the counts alone.
  */
 final class Removals {
   private static final long SMALL_FILE_ROWS = FileLayout.SMALL_BUCKET_ROWS / 4;
   private static final long SMALL_FILE_BYTES = 16 << 20;
   private static final long PIECE_BYTES = 64 << 20;
+
+  /** A file is rewritten once more than one in so many of its rows are deleted. */
+  private static final int ROWS_PER_DELETED = 8;
+
+  /** Opening a delete file costs a scan about as much as passing over so many rows. */
+  private static final long DELETE_FILE_ROWS = 2048;
+
   private static final int VALUES_PER_MICRO = 25;
   private static final int DROPPED_PER_SPLIT = 1 << 10;
 
@@ -51,6 +62,7 @@ final class Removals {
   private enum Fate {
     UNTOUCHED,
     EMPTIED,
+    MARKED,
     MERGED,
     COPIED
   }
@@ -117,18 +129,35 @@ final class Removals {
   private Fate fateOf(int bucket, Node.Read result) {
     long removed = cutter.summary(result).bucketRows()[bucket];
     PinnedFile file = buckets.get(bucket).getFirst().file;
-    if (removed == 0 || buckets.get(bucket).size() > 1) {
-      return removed == 0 ? Fate.UNTOUCHED : Fate.COPIED;
+    boolean alone = buckets.get(bucket).size() == 1;
+    if (removed == 0) {
+      return Fate.UNTOUCHED;
     }
-    if (removed == file.numbers().count()) {
+    if (alone && removed == file.numbers().count()) {
       return Fate.EMPTIED;
     }
+    if (requireNonNull(table.edit()).deletes() != null && loseFew(buckets.get(bucket), removed)) {
+      return Fate.MARKED;
+    }
     // Among the new rows, what is left would have its partitions overwritten.
-    return table.mode() != TableWrite.Mode.OVERWRITE_PARTITIONS
-            && file.numbers().count() - removed < SMALL_FILE_ROWS
+    return alone
+            && table.mode() != TableWrite.Mode.OVERWRITE_PARTITIONS
+            && file.numbers().count() - file.deletedRows() - removed < SMALL_FILE_ROWS
             && file.size() < SMALL_FILE_BYTES
         ? Fate.MERGED
         : Fate.COPIED;
+  }
+
+  /** Even a tiny file gets its first delete file, and is merged with new rows at its next loss. */
+  private static boolean loseFew(List<Candidate> files, long removed) {
+    long allowed =
+        files.stream().mapToLong(each -> each.file.numbers().count()).sum() / ROWS_PER_DELETED;
+    long wasted =
+        files.stream()
+            .filter(each -> each.file.hasDeletes())
+            .mapToLong(each -> each.file.deletedRows() + DELETE_FILE_ROWS)
+            .sum();
+    return wasted + removed <= (wasted == 0 ? Math.max(allowed, DELETE_FILE_ROWS) : allowed);
   }
 
   private List<Integer> bucketsThatAre(Fate fate, Node.Read result) {
@@ -213,7 +242,7 @@ final class Removals {
         Nodes.pick(row, columns, result.outputs()));
   }
 
-  /** The splits that copy files or drop them, for a stage that has this read. */
+  /** The splits that copy files, mark their rows or drop them, for a stage that has this read. */
   List<Rewrite> rewrites(Node.Read result) {
     List<Rewrite> rewrites = new ArrayList<>();
     for (int bucket : bucketsThatAre(Fate.COPIED, result)) {
@@ -234,6 +263,15 @@ final class Removals {
                       null),
                   requireNonNullElse(file.bucket(), KeyBucket.UNKNOWN)));
         }
+      }
+    }
+    for (int bucket : bucketsThatAre(Fate.MARKED, result)) {
+      List<Slice> removed = List.of(cutter.slice(result, bucket, bucket + 1));
+      long rows = cutter.summary(result).bucketRows()[bucket];
+      for (Candidate each : buckets.get(bucket)) {
+        var parts = partOf(List.of(new FilePiece(each.file, 0, 0)), result);
+        long micros = 1 + (rows + each.file.deletedRows()) / VALUES_PER_MICRO;
+        rewrites.add(new Rewrite(new Split(parts, removed, 1, micros, null), KeyBucket.UNKNOWN));
       }
     }
     List<FilePiece> dropped =

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param repartitioned whether it has ever had another partitioning
  */
 public record DescribedTarget(
-    TargetTable table, Map<String, String> properties, boolean repartitioned) {
+    TargetTable table, Map<String, String> properties, boolean repartitioned, int formatVersion) {
   /** As {@link Targets#look}. */
   public static @Nullable DescribedTarget look(
       ObjectStore store, Catalog catalog, String url, Consumer<String> check) {
@@ -34,7 +34,8 @@ public record DescribedTarget(
           return new DescribedTarget(
               Targets.describe(found, root, TableWrite.Mode.APPEND, io),
               properties,
-              found.metadata().specs().size() > 1);
+              found.metadata().specs().size() > 1,
+              found.metadata().formatVersion());
         });
   }
 

@@ -58,7 +58,10 @@ public final class FilePins {
               .map(
                   each ->
                       new SnapshotEntry.Deletes(
-                          withVersion(each.file(), pinned), each.vector(), each.keys()))
+                          withVersion(each.file(), pinned),
+                          each.vector(),
+                          each.keys(),
+                          each.positions()))
               .toList();
       entry = entry.with(deletes);
     }

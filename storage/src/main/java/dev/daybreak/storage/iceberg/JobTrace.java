@@ -8,7 +8,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
@@ -52,7 +51,7 @@ record JobTrace(StoreIo io, String root, String job) {
     return table.snapshots().stream()
         .filter(each -> each.equals(table.currentSnapshot()) || followsExpired(each, table))
         .flatMap(each -> Manifests.of(table, each, io).stream())
-        .filter(manifest -> manifest.content() == ManifestContent.DATA && read.add(manifest.path()))
+        .filter(manifest -> read.add(manifest.path()))
         .anyMatch(
             manifest ->
                 !Manifests.liveFiles(

@@ -6,6 +6,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
@@ -22,6 +24,7 @@ import org.apache.iceberg.ManifestReader;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.util.ContentFileUtil;
 import org.apache.iceberg.util.PropertyUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -126,6 +129,26 @@ final class Manifests {
               String url = StoreIo.plain(file.location());
               if (urls.contains(url)) {
                 found.put(url, ((DataFile) file).copyWithoutStats());
+              }
+            });
+      }
+    }
+    return found;
+  }
+
+  /** The table's delete files that each are of one of these data files, as it spells them. */
+  static List<DeleteFile> deleteFilesOf(Set<String> locations, TableMetadata table, StoreIo io) {
+    List<DeleteFile> found = new ArrayList<>();
+    for (ManifestFile manifest : of(table, table.currentSnapshot(), io)) {
+      if (manifest.content() == ManifestContent.DELETES && !locations.isEmpty()) {
+        forEachLive(
+            manifest,
+            table,
+            io,
+            file -> {
+              if (file instanceof DeleteFile deletes
+                  && locations.contains(ContentFileUtil.referencedDataFileLocation(deletes))) {
+                found.add(deletes.copy());
               }
             });
       }

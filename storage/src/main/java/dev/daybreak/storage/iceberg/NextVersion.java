@@ -48,6 +48,7 @@ import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.ReplacePartitions;
 import org.apache.iceberg.RewriteFiles;
+import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.Snapshot;
@@ -62,6 +63,8 @@ import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.DataFileSet;
+import org.apache.iceberg.util.DeleteFileSet;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -179,8 +182,16 @@ final class NextVersion {
       // The library would replace only those of the current partitioning.
       removed.putAll(filesIn(partitions, typed));
     }
+    DeleteChanges deletes =
+        DeleteChanges.of(
+            written,
+            removed.values(),
+            typed,
+            io,
+            TableOutput.dataFolder(location, job),
+            this::changed);
     try {
-      SnapshotUpdate<?> update = update(draft.table(), files, removed.values());
+      SnapshotUpdate<?> update = update(draft.table(), files, removed.values(), deletes);
       update.scanManifestsWith(io.visit().threads);
       update.writeManifestsWith(io.visit().threads, TableWork.THREADS);
       update.set(JOB_KEY, job);
@@ -468,7 +479,17 @@ final class NextVersion {
   }
 
   private SnapshotUpdate<?> update(
-      BaseTable table, List<DataFile> files, Collection<DataFile> removed) {
+      BaseTable table, List<DataFile> files, Collection<DataFile> removed, DeleteChanges deletes) {
+    if (!deletes.added().isEmpty()) {
+      // Conflicts have been judged, so the library is given no history to look through.
+      RowDelta delta =
+          table.newRowDelta().validateFromSnapshot(table.currentSnapshot().snapshotId());
+      removed.forEach(delta::removeRows);
+      files.forEach(delta::addRows);
+      deletes.dropped().forEach(delta::removeDeletes);
+      deletes.added().forEach(delta::addDeletes);
+      return delta;
+    }
     if (output.edit() instanceof RowEdit edit && edit.keepsRows()) {
       // It fails if a row of those files has been deleted since, or if that cannot be told.
       RewriteFiles rewrite = table.newRewrite();
@@ -476,12 +497,13 @@ final class NextVersion {
         rewrite.validateFromSnapshot(read);
       }
       removed.forEach(rewrite::deleteFile);
+      deletes.dropped().forEach(rewrite::deleteFile);
       files.forEach(rewrite::addFile);
       return rewrite;
     }
     if (!removed.isEmpty()) {
       OverwriteFiles overwrite = table.newOverwrite();
-      removed.forEach(overwrite::deleteFile);
+      overwrite.deleteFiles(DataFileSet.of(removed), DeleteFileSet.of(deletes.dropped()));
       files.forEach(overwrite::addFile);
       return overwrite;
     }
@@ -510,6 +532,7 @@ final class NextVersion {
     var metrics = new FileMetrics(table, output);
     PartitionSpec spec = specOfAppend(table).orElse(table.spec());
     return splits
+        .filter(split -> split.marked() == null)
         .flatMap(
             split ->
                 written

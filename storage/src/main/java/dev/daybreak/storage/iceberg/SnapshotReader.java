@@ -7,6 +7,7 @@ import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.table.AsOf;
+import dev.daybreak.plan.table.DeleteFormat;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.KeyBucket;
 import dev.daybreak.plan.table.PinnedFile;
@@ -48,6 +49,7 @@ import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableScan;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.ContentFileUtil;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.checksums.DefaultChecksumAlgorithm;
 import software.amazon.awssdk.checksums.SdkChecksum;
@@ -76,6 +78,7 @@ public final class SnapshotReader {
   private final FieldHistory history;
   private final FileBounds fileBounds;
   private final String dataFolder;
+  private final boolean getsDeletes;
 
   /** It stops growing once the files are too many to get their versions at once. */
   private final Map<String, Long> sizes = new HashMap<>();
@@ -88,6 +91,7 @@ public final class SnapshotReader {
     schema = SnapshotSchema.of(table, url);
     history = new FieldHistory(table);
     dataFolder = StoreIo.folderOf(table) + "/data/";
+    getsDeletes = DeleteFormat.isAskedByAny(table.properties());
     fileBounds = new FileBounds(table, history.hasImports());
   }
 
@@ -330,12 +334,17 @@ public final class SnapshotReader {
                     new SnapshotEntry.Deletes(
                         pinOf(requireNonNull(deleteUrls.get(file.location())), file, pinned),
                         vectorOf(file),
-                        keysOf(file)))
+                        keysOf(file),
+                        !ContentFileUtil.isDV(file) && ContentFileUtil.isFileScoped(file)
+                            ? file.recordCount()
+                            : 0))
             .toList();
     PinnedFile file = pinOf(listed.url, data, pinned);
     var entry =
         new SnapshotEntry(
-            deletes.isEmpty() ? "" : data.location(),
+            deletes.isEmpty() && !(getsDeletes && !data.location().equals(listed.url))
+                ? ""
+                : data.location(),
             partition,
             deletes,
             listed.imported,

@@ -53,7 +53,9 @@ public final class TableSweep {
    */
   public void dropTemporaryNames() {
     if (ObjectStores.isLocal(root)) {
-      dataFiles().stream().filter(url -> !url.endsWith(".parquet")).forEach(io::deleteFile);
+      dataFiles().stream()
+          .filter(url -> !url.endsWith(".parquet") && !url.endsWith(".puffin"))
+          .forEach(io::deleteFile);
     }
   }
 

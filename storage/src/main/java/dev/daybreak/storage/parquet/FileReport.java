@@ -31,7 +31,7 @@ import org.apache.parquet.format.SchemaElement;
  * it is taken from the file's own footer.
  *
  * @param name within the job's folder
- * @param offsets where its row groups start
+ * @param offsets where its row groups start, or where its deletion vector starts and ends
  * @param columns the first few, or all. A manifest says nothing of the others
  */
 public record FileReport(

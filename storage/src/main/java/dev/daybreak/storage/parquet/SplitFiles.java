@@ -5,32 +5,43 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one split of a job has done to a table's files.
  *
  * @param removed the URLs of those that leave the table
+ * @param marked if what it has written is a delete file, the location by which that names its data
+ *     file
  * @param written as {@link FileReport#pack} gives them. If any file is removed, they have the rows
  *     that are left of it, and so belong to its partition
  */
-public record SplitFiles(List<String> removed, String written) {
+public record SplitFiles(List<String> removed, @Nullable String marked, String written) {
+  // Base64 has neither.
   private static final String SEPARATOR = " ";
+  private static final String AFTER_MARKED = ":";
 
   /** The text that stands for it in the split's result. */
   public String pack() {
-    return removed.stream()
-            .map(url -> Base64.getEncoder().encodeToString(url.getBytes(UTF_8)) + SEPARATOR)
-            .collect(Collectors.joining())
+    return (marked == null ? "" : encode(marked) + AFTER_MARKED)
+        + removed.stream().map(url -> encode(url) + SEPARATOR).collect(Collectors.joining())
         + written;
   }
 
   public static SplitFiles unpack(String packed) {
-    List<String> parts = List.of(packed.split(SEPARATOR, -1));
+    int end = packed.indexOf(AFTER_MARKED);
+    List<String> parts = List.of(packed.substring(end + 1).split(SEPARATOR, -1));
     return new SplitFiles(
-        parts.stream()
-            .limit(parts.size() - 1L)
-            .map(url -> new String(Base64.getDecoder().decode(url), UTF_8))
-            .toList(),
+        parts.stream().limit(parts.size() - 1L).map(SplitFiles::decode).toList(),
+        end < 0 ? null : decode(packed.substring(0, end)),
         parts.getLast());
+  }
+
+  private static String encode(String url) {
+    return Base64.getEncoder().encodeToString(url.getBytes(UTF_8));
+  }
+
+  private static String decode(String text) {
+    return new String(Base64.getDecoder().decode(text), UTF_8);
   }
 }

@@ -13,6 +13,7 @@ import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.DeleteFormat;
 import dev.daybreak.plan.table.FieldIds;
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.plan.table.PinnedFile;
@@ -29,11 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads which rows of a data file are deleted, and holds that for one file at a time. */
 final class PositionDeletes implements AutoCloseable {
-  // The specification reserves these ids.
-  private static final int PATH_ID = 2147483546;
-  private static final int POSITION_ID = 2147483545;
-  private static final Symbol PATH = new Symbol(0, "file_path", Type.VARCHAR);
-  private static final Symbol POSITION = new Symbol(1, "pos", Type.BIGINT);
+  private static final Symbol PATH = new Symbol(0, DeleteFormat.PATH.name(), Type.VARCHAR);
+  private static final Symbol POSITION = new Symbol(1, DeleteFormat.POSITION.name(), Type.BIGINT);
 
   private final Scanner scanner;
   private final ObjectStore store;
@@ -58,8 +56,16 @@ final class PositionDeletes implements AutoCloseable {
             table,
             Map.of(),
             new FieldIds(
-                Map.of(PATH_ID, PATH.name(), POSITION_ID, POSITION.name()),
-                Map.of(PATH.name(), PATH_ID, POSITION.name(), POSITION_ID)));
+                Map.of(
+                    DeleteFormat.PATH.id(),
+                    PATH.name(),
+                    DeleteFormat.POSITION.id(),
+                    POSITION.name()),
+                Map.of(
+                    PATH.name(),
+                    DeleteFormat.PATH.id(),
+                    POSITION.name(),
+                    DeleteFormat.POSITION.id())));
   }
 
   BitSet of(PinnedFile data) {

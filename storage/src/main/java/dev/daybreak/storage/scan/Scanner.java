@@ -8,6 +8,7 @@ import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.table.FilePiece;
+import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.RowEdit;
 import dev.daybreak.plan.table.RowLineage;
 import dev.daybreak.plan.table.TableFormat;
@@ -21,6 +22,7 @@ import dev.daybreak.storage.source.RowSource;
 import dev.daybreak.storage.source.ScanRequest;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.text.TextSource;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -91,6 +93,14 @@ public final class Scanner {
             new EqualityDeletes(
                 schema, (columns, some) -> columnsOf(job, schema, columns, some, task), task))
         : rows;
+  }
+
+  /** Adds the positions that the file's vector or position deletes have. */
+  public void addDeletedPositions(
+      String job, TableSchema schema, PinnedFile file, TaskContext task, BitSet positions) {
+    try (var deletes = new PositionDeletes(this, store, job, schema.url(), task)) {
+      positions.or(deletes.of(file));
+    }
   }
 
   /** These columns of every row of Parquet pieces, be it deleted or not. */
