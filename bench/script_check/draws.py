@@ -29,7 +29,7 @@ ROWS = {
     "guard": 1,
     "read": 6,
 }
-UPKEEP = {"compact": 6, "expire": 6, "travel": 5, "restore": 2}
+UPKEEP = {"compact": 6, "expire": 6, "travel": 5, "restore": 2, "rollback": 2, "tag": 2, "drop_tag": 1, "read_tag": 2}
 COLUMNS = {
     "add_column": 5,
     "drop_column": 4,
@@ -221,7 +221,11 @@ class Draws:
             case "travel" | "restore" if self.marks:
                 mark = rng.choice(self.marks[-6:])
                 return op | {"c": c} | mark | ({} if rng.random() < 0.4 else {"time": None})
-            case "travel" | "restore" | "read":
+            case "rollback" if self.marks:
+                return op | rng.choice(self.marks[-3:])
+            case "tag" | "drop_tag":
+                return op | {"mode": mode, "if_exists": if_exists}
+            case "travel" | "restore" | "rollback" | "read":
                 return op | {"op": "read", "t": rng.choice([t, t, *[name for name in VIEWS if name in state]])}
             case "add_column":
                 return op | {"c": free}

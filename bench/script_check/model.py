@@ -15,7 +15,7 @@ Step = Callable[[State], Any]
 
 TABLES, VIEWS, VALUES = ("a", "b"), ("v", "w"), ("x", "y", "z")
 SCHEMA, INNER, FUNCTION, DIRECTORY = "s", "t", "f", "d"  # INNER is a table in SCHEMA, which lies beside the group's own
-READS = ("read", "travel", "call", "describe_schema", "list", "property", "fetch")
+READS = ("read", "travel", "read_tag", "call", "describe_schema", "list", "property", "fetch")
 CHANGE_COLUMNS = ("add_column", "drop_column", "rename_column", "move_column", "evolve", "create", "clone")
 SPARK_ONLY = (
     "set_variable",
@@ -44,6 +44,9 @@ class Table(NamedTuple):
     property: int | None = None
     kept: frozenset = frozenset()  # the marked snapshots that it must have
     known: frozenset = frozenset()  # those that it may have
+    ancestors: frozenset = frozenset()  # those that a rollback must take
+    marked_ids: frozenset = frozenset()  # each mark, with the ids that the columns had then
+    tag: tuple | None = None  # k and p of the tagged rows
 
 
 class View(NamedTuple):
@@ -222,6 +225,14 @@ def sql(op: Op, schema: str, spark: bool, bare: bool) -> list[str]:
             return [f"SELECT * FROM {t} {past}"]
         case "restore":
             return [f"INSERT OVERWRITE {t} (k, p, {c}) SELECT k, p, {u} FROM {t} {past}"]
+        case "rollback":
+            return [f"CALL system.rollback_to_snapshot('{t}', {op['snapshot']})"]
+        case "tag":
+            return [f"ALTER TABLE {t} CREATE {replace}TAG {absent}g"]
+        case "drop_tag":
+            return [f"ALTER TABLE {t} DROP TAG {exists}g"]
+        case "read_tag":
+            return [f"SELECT k, p FROM {t} VERSION AS OF 'g'"]
         case "list":
             return [f"SHOW TABLES IN {schema}"]
     raise ValueError(op)
@@ -401,7 +412,8 @@ def steps(op: Op, loose: frozenset = frozenset()) -> list[Step]:
         require(t != INNER or SCHEMA in state or old or "GHOST_TABLE" in loose)
         require(old is None or isinstance(old, Table) and mode != "new")
         if old is None or mode != "keep":
-            state[t] = shaped(old or Table((), (), False), columns, u)._replace(parted=op["parted"], rows=ordered(rows))
+            made = shaped(old or Table((), (), False), columns, u)
+            state[t] = made._replace(parted=op["parted"], rows=ordered(rows), ancestors=frozenset())
 
     def output(state: State) -> None:
         state.setdefault(t, shaped(Table((), (), False), op["columns"], u))
@@ -431,7 +443,23 @@ def steps(op: Op, loose: frozenset = frozenset()) -> list[Step]:
             case "set_property":
                 state[t] = old._replace(property=u)
             case "expire":
-                state[t] = old._replace(kept=frozenset())
+                state[t] = old._replace(kept=frozenset(), ancestors=frozenset())
+            case "tag":
+                require(old.tag is None or mode != "new")
+                # A table that has never had a row may have no snapshot.
+                require(old.rows or "failed" not in loose)
+                if old.tag is None or mode == "replace":
+                    state[t] = old._replace(tag=ordered(row[:2] for row in old.rows))
+            case "drop_tag":
+                require(old.tag is not None or op["if_exists"])
+                state[t] = old._replace(tag=None)
+            case "rollback":
+                require(op["mark"] in (old.ancestors if "failed" in loose else old.known))
+                ids = dict(old.marked_ids).get(op["mark"], op["then"][0])
+                rows = [dict(zip(ids, row, strict=False)) for row in op["then"][1]]
+                state[t] = old._replace(
+                    rows=ordered([row.get(each) for each in old.ids] for row in rows), ancestors=frozenset()
+                )
 
     def define(value: Any) -> Step:
         def step(state: State) -> None:
@@ -461,7 +489,12 @@ def steps(op: Op, loose: frozenset = frozenset()) -> list[Step]:
 
     def read(state: State) -> Any:
         if isinstance(found := state.get(t), Table) and op.get("mark"):
-            state[t] = found._replace(kept=found.kept | {u}, known=found.known | {u})
+            state[t] = found._replace(
+                kept=found.kept | {u},
+                known=found.known | {u},
+                ancestors=found.ancestors | {u},
+                marked_ids=found.marked_ids | {(u, found.ids)},
+            )
         return contents(state, found)
 
     def travel(state: State) -> Any:
@@ -516,6 +549,9 @@ def steps(op: Op, loose: frozenset = frozenset()) -> list[Step]:
             | "set_property"
             | "expire"
             | "compact"
+            | "tag"
+            | "drop_tag"
+            | "rollback"
         ):
             return [alter]
         case "create_view" if op.get("source"):
@@ -543,6 +579,8 @@ def steps(op: Op, loose: frozenset = frozenset()) -> list[Step]:
             return [read]
         case "travel":
             return [travel]
+        case "read_tag":
+            return [lambda state: require(table(state, t).tag is not None) or (("k", "p"), table(state, t).tag)]
         case "list":
             return [lambda state: tuple(sorted(state.keys() & {*TABLES, *VIEWS}))]
     return [*binds, write]

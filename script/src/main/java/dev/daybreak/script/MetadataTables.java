@@ -30,8 +30,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Defines {@code NAMESPACE.TABLE.snapshots}, {@code .history} and {@code .files}, as views of
- * constants.
+ * Defines {@code NAMESPACE.TABLE.snapshots}, {@code .history}, {@code .refs} and {@code .files}, as
+ * views of constants.
  */
 final class MetadataTables {
   /** Each row is written out in the plan. */
@@ -45,7 +45,7 @@ final class MetadataTables {
   static Optional<Script.Definition> find(String name, CatalogLookup lookup) {
     int dot = name.lastIndexOf('.');
     String kind = NameCase.fold(name.substring(dot + 1));
-    if (!kind.matches("snapshots|history|files")
+    if (!kind.matches("snapshots|history|refs|files")
         || !IcebergUrl.isName(name.substring(0, Math.max(0, dot)))) {
       return Optional.empty();
     }
@@ -56,6 +56,7 @@ final class MetadataTables {
                 switch (kind) {
                   case "snapshots" -> snapshots(name, table);
                   case "history" -> history(name, table);
+                  case "refs" -> refs(name, table);
                   default -> files(name, lookup.files(table));
                 });
   }
@@ -96,6 +97,21 @@ final class MetadataTables {
                             at ->
                                 Arrays.<@Nullable Object>asList(
                                     at, each.id(), each.parent(), ancestors.contains(each.id()))))
+            .toList());
+  }
+
+  private static Script.Definition refs(String name, TableInfo table) {
+    return view(
+        name,
+        "name STRING, type STRING, snapshot_id BIGINT, max_reference_age_in_ms BIGINT",
+        table.refs().stream()
+            .map(
+                each ->
+                    Arrays.<@Nullable Object>asList(
+                        each.name(),
+                        each.isTag() ? "TAG" : "BRANCH",
+                        each.snapshot(),
+                        each.maxAgeMillis()))
             .toList());
   }
 

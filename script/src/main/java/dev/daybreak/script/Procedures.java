@@ -12,6 +12,7 @@ import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.RowLineage;
+import dev.daybreak.plan.table.TableEdit;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.planner.TableCompaction;
@@ -38,7 +39,10 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Binds CALL of Iceberg's procedures for upkeep, with the parameters that they have in Spark. */
+/**
+ * Binds CALL of Iceberg's procedures for upkeep and rollback, with the parameters that they have in
+ * Spark.
+ */
 record Procedures(Binding binding) {
   Bound bind(CatalogStatement.Call call) {
     List<String> parts = call.procedure().parts().stream().map(NameCase::fold).toList();
@@ -70,12 +74,35 @@ record Procedures(Binding binding) {
                       "snapshot_ids",
                       "clean_expired_metadata"),
                   binding));
+      case "rollback_to_snapshot" -> {
+        var arguments = new ProcedureArguments(call, List.of("table", "snapshot_id"), binding);
+        yield move(
+            arguments,
+            new TableEdit.RollBack(given(arguments.number("snapshot_id"), "snapshot_id", call)));
+      }
+      case "rollback_to_timestamp" -> {
+        var arguments = new ProcedureArguments(call, List.of("table", "timestamp"), binding);
+        yield move(
+            arguments,
+            new TableEdit.RollBackToTime(given(arguments.millis("timestamp"), "timestamp", call)));
+      }
+      case "set_current_snapshot" -> {
+        var arguments =
+            new ProcedureArguments(call, List.of("table", "snapshot_id", "ref"), binding);
+        var edit = new TableEdit.SetCurrent(arguments.number("snapshot_id"), arguments.text("ref"));
+        if ((edit.snapshot() == null) == (edit.ref() == null)) {
+          throw binding
+              .text()
+              .error(ErrorCode.INVALID_ARGUMENT, call, "Give either snapshot_id or ref.");
+        }
+        yield move(arguments, edit);
+      }
       default ->
           throw binding
               .text()
               .unsupported(
                   call.procedure(),
-                  "A procedure other than system.rewrite_data_files and system.expire_snapshots");
+                  "A procedure other than system.rewrite_data_files, expire_snapshots, rollback_to_snapshot, rollback_to_timestamp and set_current_snapshot");
     };
   }
 
@@ -97,6 +124,22 @@ record Procedures(Binding binding) {
     return CatalogNames.forWriting(binding.resources())
         .table(name)
         .orElseThrow(() -> CatalogNames.missing("table", name));
+  }
+
+  private long given(@Nullable Long value, String name, CatalogStatement.Call call) {
+    if (value == null) {
+      throw binding.text().error(ErrorCode.INVALID_ARGUMENT, call, "Give the %s.".formatted(name));
+    }
+    return value;
+  }
+
+  /** Takes an edit that makes another snapshot the current one. */
+  private Bound move(ProcedureArguments arguments, TableEdit edit) {
+    TableInfo table = table(arguments);
+    String url = binding.resources().writable(table.url());
+    return new Bound.CatalogChange(
+        new CatalogIntent.AlterTable(
+            table.name(), url, table.uuid(), table.receipt(), false, List.of(edit), null));
   }
 
   private Bound expire(ProcedureArguments arguments) {

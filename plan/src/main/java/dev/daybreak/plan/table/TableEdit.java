@@ -72,5 +72,35 @@ public sealed interface TableEdit {
   /** Asks the table's writers for this order within their files. */
   record OrderWrites(List<Key> keys) implements TableEdit {}
 
+  /**
+   * Names a snapshot, which then does not expire.
+   *
+   * @param snapshot null for the one that is current at the commit
+   * @param retainMillis the snapshot's age at which the tag may expire; null for the table's own
+   */
+  record SetTag(
+      String name, IfTagged ifTagged, @Nullable Long snapshot, @Nullable Long retainMillis)
+      implements TableEdit {}
+
+  /** What becomes of a tag that has the name already. */
+  enum IfTagged {
+    FAIL,
+    KEEP,
+    REPLACE,
+    /** And there must be one. */
+    ONLY_REPLACE
+  }
+
+  record DropTag(String name, boolean ifExists) implements TableEdit {}
+
+  /** Gives the table the rows of an ancestor of its current snapshot. */
+  record RollBack(long snapshot) implements TableEdit {}
+
+  /** The same, for the last ancestor that was made before this time. */
+  record RollBackToTime(long millis) implements TableEdit {}
+
+  /** Gives the table the rows of any snapshot that it has: that of this id, or else of this tag. */
+  record SetCurrent(@Nullable Long snapshot, @Nullable String ref) implements TableEdit {}
+
   record Key(String column, boolean descending, boolean nullsFirst) {}
 }

@@ -1,17 +1,20 @@
 package dev.daybreak.sql.syntax;
 
 import dev.daybreak.plan.table.TableEdit;
+import dev.daybreak.plan.table.TableEdit.IfTagged;
 import dev.daybreak.sql.grammar.SqlParser.AddColumnsContext;
 import dev.daybreak.sql.grammar.SqlParser.AlterationContext;
 import dev.daybreak.sql.grammar.SqlParser.ChangeColumnContext;
 import dev.daybreak.sql.grammar.SqlParser.ColumnDefinitionContext;
 import dev.daybreak.sql.grammar.SqlParser.ColumnOptionContext;
 import dev.daybreak.sql.grammar.SqlParser.DropColumnsContext;
+import dev.daybreak.sql.grammar.SqlParser.DropTagContext;
 import dev.daybreak.sql.grammar.SqlParser.ItemContext;
 import dev.daybreak.sql.grammar.SqlParser.OrderWritesContext;
 import dev.daybreak.sql.grammar.SqlParser.PartitionFieldsContext;
 import dev.daybreak.sql.grammar.SqlParser.RenameColumnContext;
 import dev.daybreak.sql.grammar.SqlParser.SetOptionContext;
+import dev.daybreak.sql.grammar.SqlParser.SetTagContext;
 import dev.daybreak.sql.grammar.SqlParser.TypeContext;
 import dev.daybreak.sql.grammar.SqlParser.UnsetPropertiesContext;
 import dev.daybreak.sql.syntax.CatalogStatement.ColumnDefinition;
@@ -20,6 +23,8 @@ import dev.daybreak.sql.syntax.CatalogStatement.PartitionField;
 import dev.daybreak.sql.syntax.Expression.Name;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 
@@ -72,6 +77,9 @@ final class AlterationReader {
       case UnsetPropertiesContext rule ->
           add(new TableEdit.UnsetProperties(options.keys(rule.properties())));
       case OrderWritesContext rule -> orderWrites(rule);
+      case SetTagContext rule -> setTag(rule);
+      case DropTagContext rule ->
+          add(new TableEdit.DropTag(terminals.word(rule.name()), rule.EXISTS() != null));
       default -> throw refusal(clause, "A change of one partition");
     }
   }
@@ -161,6 +169,43 @@ final class AlterationReader {
               item.NULLS() == null ? !descending : item.FIRST() != null));
     }
     add(new TableEdit.OrderWrites(keys));
+  }
+
+  private void setTag(SetTagContext rule) {
+    if ((rule.WORD() != null && !rule.WORD().getText().equalsIgnoreCase("VERSION"))
+        || (rule.REPLACE() != null && rule.ifNotExists() != null)) {
+      throw terminals
+          .text()
+          .malformed(
+              Position.of(rule),
+              "Write CREATE TAG [IF NOT EXISTS] or [CREATE OR] REPLACE TAG, a name, and any AS OF VERSION id.");
+    }
+    IfTagged ifTagged =
+        rule.REPLACE() == null
+            ? rule.ifNotExists() == null ? IfTagged.FAIL : IfTagged.KEEP
+            : rule.CREATE() == null ? IfTagged.ONLY_REPLACE : IfTagged.REPLACE;
+    add(
+        new TableEdit.SetTag(
+            terminals.word(rule.name()),
+            ifTagged,
+            rule.snapshot == null ? null : wholeNumber(rule, rule.snapshot.getText()),
+            rule.age == null ? null : retainedMillis(rule)));
+  }
+
+  private long retainedMillis(SetTagContext rule) {
+    String unit = rule.UNIT().getText().toUpperCase(Locale.ROOT);
+    if (!unit.matches("DAYS|HOURS|MINUTES")) {
+      throw terminals.text().malformed(Position.of(rule), "RETAIN takes DAYS, HOURS or MINUTES.");
+    }
+    return TimeUnit.valueOf(unit).toMillis(wholeNumber(rule, rule.age.getText()));
+  }
+
+  private long wholeNumber(ParserRuleContext rule, String text) {
+    try {
+      return Long.parseLong(text);
+    } catch (NumberFormatException _) {
+      throw terminals.text().malformed(Position.of(rule), text + " is no BIGINT.");
+    }
   }
 
   private void add(TableEdit edit) {

@@ -50,7 +50,7 @@ record DeleteChanges(List<DeleteFile> added, List<DeleteFile> dropped) {
     TableOutput output = written.table();
     Map<String, FileReport> marks = new HashMap<>();
     for (SplitFiles split : written.bySplit().filter(each -> each.marked() != null).toList()) {
-      marks.put(split.marked(), written.filesOf(split).findFirst().orElseThrow());
+      marks.put(requireNonNull(split.marked()), written.filesOf(split).findFirst().orElseThrow());
     }
     List<DeleteFile> added = new ArrayList<>();
     if (!marks.isEmpty()) {

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.NullOrder;
@@ -23,6 +24,7 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.ReplaceSortOrder;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.UpdatePartitionSpec;
 import org.apache.iceberg.UpdateSchema;
 import org.apache.iceberg.exceptions.ValidationException;
@@ -174,6 +176,12 @@ final class TableEdits {
         keys.forEach(update::remove);
         update.commit();
       }
+      case TableEdit.SetTag tag -> editRefs(refs -> refs.setTag(tag));
+      case TableEdit.DropTag tag -> editRefs(refs -> refs.dropTag(tag));
+      case TableEdit.RollBack(var snapshot) -> editRefs(refs -> refs.rollBack(snapshot));
+      case TableEdit.RollBackToTime(var millis) -> editRefs(refs -> refs.rollBackToTime(millis));
+      case TableEdit.SetCurrent(var snapshot, var ref) ->
+          editRefs(refs -> refs.setCurrent(snapshot, ref));
       case TableEdit.OrderWrites(var keys) -> {
         ReplaceSortOrder order = draft.table().replaceSortOrder().caseSensitive(false);
         for (TableEdit.Key key : keys) {
@@ -184,6 +192,11 @@ final class TableEdits {
         order.commit();
       }
     }
+  }
+
+  private void editRefs(Function<RefEdits, TableMetadata> edit) {
+    TableOperations table = draft.table().operations();
+    table.commit(table.current(), edit.apply(new RefEdits(table.current())));
   }
 
   private String newOrOld(List<String> path) {

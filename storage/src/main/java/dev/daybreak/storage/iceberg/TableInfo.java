@@ -45,6 +45,7 @@ public record TableInfo(
     int formatVersion,
     @Nullable Long currentSnapshot,
     List<SnapshotInfo> snapshots,
+    List<Ref> refs,
     DeclaredFormat declared,
     Map<String, Long> requests) {
   /**
@@ -80,6 +81,9 @@ public record TableInfo(
       @Nullable String operation,
       @Nullable String manifestList,
       Map<String, String> summary) {}
+
+  /** A tag or a branch. */
+  public record Ref(String name, boolean isTag, long snapshot, @Nullable Long maxAgeMillis) {}
 
   static TableInfo of(String name, String url, TableMetadata table) {
     Map<String, String> properties = new TreeMap<>(table.properties());
@@ -124,6 +128,16 @@ public record TableInfo(
                         each.manifestListLocation(),
                         requireNonNullElse(each.summary(), Map.of())))
             .toList(),
+        new TreeMap<>(table.refs())
+            .entrySet().stream()
+                .map(
+                    each ->
+                        new Ref(
+                            each.getKey(),
+                            each.getValue().isTag(),
+                            each.getValue().snapshotId(),
+                            each.getValue().maxRefAgeMs()))
+                .toList(),
         DeclaredFormat.of(table.properties()),
         KeyedRequests.of(table));
   }
