@@ -492,7 +492,8 @@ class Group(User):
         old = self.state.pop(t, None)
         if rows and outside and "rows" in outside:
             known = getattr(old, "known", frozenset()) | {op["u"]}
-            self.state[t] = model.Table(found[0], found[0], outside["parted"], found[1], known=known)
+            tag = () if op["u"] % 2 else None  # a guess, so that statements of both kinds are drawn
+            self.state[t] = model.Table(found[0], found[0], outside["parted"], found[1], known=known, tag=tag)
             if (
                 outside == before
                 and outside["snapshot"]
