@@ -616,7 +616,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [After a change of leader, disks that were full for a moment failed a job](briefly-full.md)
 - [Many changes of one name gave `OUTCOME_UNKNOWN`, with no fault](busy-name-is-unknown.md)
 - [A job that only waited was blamed for three crashes](bystander-blamed-for-crashes.md) (open)
-- [A cached view fails once the files of its rows are gone](cached-rows-need-their-files.md) (open)
+- [A cached view fails once the files of its rows are gone](cached-rows-need-their-files.md)
+- [A check in `CACHE TABLE` never ran](cached-check-is-skipped.md)
 - [After a restart, a cancel of an older job waited without limit for a look at its output](cancel-after-restart-waits-for-output.md)
 - [A committing job could not be cancelled, even while nothing could be published](cancel-loses-between-uploads.md)
 - [Searches of cancelled jobs piled up](cancelled-regexes-pile-up.md)

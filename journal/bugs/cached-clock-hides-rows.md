@@ -19,7 +19,7 @@ A drop or replacement below it, or `UNCACHE` of a table, ends the cache. `Cached
 A write's turn logs the change as due, and it is made once the statement has succeeded. Two simpler ways were rejected on paper, since each lets a `DELETE` take rows that were not copied.
 Moving the clock at the turn gives a retry the later time. Moving it whenever the table's snapshot differs follows other sessions' writes too.
 
-A [later fix](cached-view-keeps-no-rows.md) keeps the rows. `ADD COLUMN` keeps the clock, as in Iceberg's catalog. Spark takes a cache of `SELECT * FROM v` for one of `v` too, and Daybreak does not.
+A [later fix](cached-view-keeps-no-rows.md) keeps the rows. A change of columns ends the cache: Spark 4.1.4 then reads the clock at each use, with Iceberg's catalog too.Spark takes a cache of `SELECT * FROM v` for one of `v` too, and Daybreak does not.
 It costs `CACHE TABLE` a look at the catalog, and a session with a cached view one more parse of each write.
 
 A tester (a model) lost rows through the first version, which also watched the tables of an expression's subquery: cache `(SELECT max(ts) FROM archive), now()`, copy up to that time, delete up to it.

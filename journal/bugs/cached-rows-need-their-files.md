@@ -2,10 +2,9 @@
 
 - **Harm:** unjust failure
 - **Found by:** the author of [the fix](cached-view-keeps-no-rows.md)
-- **Test:** `CachedRowsTest.theRowsOutliveTheirFile`, expected to fail
-- **Open**
+- **Test:** `CachedRowsTest.theRowsOutliveTheirFile`
 
-A cached view is computed again from its snapshots and files. Another job may expire that snapshot, make the table anew, change its columns, or replace a file.
+A cached view was computed again from its snapshots and files. Another job may expire that snapshot, make the table anew, change its columns, or replace a file.
 And a session has room to name 10,000 plain files, beyond which any change of their table leaves them unknown.
 
-The use then fails as `INPUT_CHANGED`. Before, it gave other rows than Spark in silence, by which a `DELETE` could lose some. Only storing the rows would mend this, and that has not been tried.
+The use then fails as `INPUT_CHANGED`. Before, it gave other rows than Spark in silence, by which a `DELETE` could lose some. [Storing the rows](../stored-rows.md) mended it.

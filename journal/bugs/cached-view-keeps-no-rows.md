@@ -18,6 +18,8 @@ About 60 scripts were run on Spark 4.1 with its own catalog.
 - Another value of a variable, another function or a new column makes it miss the cache.
 
 ## Fix
+This was the fix of 0.5.0. [Storing the rows](../stored-rows.md) has replaced it.
+
 The session records what the rows were computed from: each table's snapshot, the plain files that the view's filters keep, the clock, and the same of each cached view within it.
 A use reads those again, and answers are deterministic. The session is logged before the statement runs, so a new leader has the record.
 While no table has changed, a plan reads what it did before.
@@ -35,7 +37,6 @@ And a new CSV file could change the type of cached values, so the inferred schem
 - The session's own drop, rename or replacement of a subquery's table ends the cache.
 - A use whose filter is `false` fills a lazy cache.
 - After two writes to a subquery's table and a refresh, Spark's own catalog shows only the first. Daybreak shows both.
-- [Rows whose files are gone](cached-rows-need-their-files.md) are not kept.
 
 ## Cost
 A session with a cached view parses each statement once more, and looks up the view's stored definitions again. A view of plain files is planned once more when it is filled.

@@ -4,13 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.coordinator.leader.ScriptCalls;
+import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.plan.table.StoredRows;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.reference.Reference;
 import dev.daybreak.reference.ReferenceScript;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.Language;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A session with cached views, while others change their tables. It is stored after each call. */
 class CachedRowsTest {
@@ -53,7 +55,14 @@ class CachedRowsTest {
             .withEnvironment(
                 new Environment(Instant.now(), ZoneOffset.UTC, Map.of(), Language.SPARK));
     SessionState left =
-        ReferenceScript.run(sql, session, others.tables, rows.toString(), others.stores, options);
+        ReferenceScript.run(
+            sql,
+            session,
+            scratch.resolve("rows"),
+            others.tables,
+            rows.toString(),
+            others.stores,
+            options);
     session = ScriptCalls.unpack(ScriptCalls.pack(left), "spark");
     return Files.exists(rows) ? Files.readAllLines(rows).stream().skip(1).toList() : List.of();
   }
@@ -93,10 +102,10 @@ class CachedRowsTest {
         "ALTER TABLE live RENAME COLUMN id TO old; ALTER TABLE live ADD COLUMN id INT; UPDATE live SET id = 2",
         "UPDATE live SET id = 2; CALL system.expire_snapshots('lake.live', TIMESTAMP '2999-01-01 00:00:00')"
       })
-  void rowsThatAreGoneAreNotReplacedByOthers(String change) throws IOException {
+  void theRowsOutliveAnyChangeOfTheirTable(String change) throws IOException {
     call("CACHE TABLE batch AS SELECT id FROM live");
     others.run("USE lake; " + change);
-    assertThatThrownBy(() -> call("TABLE batch")).hasMessageContaining("REFRESH TABLE batch");
+    assertThat(call("TABLE batch")).containsExactly("1");
     assertThat(call("REFRESH TABLE batch; TABLE batch")).containsExactly("2");
   }
 
@@ -122,7 +131,7 @@ class CachedRowsTest {
     assertThat(call("SELECT id, (SELECT sum(id) FROM incoming) s FROM batch"))
         .containsExactly("2,5");
     deliver("day=2/a.csv", 40);
-    assertThatThrownBy(() -> call("TABLE batch")).hasMessageContaining("REFRESH TABLE batch");
+    assertThat(call("TABLE batch")).containsExactly("2");
     assertThat(call("REFRESH TABLE incoming; TABLE batch")).containsExactly("3", "40");
   }
 
@@ -182,10 +191,102 @@ class CachedRowsTest {
     deliver("a.csv", 1);
     call("CACHE TABLE batch AS TABLE incoming");
     deliver("a.csv", 20);
-    KnownIssue.shows(
-        "cached-rows-need-their-files",
-        "cannot be found",
-        () -> assertThat(call("TABLE batch")).containsExactly("1"));
+    assertThat(call("TABLE batch")).containsExactly("1");
+  }
+
+  @Test
+  void rowsThatAreGoneAreNotReplacedByOthers() throws IOException {
+    call("CACHE TABLE batch AS TABLE live");
+    Files.delete(Path.of(session.rowFolders().getFirst(), StoredRows.LIST));
+    assertThatThrownBy(() -> call("TABLE batch")).hasMessageContaining("REFRESH TABLE batch");
+    assertThat(call("REFRESH TABLE batch; TABLE batch")).containsExactly("1");
+  }
+
+  @Test
+  void aViewThatAnEarlierReleaseFilledMustBeRefreshed() throws IOException {
+    call("CACHE LAZY TABLE batch AS TABLE live");
+    var old = Stored.decode(Stored.encode(session), ObjectNode.class);
+    ((ObjectNode) old.findValue("cache")).putArray("readings").addObject().put("id", "a");
+    session = Stored.decode(Stored.encode(old), SessionState.class);
+    call("SET a = 1");
+    assertThatThrownBy(() -> call("TABLE batch")).hasMessageContaining("REFRESH TABLE batch");
+    assertThat(call("REFRESH TABLE batch; TABLE batch")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CACHE TABLE c AS SELECT id, if(id > 0, raise_error('stop'), 0) bad FROM live",
+        "CACHE TABLE gate",
+        "CACHE TABLE c AS SELECT id, ok FROM live, gate",
+        "CREATE TEMPORARY FUNCTION f(x INT) RETURN assert_true(x < 0, 'stop'); CACHE TABLE c AS SELECT f(id) FROM live",
+        "CREATE VIEW s AS SELECT array(named_struct('a', assert_true(id < 0, 'stop'))) v FROM live; CACHE TABLE s",
+        "CACHE LAZY TABLE gate; SELECT count(*) FROM gate",
+        "CACHE LAZY TABLE gate; CACHE TABLE gate"
+      })
+  void aCheckInAnyColumnStopsTheScript(String statements) throws IOException {
+    call("CREATE TEMPORARY VIEW gate AS SELECT assert_true(min(id) < 0, 'stop') ok FROM live");
+    assertThatThrownBy(() -> call(statements + "; DELETE FROM live")).hasMessageContaining("stop");
+    assertThat(call("TABLE live")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1Y, -1S, 1, -9223372036854775808L, 1.50, 99999999999999999999999999999999999999BD, true, NULL",
+        "float('NaN'), -0.0F, -0.0D, double('-inf'), '', X'C3A900'",
+        "DATE '0001-01-01', DATE '+200000-01-01', TIMESTAMP '1500-01-01 00:00:00.000001', TIMESTAMP_NTZ '9999-12-31 23:59:59'",
+        "INTERVAL '-1 02:03:04.000005' DAY TO SECOND, INTERVAL 3 HOUR, array(INTERVAL -1 DAY)",
+        "array(), array(NULL), map(), map(1, array('a', NULL)), named_struct('a', NULL, 'a', -0.0D), CAST(NULL AS ARRAY<INT>)"
+      })
+  void everyValueAndTypeIsKept(String values) throws IOException {
+    call(
+        "CREATE TEMPORARY VIEW v AS SELECT inline(array(struct(%s))) FROM range(3)"
+            .formatted(values));
+    String show = "SELECT typeof(struct(*)) t, string(struct(*)) s FROM v";
+    List<String> computed = call(show);
+    assertThat(call("CACHE TABLE v; " + show)).isEqualTo(computed).hasSize(3);
+  }
+
+  @Test
+  void aCheckpointOutlivesItsSources() throws IOException {
+    call(
+        "CREATE TEMPORARY VIEW v AS TABLE live; CACHE TABLE c OPTIONS ('checkpoint' 'true') AS TABLE v");
+    call(
+        "INSERT OVERWRITE live SELECT id + 1 FROM c; DROP VIEW v; REFRESH TABLE c; CACHE TABLE c; CLEAR CACHE");
+    assertThat(call("SELECT * FROM c, live")).containsExactly("1,2");
+    call("DROP VIEW c");
+    assertThat(session.rowFolders()).isEmpty();
+  }
+
+  @Test
+  void aVariantIsKept() throws IOException {
+    call("CACHE TABLE c AS SELECT parse_json('[1, 7]') v");
+    assertThat(call("SELECT variant_get(v, '$[1]', 'int') n FROM c")).containsExactly("7");
+  }
+
+  @Test
+  void theOrderOfAViewIsKept() throws IOException {
+    call("CACHE TABLE c AS SELECT id FROM range(100) ORDER BY id % 10 DESC, -id");
+    assertThat(call("SELECT * FROM c LIMIT 2")).containsExactlyInAnyOrder("99", "89");
+  }
+
+  @Test
+  void manyRowsAndNoneAreKept() throws IOException {
+    call(
+        "CACHE TABLE c AS SELECT id, id % 7 k FROM range(3000000); CACHE TABLE e AS SELECT * FROM c WHERE id < 0");
+    assertThat(
+            call("SELECT count(*), sum(id), (SELECT count(*) FROM e) n FROM c JOIN c d USING (id)"))
+        .containsExactly("3000000,4499998500000,0");
+  }
+
+  @Test
+  void aColumnOfAnEmptyNightStillTakesAnyType() throws IOException {
+    deliver("a.csv", 1);
+    Files.writeString(scratch.resolve("in/a.csv"), "id,kg,day\n1,,\n");
+    call("CACHE TABLE c AS TABLE incoming; CREATE TABLE t (id INT, kg DOUBLE, day DATE)");
+    assertThat(call("INSERT INTO t TABLE c; SELECT count(*), sum(kg) FROM c"))
+        .containsExactly("1,");
   }
 
   @Test

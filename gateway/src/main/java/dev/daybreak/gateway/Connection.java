@@ -2,9 +2,12 @@ package dev.daybreak.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.daybreak.api.Outcome;
 import dev.daybreak.api.Rows;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TokenSeal;
+import dev.daybreak.api.client.RefusedException;
+import dev.daybreak.api.client.UnreachableException;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.time.Duration;
@@ -18,6 +21,7 @@ import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One client's session: what its statements have set, and its open operations. Thread-safe. */
@@ -30,6 +34,8 @@ final class Connection {
 
   /** About what a digest takes in a set. */
   private static final long DIGEST_BYTES = 150;
+
+  private static final Pattern CACHE = Pattern.compile("(?i)\\bCACHE\\b");
 
   final UUID id = UUID.randomUUID();
   final Login login;
@@ -52,6 +58,7 @@ final class Connection {
   private @Nullable String lastNode;
   private boolean closed;
   private boolean ofDbt;
+  private volatile boolean mayHaveCached;
   private long newestReply = NO_REPLY;
   private volatile long usedNanos;
 
@@ -92,6 +99,9 @@ final class Connection {
 
   /** Runs the statements once, however often it is sent. */
   Submission submissionOf(String sql) {
+    if (CACHE.matcher(sql).find()) {
+      mayHaveCached = true;
+    }
     return new Submission(
         sql,
         Map.of(),
@@ -243,8 +253,19 @@ final class Connection {
     List.copyOf(operations.keySet()).forEach(this::close);
     hold(-DIGEST_BYTES * displaced.size());
     displaced.clear();
-    session.close();
+    if (session.close() instanceof String sealed && mayHaveCached) {
+      Thread.startVirtualThread(() -> freeCachedRows(sealed));
+    }
     replies.close();
     closed = true;
+  }
+
+  private void freeCachedRows(String sealed) {
+    try {
+      var request = new Outcome.Request(submissionOf("CLEAR CACHE"), sealed, Map.of());
+      var _ = login.client().execute(request, Duration.ZERO, () -> !isServed.getAsBoolean());
+    } catch (UnreachableException | RefusedException _) {
+      // They expire in a day.
+    }
   }
 }

@@ -59,9 +59,12 @@ final class SharedSession {
     setBy = needed;
   }
 
-  synchronized void close() {
+  /** Returns the session as it was left. */
+  synchronized @Nullable String close() {
+    String last = current.sealed;
     keep(new Version(0, null), Map.of());
     closed = true;
+    return last;
   }
 
   /** One call of the client, from its arrival until its work has ended. */

@@ -1,6 +1,7 @@
 package dev.daybreak.plan;
 
 import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.StoredRows;
 import java.util.List;
 import java.util.Locale;
 
@@ -15,7 +16,9 @@ public enum OutputFormat {
    */
   LINES,
   /** CSV that goes back to a client. No scan reads it, so its rows may be of any length. */
-  ROWS;
+  ROWS,
+  /** The rows become {@linkplain StoredRows files} in no order, and the output is their list. */
+  FILE_LIST;
 
   /** The format that an output's extension names. */
   public static OutputFormat of(String url) {

@@ -2,6 +2,7 @@ package dev.daybreak.plan;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.StoredRows;
 import dev.daybreak.plan.table.TableOutput;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -11,19 +12,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param output null if the answer is one object
  * @param definitions a digest of the stored views and functions in a job of its own, if it has any
+ * @param rowsFolder where its stages write {@link StoredRows}; null if they write none
  */
 public record Query(
     Select select,
     Map<String, PinnedTable> tables,
     OutputFormat format,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TableOutput output,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String definitions) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String definitions,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String rowsFolder) {
   public Query(
       Select select,
       Map<String, PinnedTable> tables,
       OutputFormat format,
       @Nullable TableOutput output) {
-    this(select, tables, format, output, null);
+    this(select, tables, format, output, null, null);
   }
 
   public Query(Select select, Map<String, PinnedTable> tables, OutputFormat format) {
@@ -31,6 +34,13 @@ public record Query(
   }
 
   public Query madeFrom(String digest) {
-    return new Query(select, tables, format, output, digest);
+    return new Query(select, tables, format, output, digest, rowsFolder);
+  }
+
+  /** With the folder of the job that runs it, if it needs one. */
+  public Query storingIn(String folder) {
+    return format == OutputFormat.FILE_LIST
+        ? new Query(select, tables, format, output, definitions, folder)
+        : this;
   }
 }

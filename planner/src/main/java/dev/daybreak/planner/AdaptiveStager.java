@@ -3,6 +3,7 @@ package dev.daybreak.planner;
 import dev.daybreak.plan.ColumnPruning;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.stage.PoolShape;
 import dev.daybreak.plan.stage.Remainder;
@@ -21,6 +22,7 @@ import dev.daybreak.planner.stage.InPlaceJoins;
 import dev.daybreak.planner.stage.OutputStages;
 import dev.daybreak.planner.stage.SharedStages;
 import dev.daybreak.planner.stage.Sizing;
+import dev.daybreak.planner.stage.StoringStages;
 import dev.daybreak.planner.stage.TableStages;
 import dev.daybreak.planner.stage.TableUses;
 import dev.daybreak.storage.text.CsvTotals;
@@ -76,6 +78,9 @@ public final class AdaptiveStager implements Stager {
       node =
           ColumnPruning.keepingTies(
               new JoinOrder(cutter.estimator(), cutter.ids()).apply(node), node.outputs());
+    }
+    if (query.format() == OutputFormat.FILE_LIST) {
+      return new StoringStages(query, cutter).finish(new Distributor(cutter).visit(node));
     }
     return query.output() instanceof TableOutput table
         ? new TableStages(query, table, cutter).finish(node)

@@ -66,6 +66,7 @@ public final class Explain {
       case Sink.Single _ -> "to one bucket";
       case Sink.Sample _ -> "only sampled";
       case Sink.Encode encode -> "encoded as " + encode.layout().format();
+      case Sink.Store _ -> "to stored rows";
       case Sink.Upload _ -> "to the output";
     };
   }

@@ -8,6 +8,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Query;
+import dev.daybreak.plan.table.StoredRows;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.planner.AdaptiveStager;
 import dev.daybreak.script.Bound;
@@ -39,6 +40,7 @@ public final class ReferenceScript {
   private final LocalResources resources;
   private final Reference.Options options;
   private final Path scratch;
+  private final Path rows;
   private SessionState session = SessionState.INITIAL;
   private boolean acted;
 
@@ -47,7 +49,9 @@ public final class ReferenceScript {
 
   private final Stopwatch sinceStart = Stopwatch.createStarted();
 
-  private ReferenceScript(LocalResources resources, Reference.Options options, Path scratch) {
+  private ReferenceScript(
+      LocalResources resources, Reference.Options options, Path scratch, Path rows) {
+    this.rows = rows;
     this.resources = resources;
     this.options = options;
     this.scratch = scratch;
@@ -65,13 +69,18 @@ public final class ReferenceScript {
       @Nullable String output,
       ObjectStore store,
       Reference.Options options) {
-    var _ = run(sql, SessionState.INITIAL, tables, output, store, options);
+    var _ = run(sql, SessionState.INITIAL, null, tables, output, store, options);
   }
 
-  /** The same in a session that has begun, which it returns as the script has left it. */
+  /**
+   * The same in a session that has begun, which it returns as the script has left it.
+   *
+   * @param rows where cached rows outlive the script; null if they need not
+   */
   public static SessionState run(
       String sql,
       SessionState start,
+      @Nullable Path rows,
       Map<String, TableSpec> tables,
       @Nullable String output,
       ObjectStore store,
@@ -83,7 +92,10 @@ public final class ReferenceScript {
       try {
         var script =
             new ReferenceScript(
-                new LocalResources(store, options.catalog(), tables), options, scratch);
+                new LocalResources(store, options.catalog(), tables),
+                options,
+                scratch,
+                requireNonNullElse(rows, scratch));
         script.session = start;
         for (int n = 1; n <= statements.size(); n++) {
           script.run(
@@ -109,6 +121,15 @@ public final class ReferenceScript {
             begun instanceof Inserts rest
                 ? StatementBinder.bindRest(statement, session, environment(), resources, rest)
                 : StatementBinder.bind(statement, session, environment(), resources, format);
+        if (bound instanceof Bound.Fill(var filling, var query)) {
+          String folder = newRowsFolder();
+          execute(query.storingIn(folder), folder + "/" + StoredRows.LIST);
+          session = filling.doneIn(folder, session);
+          if (!filling.endsStatement()) {
+            run(statement, number, count, output);
+          }
+          return;
+        }
         carryOut(output == null ? Discarded.rowsOf(bound, session) : bound, output);
         if (bound instanceof Bound.Writes
             || bound instanceof Bound.Export
@@ -141,10 +162,15 @@ public final class ReferenceScript {
         : start;
   }
 
+  private String newRowsFolder() {
+    return rows.resolve(UUID.randomUUID().toString()).toAbsolutePath().toString();
+  }
+
   private void carryOut(Bound bound, @Nullable String output) throws IOException {
     Path unseen = scratch.resolve("rows.parquet").toAbsolutePath();
     switch (bound) {
       case Bound.SessionChange(SessionState next) -> session = next;
+      case Bound.Fill _ -> throw new IllegalStateException("A fill is no statement's own work");
       case Bound.Assignment assignment -> {
         execute(assignment.query(), unseen.toString());
         var value = Variables.read(resources.store(), unseen.toString(), assignment.type());

@@ -87,6 +87,20 @@ class SparkScriptsTest {
     assertThat(answer(sql.formatted(step))).isEqualTo("id | int | [3]");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CACHE TABLE c AS SELECT id, if(id > %d, raise_error('stop'), 0) bad FROM range(3); SELECT max(id) m FROM c",
+        "CREATE TEMP VIEW v AS SELECT NULL a, assert_true(max(id) <= %d, 'stop') FROM range(3); CACHE TABLE V; SELECT 2L m",
+        "CREATE TEMP FUNCTION f(x LONG) RETURN assert_true(x <= %d, 'stop'); CACHE TABLE c AS SELECT id, map(1, f(id)) FROM range(3); SELECT max(id) m FROM c"
+      })
+  void anEagerCacheRunsItsChecksInAJobWithAnOutput(String script) throws IOException {
+    assertThatThrownBy(() -> answer(script.formatted(1))).hasMessageContaining("stop");
+    assertThat(answer(script.formatted(2))).isEqualTo("m | bigint | [2]");
+    assertThat(answer(script.formatted(1).replace("CACHE", "CACHE LAZY")))
+        .isEqualTo("m | bigint | [2]");
+  }
+
   @Test
   void qualifyFiltersByAWindow() throws IOException {
     assertThat(answer("SELECT id, rank() OVER (ORDER BY id DESC) r FROM range(3) QUALIFY r = 1"))

@@ -43,6 +43,7 @@ class TimeParametersTest {
           ReferenceScript.run(
               script,
               start,
+              null,
               Map.of(),
               output.toString(),
               store,

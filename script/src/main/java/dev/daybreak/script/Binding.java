@@ -161,7 +161,7 @@ public final class Binding {
 
   /** The same, where the query may also use these. */
   Script scriptOf(List<Statement.Temporary> own, Query query) {
-    var used = new UsedDefinitions(session, environment, resources);
+    var used = new UsedDefinitions(session, environment, resources).readingCaches();
     own.forEach(definition -> used.add(new Script.Definition(origin, definition)));
     used.addThoseOf(query, origin);
     var variables =
@@ -176,8 +176,8 @@ public final class Binding {
   public Map<String, PinnedTable> pin(Script script) {
     Map<String, PinnedTable> tables =
         pin(TableNames.usedBy(script, resources.tableNames(), resources.catalog().exists()));
-    tables.putAll(CachedRows.earlierTables(script, tables, this));
     tables.putAll(recordedFiles.readingsOf(script, tables));
+    tables.putAll(CachedRows.pin(script, this));
     return tables;
   }
 

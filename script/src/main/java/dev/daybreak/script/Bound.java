@@ -23,6 +23,9 @@ public sealed interface Bound {
     }
   }
 
+  /** Stores the rows of a cached view. The query's output is the list of their files. */
+  record Fill(CachedRows.Filling filling, Query query) implements Bound {}
+
   /** A query whose rows are returned or discarded. */
   record Rows(Query query) implements Bound {}
 

@@ -1,22 +1,25 @@
 package dev.daybreak.script;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
-import dev.daybreak.plan.NameCase;
-import dev.daybreak.plan.Node;
-import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.OutputFormat;
-import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.plan.Select;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.PinnedTable;
-import dev.daybreak.plan.table.TableRead;
-import dev.daybreak.planner.Optimizer;
+import dev.daybreak.plan.table.StoredRows;
+import dev.daybreak.plan.table.TableFormat;
+import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.planner.QueryTarget;
+import dev.daybreak.planner.stage.StoringStages;
 import dev.daybreak.script.SessionState.Definition;
-import dev.daybreak.script.ViewCache.Reading;
+import dev.daybreak.script.ViewCache.Content;
+import dev.daybreak.sql.bind.TableColumn;
 import dev.daybreak.sql.syntax.CatalogStatement;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Position;
@@ -26,51 +29,116 @@ import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.Source;
 import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.Syntax;
-import dev.daybreak.storage.table.Splits;
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.HashSet;
+import dev.daybreak.sql.syntax.ViewRows;
+import dev.daybreak.storage.store.ObjectContent;
+import dev.daybreak.storage.table.Tables;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
- * Keeps the rows of {@linkplain CachedViews cached views}, by recording what they were computed
- * from. Each use computes them from that again, which gives the same rows.
+ * Stores the rows of {@linkplain CachedViews cached views} at the moment that Spark computes them.
+ * Each later use scans those files.
  */
-final class CachedRows {
-  /** Each takes 10 bytes of a session, which can have 256 KiB. */
-  private static final int MAX_FILES = 10_000;
-
-  private final Binding binding;
-  private final Set<String> ready = new HashSet<>();
-  private SessionState session;
-
-  private CachedRows(Binding binding) {
-    this.binding = binding;
-    this.session = binding.session();
+public final class CachedRows {
+  /**
+   * A view whose rows a job is storing. It is logged with the statement's turn.
+   *
+   * @param endsStatement whether the statement is the view's CACHE TABLE. Any other is bound again
+   */
+  public record Filling(
+      Definition view,
+      List<String> names,
+      List<Type> types,
+      List<Integer> valueless,
+      List<ViewRows.Direction> order,
+      List<String> sources,
+      boolean endsStatement) {
+    /** The session once the job has succeeded. */
+    public SessionState doneIn(String folder, SessionState session) {
+      var rows = new ViewRows(new StoredRows(folder, types, valueless), names, order);
+      return session.with(view.holding(new Content(rows, sources)));
+    }
   }
 
-  /** The session in which to bind a statement. Spark fills a lazy or refreshed cache at its use. */
+  private CachedRows() {}
+
+  /** The session in which to bind a statement: without the caches that Spark would miss. */
   static SessionState before(Statement statement, Binding binding) {
+    return readsRows(statement) ? withoutStale(statement, binding) : binding.session();
+  }
+
+  /** Spark fills a lazy or refreshed cache at its use. */
+  static Optional<Bound> dueBefore(Statement statement, Binding binding) {
+    return binding.session().definitions().stream().anyMatch(CachedRows::isEmpty)
+            && readsRows(statement)
+        ? firstEmpty(statement, binding).map(view -> fill(view, false, binding))
+        : Optional.empty();
+  }
+
+  /** What an eager CACHE TABLE comes to, given the session in which its view is marked. */
+  static Bound filling(Expression.Name name, Binding marked) {
+    var use = new Source.Named(name.at(), name);
+    Binding binding = marked.in(withoutStale(use, marked));
+    if (!(firstEmpty(use, binding).orElse(null) instanceof Definition view)) {
+      return new Bound.SessionChange(binding.session());
+    }
+    return fill(view, cachesOf(use, binding).contains(view), binding);
+  }
+
+  private static boolean readsRows(Statement statement) {
     return switch (statement) {
-      case CatalogStatement.CreateTable _, Statement.Variable _ -> filledFor(statement, binding);
-      case CatalogStatement _, Statement.Temporary _, Statement.Explain _ -> binding.session();
-      default -> filledFor(statement, binding);
+      case CatalogStatement.CreateTable _, Statement.Variable _ -> true;
+      case CatalogStatement _, Statement.Temporary _, Statement.Explain _ -> false;
+      default -> true;
     };
   }
 
-  static SessionState filledFor(Syntax user, Binding binding) {
-    var rows = new CachedRows(binding);
-    UsedDefinitions used = rows.walk().outsideCaches();
+  private static boolean isEmpty(Definition view) {
+    return view.cache() != null && view.content() == null;
+  }
+
+  private static SessionState withoutStale(Syntax user, Binding binding) {
+    return reached(user, binding).stream()
+        .filter(view -> !hasItsMeaning(view, binding))
+        .findFirst()
+        .map(stale -> withoutStale(user, binding.in(binding.session().with(stale.uncached()))))
+        .orElse(binding.session());
+  }
+
+  private static Optional<Definition> firstEmpty(Syntax user, Binding binding) {
+    return reached(user, binding).stream().filter(CachedRows::isEmpty).findFirst();
+  }
+
+  /** The caches that it reads, each after those that are needed to fill it. */
+  private static List<Definition> reached(Syntax user, Binding binding) {
+    Map<String, Definition> found = new LinkedHashMap<>();
+    cachesOf(user, binding).forEach(view -> reach(view, found, binding));
+    return List.copyOf(found.values());
+  }
+
+  private static void reach(Definition view, Map<String, Definition> found, Binding binding) {
+    if (isEmpty(view) && !found.containsKey(view.name())) {
+      // This walk refuses views that use each other.
+      var _ = walk(binding).within(view, binding.origin());
+      walk(binding)
+          .outsideCaches()
+          .within(view, binding.origin())
+          .caches()
+          .forEach(inner -> reach(inner, found, binding));
+    }
+    found.putIfAbsent(view.name(), view);
+  }
+
+  private static List<Definition> cachesOf(Syntax user, Binding binding) {
+    UsedDefinitions used = walk(binding).outsideCaches();
     queriesOf(user).forEach(query -> used.addThoseOf(query, binding.origin()));
-    used.caches().forEach(rows::prepare);
-    return rows.session;
+    return used.caches();
   }
 
   /** Each part of a change stands under its WITH, which may hide a view. */
@@ -92,178 +160,124 @@ final class CachedRows {
         .toList();
   }
 
-  private UsedDefinitions walk() {
-    return new UsedDefinitions(session, binding.environment(), binding.resources());
+  private static UsedDefinitions walk(Binding binding) {
+    return new UsedDefinitions(binding.session(), binding.environment(), binding.resources());
   }
 
-  private void prepare(Definition view) {
-    if (!ready.add(view.name())) {
-      return;
+  private static Bound fill(Definition view, boolean endsStatement, Binding present) {
+    Binding binding = present.at(requireNonNull(view.clock()));
+    var name = new Expression.Name(new Position(0), List.of(view.name().split("\\.", -1)));
+    Script all = CatalogNames.allOf(name, binding);
+    var query =
+        binding.plan(
+            new Script(all.origin(), all.defined(), all.variables(), all.query(), true),
+            new QueryTarget(OutputFormat.FILE_LIST, null, null));
+    Select select = query.select();
+    return new Bound.Fill(
+        new Filling(
+            view,
+            select.names(),
+            StoringStages.columnsOf(query).stream().map(Symbol::type).toList(),
+            valuelessAmong(select.names(), all, binding),
+            select.order().stream()
+                .map(key -> new ViewRows.Direction(key.descending(), key.nullsFirst()))
+                .toList(),
+            sourcesOf(all, query.tables(), binding.session()),
+            endsStatement),
+        query);
+  }
+
+  private static List<Integer> valuelessAmong(List<String> names, Script script, Binding binding) {
+    Map<String, PinnedTable> tables = binding.pin(script);
+    if (tables.values().stream().allMatch(table -> table.schema().valueless().isEmpty())) {
+      return List.of();
     }
-    ViewCache cache = requireNonNull(view.cache());
-    boolean holds = hasItsMeaning(view, binding);
-    if (holds && !cache.readings().isEmpty()) {
-      return;
-    }
-    walk().outsideCaches().within(view, binding.origin()).caches().forEach(this::prepare);
-    session = session.with(holds ? view.with(read(view)) : view.uncached());
+    Map<String, TableColumn> copies = binding.copies(script);
+    return IntStream.range(0, names.size())
+        .filter(
+            i ->
+                copies.get(names.get(i)) instanceof TableColumn(String table, String column)
+                    && requireNonNull(tables.get(table)).schema().valueless().contains(column))
+        .boxed()
+        .toList();
   }
 
-  private List<Reading> read(Definition view) {
-    UsedDefinitions used = walk().outsideCaches().within(view, binding.origin());
-    Map<String, Reading> readings = new LinkedHashMap<>();
-    Map<String, String> views = new TreeMap<>();
-    for (Definition inner : used.caches()) {
-      List<Reading> its = requireNonNull(inner.cache()).readings();
-      its.forEach(each -> readings.putIfAbsent(each.id(), each));
-      views.put(inner.name(), its.getLast().id());
-    }
-    List<Reading> inner = List.copyOf(readings.values());
-    Instant now = requireNonNull(view.clock());
-    var unpinned = Nodes.concat(inner, List.of(new Reading("", now, Map.of(), views)));
-    Supplier<Optional<Node>> plan = Suppliers.memoize(() -> planOf(view.with(unpinned)));
-    Map<String, KeptTable> tables = new TreeMap<>();
-    binding
-        .pin(used.tables())
-        .forEach(
-            (name, table) -> {
-              if (table.read() instanceof TableRead read) {
-                tables.put(name, KeptSnapshot.of(read, table));
-              } else if (table.schema().fieldIds() == null) {
-                List<PinnedFile> read =
-                    plan.get().map(root -> filesRead(root, name, table)).orElse(table.files());
-                tables.put(name, KeptListing.of(table, read));
-              }
-            });
-    String id = digest(List.of(view.name(), now, tables, views));
-    return fitted(Nodes.concat(inner, List.of(new Reading(id, now, tables, views))));
+  private static List<String> sourcesOf(
+      Script script, Map<String, PinnedTable> tables, SessionState session) {
+    Set<String> sources = new TreeSet<>();
+    contentsIn(script, session).values().forEach(inner -> sources.addAll(inner.sources()));
+    tables.forEach(
+        (name, table) -> {
+          if (table.read() != null) {
+            // The name of a catalog's table does not say where it lies.
+            table.files().stream().limit(1).forEach(file -> sources.add(file.url()));
+          } else if (!StoredRows.isTable(name)) {
+            sources.add(table.schema().url());
+          }
+        });
+    return List.copyOf(sources);
   }
 
-  /** Empty if not all its columns can be read. A use of the others may yet succeed. */
-  private Optional<Node> planOf(Definition view) {
-    Binding within = binding.in(session.with(view));
-    try {
-      Script all = CatalogNames.allOf(nameOf(view), within);
-      return Optional.of(
-          within
-              .plan(
-                  all,
-                  binding.pin(all),
-                  (select, tables) ->
-                      new dev.daybreak.plan.Query(
-                          Optimizer.optimize(select, tables), tables, OutputFormat.PARQUET))
-              .select()
-              .root());
-    } catch (JobException e) {
-      if (e.codeAtLeader().fault() == ErrorCode.Fault.ENVIRONMENT) {
-        throw e;
-      }
-      return Optional.empty();
-    }
-  }
-
-  private static Expression.Name nameOf(Definition view) {
-    return new Expression.Name(new Position(0), List.of(view.name().split("\\.", -1)));
-  }
-
-  private static List<PinnedFile> filesRead(Node plan, String name, PinnedTable table) {
-    Set<String> urls = new HashSet<>();
-    for (Node.Scan scan : Nodes.find(plan, Node.Scan.class)) {
-      if (scan.table().equals(name)) {
-        if (scan.columns().stream()
-            .anyMatch(column -> table.schema().unusable().containsKey(column.name()))) {
-          return table.files();
-        }
-        Splits.whole(table, scan).pieces().forEach(piece -> urls.add(piece.file().url()));
+  /** By the names of the cached views that the query reads. */
+  private static Map<String, Content> contentsIn(Script script, SessionState session) {
+    Map<String, Content> contents = new TreeMap<>();
+    for (Definition view : session.definitions()) {
+      if (view.content() instanceof Content content
+          && script.defined().stream().anyMatch(each -> content.rows().equals(each.rows()))) {
+        contents.put(view.name(), content);
       }
     }
-    return table.files().stream().filter(file -> urls.contains(file.url())).toList();
-  }
-
-  /** Without the lists of files for which the session has no room. */
-  private List<Reading> fitted(List<Reading> readings) {
-    long room =
-        MAX_FILES
-            - session.definitions().stream()
-                .flatMap(view -> Stream.ofNullable(view.cache()))
-                .flatMap(cache -> cache.readings().stream())
-                .flatMap(reading -> reading.tables().values().stream())
-                .mapToLong(KeptTable::fileCount)
-                .sum();
-    List<Reading> fitted = new ArrayList<>();
-    for (Reading reading : readings) {
-      Map<String, KeptTable> tables = new TreeMap<>(reading.tables());
-      for (var table : tables.entrySet()) {
-        if (table.getValue() instanceof KeptListing listing && listing.fileCount() > room) {
-          table.setValue(listing.withoutFiles());
-        }
-        room -= table.getValue().fileCount();
-      }
-      fitted.add(new Reading(reading.id(), reading.now(), tables, reading.views()));
-    }
-    return fitted;
+    return contents;
   }
 
   /** Spark knows a cache by its plan, so it misses it once a variable in that has another value. */
   static boolean hasItsMeaning(Definition view, Binding binding) {
     return view.cache() instanceof ViewCache cache
-        && cache.meaning().equals(meaningOf(view, cache.variables(), binding));
+        && (view.isCheckpoint()
+            || cache.meaning().equals(meaningOf(view, cache.variables(), binding)));
   }
 
   static String meaningOf(Definition view, List<String> variables, Binding binding) {
-    return digest(
+    var meaning =
         List.of(
             new TreeMap<>(Maps.filterKeys(binding.session().variables(), variables::contains)),
-            new CachedRows(binding)
-                .walk().within(view, binding.origin()).inOrder().stream()
-                    .map(each -> each.origin().text().sql())
-                    .toList()));
+            walk(binding).within(view, binding.origin()).inOrder().stream()
+                .map(each -> each.origin().text().sql())
+                .toList());
+    return Hashing.sha256().hashUnencodedChars(meaning.toString()).toString().substring(0, 32);
   }
 
-  static String digest(Object value) {
-    return Hashing.sha256().hashUnencodedChars(value.toString()).toString().substring(0, 32);
+  /** The files of the cached views that a query reads, by the names that its plan gives them. */
+  static Map<String, PinnedTable> pin(Script script, Binding binding) {
+    Map<String, PinnedTable> tables = new TreeMap<>();
+    contentsIn(script, binding.session())
+        .forEach(
+            (view, content) -> {
+              content.sources().forEach(binding.resources()::checkRead);
+              tables.put(content.rows().stored().table(), pin(view, content, binding.resources()));
+            });
+    return tables;
   }
 
-  /** Given a query's tables, the earlier versions of them that its cached views read. */
-  static Map<String, PinnedTable> earlierTables(
-      Script script, Map<String, PinnedTable> current, Binding binding) {
-    Map<String, PinnedTable> earlier = new TreeMap<>();
-    Map<String, JobException> gone = new TreeMap<>();
-    for (Definition view : binding.session().definitions()) {
-      if (view.cache() instanceof ViewCache cache && uses(script, view)) {
-        for (Reading reading : cache.readings()) {
-          reading
-              .tables()
-              .forEach(
-                  (name, kept) -> {
-                    if (current.get(name) instanceof PinnedTable now && !kept.matches(now)) {
-                      kept.find(name, now, binding)
-                          .ifPresentOrElse(
-                              table -> earlier.put(kept.nameFor(name), table),
-                              () -> gone.put(kept.nameFor(name), gone(name, view)));
-                    }
-                  });
-        }
-      }
+  private static PinnedTable pin(String view, Content content, Resources resources) {
+    StoredRows rows = content.rows().stored();
+    if (content.equals(Content.LOST)
+        || !(resources.store().get(rows.folder() + "/" + StoredRows.LIST).orElse(null)
+            instanceof ObjectContent list)) {
+      throw new JobException(
+          ErrorCode.INPUT_CHANGED,
+          "The cached rows of %s are gone, as after an upgrade or a day without use. REFRESH TABLE %1$s caches the present ones."
+              .formatted(view));
     }
-    // A reading that has no list of files may share its version with one that has.
-    gone.keySet().removeAll(earlier.keySet());
-    if (!gone.isEmpty()) {
-      throw gone.values().iterator().next();
+    PinnedTable listed =
+        rows.pinned(new String(list.bytes(), UTF_8).lines().map(StoredRows.File::parse).toList());
+    if (listed.files().isEmpty()) {
+      return listed;
     }
-    return earlier;
-  }
-
-  private static boolean uses(Script script, Definition view) {
-    return script.defined().stream()
-        .anyMatch(
-            each -> each.clock() != null && NameCase.same(each.statement().name(), view.name()));
-  }
-
-  private static JobException gone(String table, Definition view) {
-    return new JobException(
-        ErrorCode.INPUT_CHANGED,
-        "%s has changed since %s was cached, and its rows of then cannot be found. REFRESH TABLE %2$s caches the present ones."
-            .formatted(table, view.name()));
+    // Their footers have the statistics.
+    var spec = new TableSpec(rows.dataFolder(), TableFormat.PARQUET, rows.fields(), List.of());
+    return new Tables(resources.store())
+        .pin(spec, listed, _ -> true, _ -> {}, () -> {})
+        .with(listed.schema());
   }
 }

@@ -1,6 +1,5 @@
 package dev.daybreak.script;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
@@ -36,7 +35,32 @@ import org.jspecify.annotations.Nullable;
 public final class CachedViews {
   private CachedViews() {}
 
-  static SessionState after(Statement.Tuning tuning, Binding binding) {
+  static Bound bind(Statement.Tuning tuning, Binding binding) {
+    Binding after = binding.in(after(tuning, binding));
+    return tuning.action() == Statement.Tuning.Action.CACHE && tuning.table() instanceof Name view
+        ? CachedRows.filling(view, after)
+        : new Bound.SessionChange(after.session());
+  }
+
+  /** Takes the session in which the view is defined. */
+  static Bound bind(Statement.View view, Binding defined) {
+    var name = new Name(view.at(), view.name());
+    return switch (view.caching()) {
+      case NONE -> new Bound.SessionChange(defined.session());
+      case LAZY -> new Bound.SessionChange(marked(name, defined));
+      case EAGER -> CachedRows.filling(name, defined.in(marked(name, defined)));
+      case CHECKPOINT -> {
+        SessionState session = defined.session();
+        Definition own = session.find(Kind.VIEW, view.name()).orElseThrow();
+        yield CachedRows.filling(
+            name,
+            defined.in(
+                session.with(own.cached(defined.environment().now(), ViewCache.OF_CHECKPOINT))));
+      }
+    };
+  }
+
+  private static SessionState after(Statement.Tuning tuning, Binding binding) {
     if (!(tuning.table() instanceof Name table)) {
       return changed(
           binding.session(),
@@ -45,7 +69,7 @@ public final class CachedViews {
     }
     return switch (tuning.action()) {
       case NONE -> binding.session();
-      case CACHE -> cached(table, binding);
+      case CACHE, CACHE_LAZY -> marked(table, binding);
       case UNCACHE ->
           binding.session().find(Kind.VIEW, table.toString()).orElse(null) instanceof Definition own
               ? changed(binding.session(), own::equals, Definition::uncached)
@@ -71,13 +95,6 @@ public final class CachedViews {
 
   private static String asFolder(String url) {
     return url.endsWith("/") ? url : url + "/";
-  }
-
-  static SessionState cached(Name table, Binding binding) {
-    SessionState marked = marked(table, binding);
-    return binding.source().sql().matches("(?is)CACHE\\s+LAZY\\b.*")
-        ? marked
-        : CachedRows.filledFor(new Source.Named(table.at(), table), binding.in(marked));
   }
 
   /** Only a view's caching leaves a record. */
@@ -112,7 +129,7 @@ public final class CachedViews {
     return session.with(
         view.cached(
             binding.environment().now(),
-            new ViewCache(reads, unwatched, variables, meaning, List.of(), null)));
+            new ViewCache(reads, unwatched, variables, meaning, null, null)));
   }
 
   /** Only binding can tell which it reads, since a column hides a variable of its name. */
@@ -156,7 +173,7 @@ public final class CachedViews {
     return changed(
         refreshed(view -> watches(view, meaningOf(table, binding)), binding),
         subqueryReaders(table, binding),
-        view -> view.with(List.of()));
+        view -> view.holding(null));
   }
 
   /**
@@ -219,9 +236,7 @@ public final class CachedViews {
 
   private static @Nullable Fate fateAfter(Statement statement, Foresight.Target target) {
     if (statement instanceof CatalogStatement.Alter alter) {
-      return alter.edits().stream().anyMatch(CachedViews::changesColumns)
-          ? Fate.KEEPS_ONLY_CLOCK
-          : null;
+      return alter.edits().stream().anyMatch(CachedViews::changesColumns) ? Fate.ENDS : null;
     }
     return target.effect() == Foresight.Effect.CHANGES ? Fate.IS_REFRESHED : Fate.ENDS;
   }
@@ -247,9 +262,10 @@ public final class CachedViews {
       case TABLE, VIEW ->
           switch (fate) {
             case IS_REFRESHED -> view -> watches(view, meaningOf(name, binding));
-            case READS_TABLES_AGAIN, KEEPS_ONLY_CLOCK ->
-                view -> reads(view, meaningOf(name, binding));
-            case ENDS -> view -> reads(view, binding.tableName(name));
+            case READS_TABLES_AGAIN -> view -> reads(view, meaningOf(name, binding));
+            case ENDS ->
+                view ->
+                    reads(view, binding.tableName(name)) || reads(view, meaningOf(name, binding));
           };
     };
   }
@@ -264,23 +280,21 @@ public final class CachedViews {
                 ? switch (due.fate()) {
                   case ENDS -> view.uncached();
                   case IS_REFRESHED -> emptied(view, now);
-                  case READS_TABLES_AGAIN -> view.with(List.of());
-                  case KEEPS_ONLY_CLOCK ->
-                      view.with(List.of(ViewCache.Reading.ofClock(requireNonNull(view.clock()))));
+                  case READS_TABLES_AGAIN -> view.holding(null);
                 }
                 : view.awaiting(null));
   }
 
   /** Spark reads the clock at once, and the tables at the next use. */
   private static Definition emptied(Definition view, Instant now) {
-    return view.cached(now, view.cache()).with(List.of());
+    return view.cached(now, view.cache()).holding(null);
   }
 
   private static SessionState changed(
       SessionState session, Predicate<Definition> which, UnaryOperator<Definition> change) {
     SessionState next = session;
     for (Definition view : session.definitions()) {
-      if (view.clock() != null && which.test(view)) {
+      if (view.clock() != null && !view.isCheckpoint() && which.test(view)) {
         next = next.with(change.apply(view));
       }
     }

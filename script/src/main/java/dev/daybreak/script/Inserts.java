@@ -99,10 +99,6 @@ public record Inserts(
 
   /** The table as the first insert read it. */
   PinnedTable asRead(String name, PinnedTable now, Resources resources) {
-    if (AsOf.in(name) instanceof AsOf.Rows) {
-      // A cached view's version, which has this name only once the table has another.
-      return now;
-    }
     Source then = sources.get(name);
     PinnedTable table = now;
     if (then != null

@@ -1,6 +1,7 @@
 package dev.daybreak.script;
 
 import com.google.common.collect.Maps;
+import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.Select;
 import dev.daybreak.plan.table.PinnedTable;
@@ -46,9 +47,11 @@ public final class QueryPlans {
       Environment environment) {
 
     Select select = SqlCompiler.compile(script, schemasOf(listed), environment, misfits);
-    VariantFunctions.requireNone(select.fields());
     Map<String, PinnedTable> guarded = PartialStars.guard(script, listed, environment);
     Query query = finish.apply(select, inZoneOf(script, OrderedShapes.guard(select, guarded)));
+    if (query.format() != OutputFormat.FILE_LIST) {
+      VariantFunctions.requireNone(select.fields());
+    }
     if (!(query.output() instanceof TableOutput output)) {
       return query;
     }

@@ -12,7 +12,6 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.TimeParameters;
 import dev.daybreak.sql.syntax.StatementText;
-import dev.daybreak.sql.syntax.ViewClock;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -143,12 +142,13 @@ public record SessionState(
       return cached(null, null);
     }
 
-    Definition with(List<ViewCache.Reading> readings) {
-      return cached(clock, cache == null ? null : cache.with(readings, null));
+    /** Null empties its cache. */
+    Definition holding(ViewCache.@Nullable Content content) {
+      return cached(clock, cache == null ? null : cache.with(content, null));
     }
 
     Definition awaiting(ViewCache.@Nullable Due due) {
-      return cached(clock, cache == null ? null : cache.with(cache.readings(), due));
+      return cached(clock, cache == null ? null : cache.with(cache.content(), due));
     }
 
     ViewCache.@Nullable Due due() {
@@ -163,9 +163,22 @@ public record SessionState(
       return cache == null ? List.of() : cache.unwatched();
     }
 
-    @Nullable ViewClock viewClock() {
-      return clock == null || cache == null ? null : cache.clockAt(clock);
+    boolean isCheckpoint() {
+      return cache != null && cache.meaning().isEmpty();
     }
+
+    ViewCache.@Nullable Content content() {
+      return cache == null ? null : cache.content();
+    }
+  }
+
+  /** The folders of the rows that it keeps. */
+  public List<String> rowFolders() {
+    return definitions.stream()
+        .flatMap(view -> Stream.ofNullable(view.content()))
+        .filter(content -> !content.equals(ViewCache.Content.LOST))
+        .map(content -> content.rows().stored().folder())
+        .toList();
   }
 
   public Optional<Definition> find(Kind kind, String name) {
@@ -279,7 +292,7 @@ public record SessionState(
       sum += definition.source.sql().length();
       if (definition.cache instanceof ViewCache cache) {
         sum += cache.reads().stream().mapToLong(String::length).sum();
-        sum += cache.readings().stream().mapToLong(ViewCache.Reading::characters).sum();
+        sum += cache.content() instanceof ViewCache.Content content ? content.characters() : 0;
       }
       sum += definition.columns.stream().mapToLong(String::length).sum();
       sum += definition.types.stream().mapToLong(type -> type.toString().length()).sum();

@@ -38,7 +38,7 @@ final class SessionStatements {
     return switch (statement) {
       case Statement.Variable variable -> assign(variable, binding);
       case Statement.View view ->
-          new Bound.SessionChange(TemporaryDefinitions.withView(view, binding));
+          CachedViews.bind(view, binding.in(TemporaryDefinitions.withView(view, binding)));
       case Statement.ValueFunction _, Statement.TableFunction _ -> {
         // Its body is bound at each call, but its name and the tables in it can be checked now.
         var _ =

@@ -98,7 +98,14 @@ public final class StatementBinder {
       Environment environment,
       Resources resources,
       OutputFormat format) {
-    return bindWith(written, session, environment, resources, format, StatementBinder::bind);
+    return bindWith(
+        written,
+        session,
+        environment,
+        resources,
+        format,
+        (statement, binding) ->
+            CachedRows.dueBefore(statement, binding).orElseGet(() -> bind(statement, binding)));
   }
 
   /** The session in which to bind a statement, and which to keep if that succeeds. */
@@ -222,7 +229,7 @@ public final class StatementBinder {
           when view.alters()
               && session.find(SessionState.Kind.VIEW, view.name().toString()).isPresent() ->
           SessionStatements.alter(view, binding);
-      case Statement.Tuning tuning -> new Bound.SessionChange(CachedViews.after(tuning, binding));
+      case Statement.Tuning tuning -> CachedViews.bind(tuning, binding);
       case Statement.Repair repair -> CatalogStatements.bind(repair, binding);
       case Statement.Export export -> new Exports(binding, export).bind();
       case RowChange change -> new RowChanges(binding).bind(change);

@@ -27,7 +27,6 @@ import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.sql.syntax.Syntax;
 import dev.daybreak.sql.syntax.SyntaxTrees;
 import dev.daybreak.sql.syntax.TableNames;
-import dev.daybreak.sql.syntax.ViewClock;
 import dev.daybreak.storage.iceberg.CatalogLookup;
 import dev.daybreak.storage.iceberg.StoredSql;
 import dev.daybreak.storage.iceberg.TableInfo;
@@ -213,8 +212,7 @@ final class StoredDefinitions {
    * The definition under its qualified name, as a query uses it. Spark's own views record no
    * settings, and take their user's.
    */
-  static Script.Definition read(
-      StoredSql.Kind kind, CatalogLookup.Stored stored, Origin user, @Nullable ViewClock clock) {
+  static Script.Definition read(StoredSql.Kind kind, CatalogLookup.Stored stored, Origin user) {
     StoredSql sql = stored.sql();
     String name = Names.fold(stored.name());
     if (!sql.dialect().matches("spark|duckdb")) {
@@ -261,7 +259,7 @@ final class StoredDefinitions {
         },
         Set.of(),
         Set.of(),
-        clock);
+        null);
   }
 
   /** A view of plain files keeps their types in place of its own. One of 0.4.0 keeps none. */

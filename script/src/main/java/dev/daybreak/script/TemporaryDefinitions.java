@@ -43,11 +43,8 @@ final class TemporaryDefinitions {
             hasStar ? sourcesOf(view, rows, binding) : List.of(),
             keepsTypes ? rows.fields().stream().map(Field::type).toList() : List.of(),
             binding);
-    if (binding.session().find(Kind.VIEW, view.name()).isPresent()) {
-      return CachedViews.withoutReadersOf(view.name(), defined);
-    }
-    return binding.source().sql().matches("(?is)CACHE\\b.*")
-        ? CachedViews.cached(new Expression.Name(view.at(), view.name()), binding.in(defined))
+    return binding.session().find(Kind.VIEW, view.name()).isPresent()
+        ? CachedViews.withoutReadersOf(view.name(), defined)
         : defined;
   }
 

@@ -24,7 +24,6 @@ import dev.daybreak.storage.iceberg.CatalogLookup;
 import dev.daybreak.storage.iceberg.StoredSql;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -51,13 +50,12 @@ final class UsedDefinitions {
   private final Resources resources;
   private final List<Script.Definition> inOrder = new ArrayList<>();
   private final Set<Key> done = new HashSet<>();
-  private final Set<Key> absent = new HashSet<>();
   private final SequencedSet<Key> open = new LinkedHashSet<>();
   private final Set<String> names = new TreeSet<>();
-  private final Set<String> tablesRead = new TreeSet<>();
   private final List<SessionState.Definition> caches = new ArrayList<>();
   private boolean skipsSubqueries;
   private boolean skipsCaches;
+  private boolean readsCaches;
   private String entered = "";
 
   UsedDefinitions(SessionState session, Environment environment, Resources resources) {
@@ -78,14 +76,15 @@ final class UsedDefinitions {
     return this;
   }
 
+  /** Takes the rows of cached views in place of their queries. */
+  UsedDefinitions readingCaches() {
+    readsCaches = true;
+    return this;
+  }
+
   /** Those that were left out. */
   List<SessionState.Definition> caches() {
     return List.copyOf(caches);
-  }
-
-  /** The tables that are read, by the names that a plan gives them. */
-  Set<String> tables() {
-    return Collections.unmodifiableSet(tablesRead);
   }
 
   /** Adds a view, even if it is cached. */
@@ -154,14 +153,10 @@ final class UsedDefinitions {
         names.add(folded);
       } else if (TableNames.isOutside(name, resources.tableNames(), origin)) {
         names.add(folded);
-        resources.tableNames().stream().filter(NameCase.sameAs(folded)).forEach(tablesRead::add);
       } else {
         String qualified = TableNames.qualified(name, origin);
         useStored(SessionState.Kind.VIEW, qualified, name, origin);
         names.add(NameCase.fold(qualified));
-        if (absent.contains(new Key(SessionState.Kind.VIEW, NameCase.fold(qualified), true))) {
-          tablesRead.add(qualified);
-        }
       }
     }
     Dialect dialect = BuiltIns.dialectOf(origin);
@@ -202,13 +197,7 @@ final class UsedDefinitions {
                       found -> {
                         resources.used(stored, found);
                         return StoredDefinitions.read(
-                            stored,
-                            unambiguous(stored, found, name),
-                            user,
-                            session
-                                .find(SessionState.Kind.STORED_VIEW, name)
-                                .map(SessionState.Definition::viewClock)
-                                .orElse(null));
+                            stored, unambiguous(stored, found, name), user);
                       })
                   .or(
                       () ->
@@ -236,14 +225,13 @@ final class UsedDefinitions {
     if (done.contains(key)) {
       return;
     }
-    if (skipsCaches
-        && key.kind == SessionState.Kind.VIEW
-        && !key.name.equals(entered)
-        && session
+    SessionState.Definition view =
+        key.kind == SessionState.Kind.VIEW
+            ? session
                 .find(key.stored ? SessionState.Kind.STORED_VIEW : key.kind, key.name)
                 .orElse(null)
-            instanceof SessionState.Definition view
-        && view.cache() != null) {
+            : null;
+    if (skipsCaches && !key.name.equals(entered) && view != null && view.cache() != null) {
       caches.add(view);
       done.add(key);
       return;
@@ -256,7 +244,16 @@ final class UsedDefinitions {
           ErrorCode.LIMIT_EXCEEDED,
           "Views and functions use each other more than %d deep.".formatted(MAX_DEPTH));
     }
-    definition.get().ifPresentOrElse(this::add, () -> absent.add(key));
+    definition
+        .get()
+        .map(
+            found ->
+                view != null
+                        && (readsCaches || view.isCheckpoint())
+                        && view.content() instanceof ViewCache.Content content
+                    ? Script.Definition.of(key.name, content.rows(), found.origin())
+                    : found)
+        .ifPresent(this::add);
     open.remove(key);
     done.add(key);
   }
@@ -283,6 +280,6 @@ final class UsedDefinitions {
             : statement,
         Set.copyOf(definition.tables()),
         Set.copyOf(definition.functions()),
-        definition.viewClock());
+        null);
   }
 }

@@ -1,13 +1,12 @@
 package dev.daybreak.script;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.Maps;
-import dev.daybreak.sql.syntax.ViewClock;
-import java.time.Instant;
-import java.util.HashMap;
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.daybreak.plan.table.StoredRows;
+import dev.daybreak.sql.syntax.ViewRows;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,32 +17,34 @@ import org.jspecify.annotations.Nullable;
  *     write to them
  * @param variables those that it reads
  * @param meaning a digest of their values, and of the views and functions that it uses
- * @param readings its own last, after those of the cached views in it. Empty until its first use
+ * @param content null until it is filled
  */
+@JsonInclude(JsonInclude.Include.NON_NULL)
 public record ViewCache(
     List<String> reads,
     List<String> unwatched,
     List<String> variables,
     String meaning,
-    List<Reading> readings,
+    @Nullable Content content,
     @Nullable Due due) {
-  /**
-   * All that one view's rows were computed from.
-   *
-   * @param tables by the names that a plan gives them
-   * @param views by folded name, the ids of the readings of the cached views in it
-   */
-  public record Reading(
-      String id, Instant now, Map<String, KeptTable> tables, Map<String, String> views) {
-    private static final int CHARACTERS_OF_AN_ENTRY = 100;
+  /** It depends on nothing, so nothing empties it. */
+  static final ViewCache OF_CHECKPOINT =
+      new ViewCache(List.of(), List.of(), List.of(), "", null, null);
 
-    /** It sees each table as that is at each use. */
-    static Reading ofClock(Instant now) {
-      return new Reading(now.toString(), now, Map.of(), Map.of());
-    }
+  /**
+   * Its rows.
+   *
+   * @param sources the places that they were read from, which its team must still be granted
+   */
+  public record Content(ViewRows rows, List<String> sources) {
+    /**
+     * Of a view that 0.5.0 filled. Its rows were never stored, and others must not replace them.
+     */
+    static final Content LOST =
+        new Content(new ViewRows(new StoredRows("", List.of()), List.of(), List.of()), List.of());
 
     long characters() {
-      return CHARACTERS_OF_AN_ENTRY * (1L + tables.size() + views.size());
+      return toString().length();
     }
   }
 
@@ -56,28 +57,26 @@ public record ViewCache(
 
   /** What a statement does to a cache. */
   public enum Fate {
+    @JsonAlias("KEEPS_ONLY_CLOCK")
     ENDS,
     IS_REFRESHED,
-    READS_TABLES_AGAIN,
-    KEEPS_ONLY_CLOCK
+    READS_TABLES_AGAIN
   }
 
-  ViewCache with(List<Reading> others, @Nullable Due next) {
-    return new ViewCache(reads, unwatched, variables, meaning, others, next);
+  @JsonCreator
+  static ViewCache read(
+      @JsonProperty("reads") List<String> reads,
+      @JsonProperty("unwatched") List<String> unwatched,
+      @JsonProperty("variables") List<String> variables,
+      @JsonProperty("meaning") String meaning,
+      @JsonProperty("content") @Nullable Content content,
+      @JsonProperty("due") @Nullable Due due,
+      @JsonProperty("readings") @Nullable List<Object> readings) {
+    boolean lost = readings != null && !readings.isEmpty();
+    return new ViewCache(reads, unwatched, variables, meaning, lost ? Content.LOST : content, due);
   }
 
-  ViewClock clockAt(Instant now) {
-    List<Reading> all = readings.isEmpty() ? List.of(Reading.ofClock(now)) : readings;
-    Map<String, ViewClock> byId = new HashMap<>();
-    for (Reading each : all) {
-      byId.put(
-          each.id,
-          new ViewClock(
-              each.id,
-              each.now,
-              Maps.transformEntries(each.tables, (name, table) -> table.nameFor(name)),
-              Maps.transformValues(each.views, id -> requireNonNull(byId.get(id)))));
-    }
-    return requireNonNull(byId.get(all.getLast().id));
+  ViewCache with(@Nullable Content other, @Nullable Due next) {
+    return new ViewCache(reads, unwatched, variables, meaning, other, next);
   }
 }

@@ -59,6 +59,7 @@ public final class TaskRunner {
                 ? new FileRewrite(task, upload, context, scanner, store).run(rows)
                 : new TableFiles(task, upload, context, store).write(rows);
         case Sink.Upload upload -> new OutputParts(task, context, store).uploadRows(upload, rows);
+        case Sink.Store sink -> new StoredRowFiles(task, sink.rows(), context, store).write(rows);
         case Sink.Encode encode -> new OutputParts(task, context, store).encode(encode, rows, run);
         case Sink.Refine refine ->
             ExchangeWriter.refine(rows, root.outputs(), refine, task.firstSplit(), run, context);

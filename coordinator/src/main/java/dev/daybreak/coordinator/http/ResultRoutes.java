@@ -15,6 +15,7 @@ import dev.daybreak.coordinator.leader.ScriptCalls;
 import dev.daybreak.coordinator.leader.ScriptReports;
 import dev.daybreak.coordinator.log.Action;
 import dev.daybreak.coordinator.log.Blob;
+import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Cursor;
 import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.results.Results;
@@ -23,7 +24,9 @@ import dev.daybreak.coordinator.submit.Submitter;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.script.CachedViews;
+import dev.daybreak.script.SessionState;
 import dev.daybreak.storage.store.HeapBudget;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
@@ -100,7 +103,10 @@ final class ResultRoutes {
       return Route.Raw.json(200, new Outcome(status, null, null));
     }
     record Left(
-        @Nullable Blob session, @Nullable String dialect, Action.@Nullable ReturnRows result) {}
+        @Nullable Blob given,
+        @Nullable Blob session,
+        @Nullable String dialect,
+        Action.@Nullable ReturnRows result) {}
     Left left =
         jobs.read(
             reports -> {
@@ -111,6 +117,9 @@ final class ResultRoutes {
                     "The history has had no room to keep this script's session and rows.");
               }
               return new Left(
+                  job.submitted().script() instanceof Change.Submitted.Script start
+                      ? start.session()
+                      : null,
                   job.cursor() instanceof Cursor cursor ? cursor.session() : null,
                   job.submission().dialect(),
                   status.state() == JobState.SUCCEEDED ? resultOf(job, reports) : null);
@@ -118,15 +127,22 @@ final class ResultRoutes {
     Outcome ended =
         HeapBudget.OF_PROCESS.keeping(
             status.team(),
-            () ->
-                sessions.outcome(
-                    status.team(),
-                    status,
-                    CachedViews.settled(
-                        ScriptCalls.unpack(left.session(), left.dialect()),
-                        status.state() == JobState.SUCCEEDED ? Integer.MAX_VALUE : 0,
-                        requireNonNull(status.finishedAt())),
-                    null));
+            () -> {
+              SessionState after =
+                  CachedViews.settled(
+                      ScriptCalls.unpack(left.session(), left.dialect()),
+                      status.state() == JobState.SUCCEEDED ? Integer.MAX_VALUE : 0,
+                      requireNonNull(status.finishedAt()));
+              if (left.given() != null && left.session() != null) {
+                results
+                    .rowFolders()
+                    .handOver(
+                        ScriptCalls.unpack(left.given(), left.dialect()).rowFolders(),
+                        after.rowFolders(),
+                        Instant.now());
+              }
+              return sessions.outcome(status.team(), status, after, null);
+            });
     return bounded(
         request,
         () ->

@@ -3,6 +3,7 @@ package dev.daybreak.coordinator.leader;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.daybreak.api.Grants;
 import dev.daybreak.api.Rows;
@@ -27,6 +28,7 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.script.Bound;
+import dev.daybreak.script.CachedRows;
 import dev.daybreak.script.CachedViews;
 import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.script.Discarded;
@@ -76,8 +78,13 @@ public final class ScriptCalls {
 
   private static final int MAX_SHOWN_SQL = 16 << 10;
 
-  /** What a turn holds of an assignment. */
-  record Variable(String name, Type type, @Nullable List<Boolean> marks) {}
+  /** What a turn holds of a job whose output goes to the session: a variable, or a cached view. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Assigned(
+      @Nullable String name,
+      @Nullable Type type,
+      @Nullable List<Boolean> marks,
+      CachedRows.@Nullable Filling filling) {}
 
   /** What a turn holds of a change of the catalog. Like a commit, it outlives its grants. */
   record Intent(String id, CatalogIntent change, @Nullable Grants grants) {}
@@ -162,6 +169,7 @@ public final class ScriptCalls {
   private static List<Query> queriesOf(Bound bound) {
     return switch (bound) {
       case Bound.Rows(Query query) -> List.of(query);
+      case Bound.Fill fill -> List.of(fill.query());
       case Bound.Export export -> List.of(export.query());
       case Bound.Assignment(var _, Query query, var _) -> List.of(query);
       case Bound.Writes(var writes, var _) -> writes.stream().map(Bound.Write::query).toList();
@@ -313,15 +321,22 @@ public final class ScriptCalls {
     if (!(call.assigned() instanceof Turn turn)) {
       return advance(job, statements, call.statement(), session);
     }
-    Variable variable = requireNonNull(turn.assignment()).decode(Variable.class);
+    Assigned variable = requireNonNull(turn.assignment()).decode(Assigned.class);
+    if (variable.filling() instanceof CachedRows.Filling filling) {
+      return advance(
+          job,
+          statements,
+          filling.endsStatement() ? call.statement() : turn.statement(),
+          filling.doneIn(planning.rowsFolderOf(turn.jobs().getFirst()), session));
+    }
     // A value that has expired is worked out again, which has no effect.
-    return planning.valueOf(turn.jobs().getFirst(), variable.type()).orElse(null)
+    return planning.valueOf(turn.jobs().getFirst(), requireNonNull(variable.type())).orElse(null)
             instanceof Literal value
         ? advance(
             job,
             statements,
             call.statement(),
-            Variables.assign(session, variable.name(), value, variable.marks()))
+            Variables.assign(session, requireNonNull(variable.name()), value, variable.marks()))
         : advance(job, statements, turn.statement(), session);
   }
 
@@ -390,7 +405,11 @@ public final class ScriptCalls {
           jobs.returning(KnownRows.queryOf(listing, formatOf(call.script().submission())));
       case Bound.Assignment work -> {
         jobs.returning(work.query());
-        assignment = Blob.of(new Variable(work.variable(), work.type(), work.marks()));
+        assignment = Blob.of(new Assigned(work.variable(), work.type(), work.marks(), null));
+      }
+      case Bound.Fill(var filling, var query) -> {
+        jobs.filling(query);
+        assignment = Blob.of(new Assigned(null, null, null, filling));
       }
       case Bound.Writes(var writes, var several) -> {
         writes.forEach(jobs::writing);
@@ -480,6 +499,7 @@ public final class ScriptCalls {
     private final int number;
     private final String sql;
     private final List<String> ids = new ArrayList<>();
+    private boolean fills;
 
     Jobs(BlockingCall.Bind call, Collection<TableDigest> listed, int statement, String sql) {
       this.call = call;
@@ -503,6 +523,9 @@ public final class ScriptCalls {
           || (call.assigned() instanceof Turn turn && turn.statement() + 1 == number)) {
         id.add(Long.toString(call.now().toEpochMilli(), Character.MAX_RADIX));
       }
+      if (fills) {
+        id.add("rows");
+      }
       return (before() == 0 ? id : id.add("insert" + (before() + 1))).toString();
     }
 
@@ -521,6 +544,11 @@ public final class ScriptCalls {
           null,
           result.query(),
           result.columns());
+    }
+
+    void filling(Query query) {
+      fills = true;
+      returning(query);
     }
 
     void writing(Bound.Write write) {
@@ -563,7 +591,9 @@ public final class ScriptCalls {
               .with(result == null ? script.trail() : null));
       changes.add(
           new Change.Pinned(
-              id, plans.keep(id, query), InputDigest.of(submission, output, query).with(listed)));
+              id,
+              plans.keep(id, query.storingIn(planning.rowsFolderOf(id))),
+              InputDigest.of(submission, output, query).with(listed)));
       ids.add(id);
     }
   }

@@ -128,6 +128,11 @@ public interface ScriptPlanning {
   /** Where a statement's job writes its rows. */
   String resultOf(String job, OutputFormat format);
 
+  /** Where a job writes its {@link dev.daybreak.plan.table.StoredRows}. */
+  default String rowsFolderOf(String job) {
+    return job;
+  }
+
   /** The one value in a job's result; empty if that has expired. */
   Optional<Literal> valueOf(String job, Type type);
 }

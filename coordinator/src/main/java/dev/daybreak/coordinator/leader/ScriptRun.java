@@ -281,7 +281,9 @@ final class ScriptRun extends JobRun {
   private int attemptsOf(Turn turn) {
     return (int)
         requireNonNull(logged().cursor()).turns().stream()
-            .filter(each -> each.statement() == turn.statement())
+            // A turn that only filled a cache for it was no attempt.
+            .filter(
+                each -> each.statement() == turn.statement() && (turn.assigns() || !each.assigns()))
             .count();
   }
 

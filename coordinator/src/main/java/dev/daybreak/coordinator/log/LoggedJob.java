@@ -11,6 +11,7 @@ import dev.daybreak.api.TableDefinition;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.StoredRows;
 import dev.daybreak.plan.table.TableRead;
 import java.time.Instant;
 import java.util.List;
@@ -102,6 +103,10 @@ public record LoggedJob(
    * that a statement changes have a name of their own.
    */
   public boolean readsAsTeam(String table, PinnedTable pinned) {
+    if (StoredRows.isTable(table)) {
+      // Their sources were judged when the statement was bound.
+      return false;
+    }
     return submitted.confined()
         || (submission().tables().get(table) instanceof TableDefinition named
             && named.grants() != null)
@@ -124,6 +129,11 @@ public record LoggedJob(
     return input != null && input.tables() instanceof List<TableDigest> tables
         ? tables.stream().filter(table -> table.needs() == right)
         : Stream.empty();
+  }
+
+  /** Whether its output is the list of a cached view's files. */
+  public boolean storesRows() {
+    return submitted.result() != null && output().endsWith("/" + StoredRows.LIST);
   }
 
   public Action action() {

@@ -32,7 +32,9 @@ public record Snapshot(
         jobs.stream()
             .map(
                 job ->
-                    !job.cleaned() && job.action() instanceof Action.ReturnRows rows
+                    !job.cleaned()
+                            && !job.storesRows()
+                            && job.action() instanceof Action.ReturnRows rows
                         ? job.returningRowsAt(place.apply(job.id(), OutputFormat.of(rows.url())))
                         : job)
             .toList();

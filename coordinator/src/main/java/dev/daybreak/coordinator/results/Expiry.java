@@ -3,6 +3,7 @@ package dev.daybreak.coordinator.results;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.Rows;
+import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.storage.store.ObjectInfo;
@@ -12,8 +13,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** Decides which results are to be deleted. */
+/** Decides which results and stored rows are to be deleted. */
 public final class Expiry {
   private Expiry() {}
 
@@ -40,6 +43,46 @@ public final class Expiry {
       }
     }
     return due;
+  }
+
+  /**
+   * The jobs whose stored rows nothing can read any more. It takes {@link RowFolders#all}, and a
+   * log that is known to be no older.
+   */
+  public static List<String> dueRows(
+      Map<String, Optional<Instant>> folders, JobLog log, Instant now) {
+    if (folders.isEmpty()) {
+      return List.of();
+    }
+    // A call that was submitted while its session had the rows may still read them.
+    Instant oldestCall =
+        log.jobs().values().stream()
+            .filter(job -> job.ending() == null)
+            .map(job -> job.submitted().at())
+            .min(Comparator.naturalOrder())
+            .orElse(now);
+    return folders.entrySet().stream()
+        .filter(
+            folder ->
+                folder.getValue().orElse(null) instanceof Instant heldUntil
+                    ? heldUntil.isBefore(now) && heldUntil.isBefore(oldestCall)
+                    : !isNeededByItsScript(log.find(folder.getKey()), log, now))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** A cached view's rows outlive their job. A client takes them over as it fetches its session. */
+  private static boolean isNeededByItsScript(@Nullable LoggedJob job, JobLog log, Instant now) {
+    if (job == null || job.ending() == null) {
+      return job != null;
+    }
+    return job.storesRows()
+        && job.parent() instanceof String parent
+        && log.find(parent) instanceof LoggedJob script
+        && (script.ending() == null
+            || (script.submitted().script() instanceof Change.Submitted.Script start
+                && start.session() != null
+                && endOf(script).plus(Rows.KEPT_FOR).isAfter(now)));
   }
 
   private static Instant endOf(LoggedJob job) {

@@ -12,6 +12,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.StoredRows;
 import dev.daybreak.script.Variables;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
@@ -44,15 +45,23 @@ public final class Results {
   private final StateFolder state;
   private final String folder;
   private final KeptSessions sessions;
+  private final RowFolders rowFolders;
 
   public Results(ObjectStore store, StateFolder state) throws IOException {
     this.store = store;
     this.state = state;
     sessions = new KeptSessions(store, state);
     // Workers follow no link.
-    folder =
-        (ObjectStores.isLocal(state.url()) ? Path.of(state.url()).toRealPath() : state.url())
-            + "/results/";
+    String root =
+        ObjectStores.isLocal(state.url())
+            ? Path.of(state.url()).toRealPath().toString()
+            : state.url();
+    folder = root + "/results/";
+    rowFolders = new RowFolders(store, state, root + "/rows");
+  }
+
+  public RowFolders rowFolders() {
+    return rowFolders;
   }
 
   /** What else is kept for clients. */
@@ -71,6 +80,9 @@ public final class Results {
 
   /** The same for a statement of a script. */
   public String urlFor(String job, OutputFormat format) {
+    if (format == OutputFormat.FILE_LIST) {
+      return rowFolders.folderOf(job) + "/" + StoredRows.LIST;
+    }
     return requireNonNull(
         urlFor(job, format == OutputFormat.PARQUET ? Rows.PARQUET_OUTPUT : Rows.OUTPUT));
   }
@@ -82,7 +94,7 @@ public final class Results {
   }
 
   public boolean holds(String url) {
-    return url.startsWith(folder);
+    return url.startsWith(folder) || rowFolders.holds(url);
   }
 
   public Rows rows(Action.ReturnRows result, long from) {

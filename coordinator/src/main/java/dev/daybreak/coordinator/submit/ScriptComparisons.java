@@ -199,10 +199,6 @@ record ScriptComparisons(SqlScripts scripts, Comparisons queries) {
   }
 
   private boolean isAsListed(TableDigest table, ScriptPlanning.Job job) {
-    if (AsOf.in(table.name()) instanceof AsOf.Rows) {
-      // A cached view has read what was no longer current.
-      return false;
-    }
     TeamResources resources = scripts.resourcesOf(job, "");
     // A name that the job is given hides the catalog's, also if it is new.
     String given = AsOf.without(table.name());

@@ -68,6 +68,7 @@ record ScriptIntake(SqlScripts scripts, BlockingCalls calls, Sessions sessions) 
             sender.grants());
     SessionState found =
         ScriptCalls.unpack(sessions.open(sender.team(), terms.session()), script.dialect());
+    scripts.results().rowFolders().handOver(List.of(), found.rowFolders(), now);
     SessionState session =
         terms.takesAnswer()
             ? scripts.configure(job, found.withTouched(List.of()), terms.settings())
@@ -136,6 +137,10 @@ record ScriptIntake(SqlScripts scripts, BlockingCalls calls, Sessions sessions) 
                     ? listing
                     : KnownRows.of(returned.query()).orElse(null));
     if (terms.takesAnswer() && (work == null || rows != null)) {
+      scripts
+          .results()
+          .rowFolders()
+          .handOver(session.rowFolders(), next.session().rowFolders(), job.at());
       return Optional.of(
           new Prepared.Answered(sessions.outcome(job.team(), null, next.session(), rows)));
     }

@@ -189,6 +189,11 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
   }
 
   @Override
+  public String rowsFolderOf(String job) {
+    return results.rowFolders().folderOf(job);
+  }
+
+  @Override
   public Optional<Literal> valueOf(String job, Type type) {
     return results.valueOf(job, type);
   }

@@ -51,8 +51,8 @@ class StoredScriptsTest {
                   "Z",
                   "default",
                   List.of()));
-  private static final ScriptCalls.Variable VARIABLE =
-      new ScriptCalls.Variable("n", Type.BIGINT, null);
+  private static final ScriptCalls.Assigned VARIABLE =
+      new ScriptCalls.Assigned("n", Type.BIGINT, null, null);
 
   private static List<Change> changes() {
     var job =
@@ -106,7 +106,7 @@ class StoredScriptsTest {
     JobLog log = saved();
     Cursor cursor = log.get("j1").cursor();
     assertThat(ScriptCalls.unpack(cursor.session(), "spark")).isEqualTo(SESSION);
-    assertThat(cursor.turn().assignment().decode(ScriptCalls.Variable.class)).isEqualTo(VARIABLE);
+    assertThat(cursor.turn().assignment().decode(ScriptCalls.Assigned.class)).isEqualTo(VARIABLE);
     assertThat(cursor.cancelled()).isEqualTo("asked");
     assertThat(log.get("j1").submitted()).isEqualTo(changes().getFirst());
     assertThat(log.get("j1-2").submitted()).isEqualTo(statement("j1-2"));

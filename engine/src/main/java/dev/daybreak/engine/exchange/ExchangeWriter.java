@@ -201,7 +201,12 @@ public final class ExchangeWriter {
       case Sink.Range(var order, var bounds) -> new RangeFinder(order, layout, bounds)::find;
       case Sink.Single _ -> (batch, _) -> sampler.observe(batch);
       case Sink.ByPartition by -> new PartitionRouter(by, layout)::route;
-      case Sink.Refine _, Sink.Counted _, Sink.Sample _, Sink.Encode _, Sink.Upload _ ->
+      case Sink.Refine _,
+          Sink.Counted _,
+          Sink.Sample _,
+          Sink.Store _,
+          Sink.Encode _,
+          Sink.Upload _ ->
           throw new IllegalArgumentException("Not an exchange: " + sink);
     };
   }

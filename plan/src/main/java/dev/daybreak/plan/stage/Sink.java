@@ -12,6 +12,7 @@ import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.table.KeyBucket;
+import dev.daybreak.plan.table.StoredRows;
 import dev.daybreak.plan.table.TableOutput;
 import java.util.Collections;
 import java.util.List;
@@ -188,6 +189,17 @@ public sealed interface Sink {
 
   /** Nowhere: its runs are empty. Each task reports about {@code samples} of its rows. */
   record Sample(List<Symbol> sampled, int samples) implements Sink {
+    @Override
+    public int buckets() {
+      return 1;
+    }
+  }
+
+  /**
+   * To new files of {@link StoredRows}, whose columns the root gives. Its runs are empty. A task
+   * has a result for each file, with the file's line in place of an ETag.
+   */
+  record Store(StoredRows rows) implements Sink {
     @Override
     public int buckets() {
       return 1;

@@ -115,6 +115,23 @@ public record TableSchema(
         null);
   }
 
+  /** Of Parquet files that have just these columns. */
+  static TableSchema ofParquet(List<Field> columns, String url, List<String> valueless) {
+    return new TableSchema(
+        columns,
+        0,
+        url,
+        TableFormat.PARQUET,
+        Origin.DECLARED,
+        Map.of(),
+        valueless,
+        List.of(),
+        Map.of(),
+        Map.of(),
+        TextSchema.PLAIN,
+        null);
+  }
+
   /** Of Parquet files whose columns are matched by id. */
   public static TableSchema byIds(
       List<Field> columns, String url, Map<String, Unusable> unusable, FieldIds ids) {

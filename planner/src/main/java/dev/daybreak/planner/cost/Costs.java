@@ -41,7 +41,9 @@ public final class Costs {
   /** Of running the tree and writing its rows to a sink. */
   public double micros(Node node, Sink sink) {
     boolean encodes =
-        sink instanceof Sink.Encode || (sink instanceof Sink.Upload upload && !upload.encoded());
+        sink instanceof Sink.Encode
+            || sink instanceof Sink.Store
+            || (sink instanceof Sink.Upload upload && !upload.encoded());
     return micros(node)
         + values(node) * (encodes ? ENCODE_NANOS_PER_VALUE : MOVE_NANOS_PER_VALUE) / 1000;
   }

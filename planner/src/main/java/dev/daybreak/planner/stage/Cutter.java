@@ -299,7 +299,7 @@ public final class Cutter {
     }
     int id = nextStage++;
 
-    boolean stores = !(sink instanceof Sink.Sample);
+    boolean stores = !(sink instanceof Sink.Sample || sink instanceof Sink.Store);
     long bytes = stores ? storedBytes(node) : 0;
     stages.add(new Stage(id, Labels.of(program), program, splits, maxRange, bytes));
     remember(

@@ -19,6 +19,7 @@ final class Labels {
         .forEach(words::add);
     switch (program.sink()) {
       case Sink.Encode _ -> words.add("encode");
+      case Sink.Store _ -> words.add("store");
       case Sink.Upload _ -> words.add("upload");
       case Sink.Range _ -> words.add("spread by order");
       case Sink.Sample _ -> words.add("sample");

@@ -35,7 +35,6 @@ import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.SparkSettings;
 import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.TableNames;
-import dev.daybreak.sql.syntax.ViewClock;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
@@ -48,7 +47,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** What all parts of one statement share while it is bound. */
 final class Context {
@@ -105,11 +103,6 @@ final class Context {
 
   int expressionsBound;
 
-  /** Of the cached view that is being bound. */
-  @Nullable ViewClock cached;
-
-  int clockReadings;
-
   /** In Spark's dialect, the value of each node, since a column's name can depend on types. */
   final IdentityHashMap<Expression, Expr> boundParts = new IdentityHashMap<>();
 
@@ -150,20 +143,6 @@ final class Context {
     }
   }
 
-  /** Binds with another clock, unless that is null. */
-  <T> T at(@Nullable ViewClock clock, Supplier<T> step) {
-    ZonedDateTime own = now;
-    ViewClock around = cached;
-    now = clock == null ? own : clock.now().atZone(own.getZone());
-    cached = clock;
-    try {
-      return step.get();
-    } finally {
-      now = own;
-      cached = around;
-    }
-  }
-
   private void enter(Origin other) {
     SparkSettings settings = other.spark();
     origin = other;
@@ -179,14 +158,6 @@ final class Context {
 
   /** The value of a function without arguments, if it reads the pinned clock or the session. */
   Optional<Expr> clock(String name) {
-    Optional<Expr> value = reading(name);
-    if (value.isPresent()) {
-      clockReadings++;
-    }
-    return value;
-  }
-
-  private Optional<Expr> reading(String name) {
     if (!spark) {
       return TimeFunctions.clock(name, now.toLocalDateTime());
     }

@@ -221,13 +221,15 @@ final class FromBinder {
     if (named != null) {
       return text.at(name, named::use);
     }
-    String table =
+    return scan(
         context.origin.reading(
-            ClockedView.versionOf(
-                TableNames.resolve(
-                    name, context.tables.keySet(), scope.withQueries().keySet(), context.origin),
-                context),
-            context.tables.keySet());
+            TableNames.resolve(
+                name, context.tables.keySet(), scope.withQueries().keySet(), context.origin),
+            context.tables.keySet()));
+  }
+
+  /** Takes the name that a plan gives the table. */
+  Table scan(String table) {
     TableSchema schema = Objects.requireNonNull(context.tables.get(table));
     List<Field> fields = schema.columns();
     context.count(fields.size());

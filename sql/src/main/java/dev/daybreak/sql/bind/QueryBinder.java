@@ -58,7 +58,8 @@ public final class QueryBinder {
           }
           Trees.charge(rows.node(), context);
           requireClosed(rows.node());
-          List<SortKey> order = hasOrderBy(query) ? table.order() : List.of();
+          List<SortKey> order =
+              script.keepsOrder() || hasOrderBy(query) ? table.order() : List.of();
           Node root =
               WithQuery.inlineSingleUses(
                   NumberParameters.compareAsNumbers(

@@ -13,6 +13,7 @@ import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Nested;
 import dev.daybreak.sql.scalar.spark.SparkDialect;
+import dev.daybreak.sql.syntax.EagerCaches;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Expression.NamedArgument;
@@ -25,6 +26,7 @@ import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.Syntax;
 import dev.daybreak.sql.syntax.SyntaxTrees;
 import dev.daybreak.sql.syntax.TypeName;
+import dev.daybreak.sql.syntax.ViewRows;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -68,6 +70,12 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
     Set<String> used = new HashSet<>();
     for (Script.Definition definition : script.defined()) {
       Statement.Temporary statement = definition.statement();
+      if (EagerCaches.nameIn(statement)
+          .filter(name -> !context.session.views.withQueries().containsKey(name))
+          .isPresent()) {
+        // A table has no query to compute.
+        continue;
+      }
       context.session =
           context.within(
               definition.origin(),
@@ -142,17 +150,12 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
           new Session(
               views.with(
                   name,
-                  ClockedView.bind(
-                      name,
-                      definition.clock(),
-                      () ->
-                          seen.enter(
-                              definition.origin(),
-                              context,
-                              () ->
-                                  WithQuery.of(
-                                      view, definition.clock() != null, seen.views, context)),
-                      context)),
+                  definition.rows() instanceof ViewRows rows
+                      ? WithQuery.of(rows, context)
+                      : seen.enter(
+                          definition.origin(),
+                          context,
+                          () -> WithQuery.of(view, seen.views, context))),
               variables,
               functions);
       case Statement.Variable variable ->

@@ -8,23 +8,29 @@ import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.StoredRows;
 import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.Statement;
+import dev.daybreak.sql.syntax.ViewRows;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
 
 /** A query that WITH names. All its uses share its rows. */
 final class WithQuery {
+  /** Each use scans the files itself, for just the columns and rows that it needs. */
+  private static final int UNSHARED = -1;
+
   private final Context context;
 
   /** Its node gives the columns, and then the keys of the order, under symbols of its own. */
   private final Table table;
 
   private final int id;
-
-  private @Nullable ClockedView clocked;
 
   /**
    * @param repeated whether it may be used more than once
@@ -57,7 +63,7 @@ final class WithQuery {
     this.table = table;
   }
 
-  static WithQuery of(Statement.View view, boolean cached, Scope scope, Context context) {
+  static WithQuery of(Statement.View view, Scope scope, Context context) {
     int id = context.ids.fresh();
     Table given = new QueryBinder(context).bind(view.query(), scope);
     Table kept =
@@ -67,24 +73,51 @@ final class WithQuery {
     return new WithQuery(
         context,
         id,
-        cached ? kept.over(context.flags.stoppingAll(kept.node())) : kept,
+        view.caching() == Statement.Caching.NONE
+            ? kept
+            : kept.over(context.flags.stoppingAll(kept.node())),
         view.columns(),
         true);
   }
 
-  void follow(ClockedView view) {
-    clocked = view;
+  /** A cached view. */
+  static WithQuery of(ViewRows rows, Context context) {
+    Table stored = new FromBinder(context).scan(rows.stored().table());
+    Map<Symbol, Expr> values = new LinkedHashMap<>();
+    List<Column> columns = new ArrayList<>();
+    List<SortKey> order = new ArrayList<>();
+    for (int i = 0; i < stored.columns().size(); i++) {
+      Column column = stored.columns().get(i);
+      Type type = rows.stored().types().get(i);
+      Expr value =
+          column.value() instanceof Symbol carrier && !rows.stored().valueless().contains(i)
+              ? StoredRows.retyped(carrier, type)
+              : column.value();
+      Symbol symbol = context.symbolLike(value);
+      values.put(symbol, value);
+      if (i < rows.names().size()) {
+        boolean untyped = type.equals(Type.UNTYPED) || Literals.isKeywordNull(value);
+        columns.add(
+            Column.of(rows.names().get(i), untyped ? Literals.NULL : symbol)
+                .copying(column.copied()));
+      } else {
+        ViewRows.Direction key = rows.order().get(order.size());
+        order.add(new SortKey(symbol, key.descending(), key.nullsFirst()));
+      }
+    }
+    return new WithQuery(
+        context,
+        UNSHARED,
+        new Table(Nodes.extend(stored.node(), values), columns, order),
+        List.of(),
+        true);
   }
 
   Table use() {
-    return (clocked == null ? this : clocked.here(this, context)).rows();
-  }
-
-  private Table rows() {
     Node node = table.node();
     Trees.charge(node, context);
     Node rows =
-        Trees.freeSymbols(node).isEmpty()
+        id != UNSHARED && Trees.freeSymbols(node).isEmpty()
             ? new Node.Shared(id, node, context.symbolsLike(node.outputs()))
             : Trees.copy(node, context);
     List<Symbol> keys = rows.outputs().subList(table.columns().size(), rows.outputs().size());

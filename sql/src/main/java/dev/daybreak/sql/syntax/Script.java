@@ -17,10 +17,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param defined each after those that it uses
  * @param variables the values that earlier statements have left, by folded name
+ * @param keepsOrder whether the order of a view or subquery counts as the query's own
  */
 public record Script(
-    Origin origin, List<Definition> defined, Map<String, Literal> variables, Query query)
+    Origin origin,
+    List<Definition> defined,
+    Map<String, Literal> variables,
+    Query query,
+    boolean keepsOrder)
     implements Syntax {
+  public Script(
+      Origin origin, List<Definition> defined, Map<String, Literal> variables, Query query) {
+    this(origin, defined, variables, query, false);
+  }
+
   static final String NEEDS_SCRIPT =
       " cannot be explained, or given an output. Submit it with no output. `daybreak explain ID` then shows the plan of a statement's job.";
 
@@ -29,16 +39,24 @@ public record Script(
    *
    * @param laterViews the folded names of the temporary views that it does not see
    * @param laterFunctions likewise
-   * @param clock a view's own, if it has one
+   * @param rows null unless it is a view that is cached. Its statement then has no query of note
    */
   public record Definition(
       Origin origin,
       Statement.Temporary statement,
       Set<String> laterViews,
       Set<String> laterFunctions,
-      @Nullable ViewClock clock) {
+      @Nullable ViewRows rows) {
     public Definition(Origin origin, Statement.Temporary statement) {
       this(origin, statement, Set.of(), Set.of(), null);
+    }
+
+    /** A view of these rows, which uses no table and no other definition. */
+    public static Definition of(String view, ViewRows rows, Origin origin) {
+      var at = new Position(0);
+      Query none = Query.selecting(at, List.of(new Expression.Text(at, "")), null);
+      return new Definition(
+          origin, new Statement.View(at, view, false, List.of(), none), Set.of(), Set.of(), rows);
     }
   }
 
@@ -84,12 +102,20 @@ public record Script(
       }
       switch (statement) {
         case Query last -> query = last;
+        case Statement.View view
+            when view.caching() == Statement.Caching.EAGER
+                || view.caching() == Statement.Caching.CHECKPOINT -> {
+          definitions.add(view);
+          definitions.add(EagerCaches.of(new Expression.Name(view.at(), view.name())));
+        }
         case Statement.Temporary definition -> definitions.add(definition);
+        case Statement.Tuning(var _, var action, Expression.Name name)
+            when action == Statement.Tuning.Action.CACHE
+                && name != null
+                && (!name.isSimple() || definesView(definitions, name.last())) ->
+            definitions.add(EagerCaches.of(name));
         case Statement.DropView(var _, var name, var ifExists) -> {
-          boolean defined =
-              definitions.stream()
-                  .anyMatch(
-                      each -> each instanceof Statement.View && NameCase.same(each.name(), name));
+          boolean defined = definesView(definitions, name);
           if (defined ? query == null : !(ifExists && spark)) {
             throw text.unsupported(
                 statement,
@@ -144,6 +170,11 @@ public record Script(
         definitions.stream().map(each -> new Definition(origin, each)).toList(),
         Map.of(),
         query);
+  }
+
+  private static boolean definesView(List<Statement.Temporary> definitions, String name) {
+    return definitions.stream()
+        .anyMatch(each -> each instanceof Statement.View && NameCase.same(each.name(), name));
   }
 
   /** Spark looks up a function's tables at each call, so it would read a later view. */

@@ -58,11 +58,31 @@ public sealed interface Statement extends Syntax
       boolean replaces,
       List<Name> columns,
       Query query,
-      @Nullable Shape shape)
+      @Nullable Shape shape,
+      Caching caching)
       implements Temporary {
+    public View(
+        Position at,
+        String name,
+        boolean replaces,
+        List<Name> columns,
+        Query query,
+        @Nullable Shape shape) {
+      this(at, name, replaces, columns, query, shape, Caching.NONE);
+    }
+
     public View(Position at, String name, boolean replaces, List<Name> columns, Query query) {
       this(at, name, replaces, columns, query, null);
     }
+  }
+
+  /** When a view's rows are computed and kept: never, at its first use, or at once. */
+  enum Caching {
+    NONE,
+    LAZY,
+    EAGER,
+    /** At once, and for as long as the view exists, whatever becomes of what it read. */
+    CHECKPOINT
   }
 
   /**
@@ -101,7 +121,7 @@ public sealed interface Statement extends Syntax
   record DropView(Position at, String name, boolean ifExists) implements Statement {}
 
   /**
-   * A statement that changes no answer within one job, such as UNCACHE TABLE.
+   * A statement that only tunes Spark, or concerns its caches.
    *
    * @param table null for all. A path is a name of one part
    */
@@ -110,6 +130,7 @@ public sealed interface Statement extends Syntax
     public enum Action {
       NONE,
       CACHE,
+      CACHE_LAZY,
       UNCACHE,
       REFRESH,
       REFRESH_PATH

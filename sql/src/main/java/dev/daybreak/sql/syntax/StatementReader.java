@@ -98,7 +98,10 @@ final class StatementReader {
           new Statement.Command(at, "REFRESH of a materialized view");
 
       case CacheContext cache ->
-          new Statement.Tuning(at, Action.CACHE, queries.target(cache.target()));
+          new Statement.Tuning(
+              at,
+              cache.LAZY() == null ? Action.CACHE : Action.CACHE_LAZY,
+              queries.target(cache.target()));
       case UncacheContext uncache ->
           new Statement.Tuning(
               at,
@@ -222,14 +225,20 @@ final class StatementReader {
   }
 
   /** Spark would run the query now. Here it is only named, so a check in it would be lost. */
+  private Statement.Caching cachingOf(CacheContext rule) {
+    if ("true"
+        .equalsIgnoreCase(
+            new TableOptions(terminals, queries, rule.tableOption()).options.get("checkpoint"))) {
+      return Statement.Caching.CHECKPOINT;
+    }
+    return rule.LAZY() == null ? Statement.Caching.EAGER : Statement.Caching.LAZY;
+  }
+
   private Statement cached(CacheContext rule) {
     Position at = Position.of(rule);
     Query query = queries.query(rule.query());
-    return rule.LAZY() == null
-            && SyntaxTrees.find(query, Invocation.class)
-                .anyMatch(call -> call.name().equals("assert_true"))
-        ? new Statement.Command(at, "assert_true in CACHE TABLE (check in a SELECT or a SET VAR)")
-        : new Statement.View(at, name(rule.target()), false, List.of(), query);
+    return new Statement.View(
+        at, name(rule.target()), false, List.of(), query, null, cachingOf(rule));
   }
 
   private Expression assigned(ExprContext rule) {

@@ -82,7 +82,7 @@ public final class TableNames {
   }
 
   /** A pool has one catalog, which answers to the name of Spark's own. */
-  private static String withoutCatalog(Name name, int leastParts) {
+  static String withoutCatalog(Name name, int leastParts) {
     List<String> parts = name.parts();
     return parts.size() > leastParts && NameCase.same(parts.getFirst(), CATALOG)
         ? String.join(".", parts.subList(1, parts.size()))

@@ -29,6 +29,7 @@ public sealed interface OutputEncoder permits ParquetEncoder, CsvEncoder {
       case PARQUET -> new ParquetEncoder(fields, version);
       case SNAPPY_PARQUET -> ParquetEncoder.withSnappy(fields, version);
       case CSV, LINES, ROWS -> new CsvEncoder(fields, format);
+      case FILE_LIST -> new CsvEncoder(fields, OutputFormat.LINES);
     };
   }
 

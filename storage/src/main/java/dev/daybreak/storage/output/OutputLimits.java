@@ -24,7 +24,7 @@ public final class OutputLimits {
     switch (format) {
       case PARQUET, SNAPPY_PARQUET ->
           checkEncoded(0, (long) (chunks * columns * MIN_METADATA_BYTES_PER_COLUMN));
-      case CSV, LINES, ROWS -> checkEncoded((long) ((double) rows * columns), 0);
+      case CSV, LINES, ROWS, FILE_LIST -> checkEncoded((long) ((double) rows * columns), 0);
     }
   }
 
