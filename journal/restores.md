@@ -1,6 +1,6 @@
 # No proof, no commit
 
-Since 0.5.0 this is the rule only for a job whose [trail](trails.md) cannot vouch for it.
+Since 0.5.0 this is the rule only for a job whose [trail](trails.md) cannot vouch for it. After 0.5.0, [one mark](one-mark.md) replaced both.
 
 ## The problem
 

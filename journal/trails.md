@@ -1,5 +1,7 @@
 # Telling a restart from a restore
 
+After 0.5.0, [one mark](one-mark.md) replaced all of this.
+
 ## The problem
 
 Since [0.4.0](restores.md) every stop of all coordinators counted as a possible restore, and each unfinished job needed its outputs' proof that it had not acted.

@@ -92,7 +92,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A reload by a nested JSON time lost or doubled rows](nested-time-reload-loses-rows.md)
 - [A night's job that appends replaced its output](night-ignores-write.md)
 - [A rename left its table under neither name in a catalog that keeps no properties](no-properties-strand-table.md)
-- [A script whose trail lacks its first run erases newer rows after a restore](no-trail-repeats-script.md) (open)
+- [A script whose trail lacks its first run erases newer rows after a restore](no-trail-repeats-script.md)
 - [`"mode": 3` and `"overwrite": 2` replaced a table's rows](number-as-mode-overwrites.md)
 - [A parameter with no type lost its offset or its time of day](old-clients-datetime-loses-offset.md)
 - [One coordinator of an older version erased grants, limits and tables' options](old-coordinator-strips-state.md)
@@ -124,9 +124,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A replacement cut a view's history to one version](replaced-view-loses-history.md)
 - [A script that was sent again after a restore erased its own rows](resent-script-erases-its-rows.md)
 - [A new leader looked for a script's key in another folder](resent-script-misses-its-trail.md)
-- [A script that had failed runs on after a restore](restore-revives-failed-script.md) (open)
+- [A script that had failed runs on after a restore](restore-revives-failed-script.md)
 - [A restored job succeeded on the catalog's old reply, with no table](restored-creation-succeeds-without-table.md)
-- [A state that is restored under another path forgets keys](restored-elsewhere-forgets-keys.md) (open)
+- [A state that is restored under another path forgets keys](restored-elsewhere-forgets-keys.md)
 - [After a restore, a job overwrote its own committed file](restored-job-destroys-table.md)
 - [After a restore, a job committed the file of its earlier input](restored-job-keeps-old-file.md)
 - [After a restore, a job deleted a renamed table's files, or committed a second time](restored-job-sweeps-renamed-table.md)
@@ -157,7 +157,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A failed job's sweep deleted files that an older snapshot had](sweep-deletes-tagged-files.md)
 - [A job succeeded though a sync of its table's folder had failed](table-names-not-synced.md)
 - [An unfinished table's files were read as plain Parquet](uncommitted-table-is-read.md)
-- [After a restore, an empty disk and a lagging member can erase the only whole log](unmarked-disk-erases-log.md) (open)
+- [After a restore, an empty disk and a lagging member can erase the only whole log](unmarked-disk-erases-log.md)
 - [A leader without the mount made its bare mount point look mounted](unmounted-leader-fills-mount-point.md)
 - [A leader without the shared mount read a table as empty](unmounted-leader-reads-nothing.md)
 - [A disk that was unmounted, and whose parent was then renamed, was left out of its table](unmounted-then-renamed-disk.md)
@@ -412,7 +412,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A restored job published an output again that had been taken away](restored-job-publishes-twice.md)
 - [A repeated key appended twice, after a restore and an expiry](restored-key-appends-twice.md)
 - [A restored script inserted twice](restored-script-inserts-twice.md)
-- [A trail that is put back with the state lets a job publish twice](restored-trail-publishes-twice.md) (open)
+- [A trail that is put back with the state lets a job publish twice](restored-trail-publishes-twice.md)
 - [`CREATE SCHEMA` needed rights to a hidden namespace](schema-claim-needs-rights.md)
 - [All statements of a script had one clock](script-clock-stands.md)
 - [The last second before a zone changed had the new offset, before 1970](second-before-a-zone-changes.md)
@@ -647,7 +647,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A coordinator exited with the code that is never retried, for a fault that would pass](coordinator-gives-up-on-temp-folder.md)
 - [A dropped table that is copied back stays hidden](copied-back-table-is-hidden.md) (open)
 - [Within a correlated subquery, a join's cast is unguarded in the copy that a lateral item makes](copied-join-unguarded.md)
-- [A copy of a pool shares its keys](copied-pool-shares-keys.md) (open)
+- [A copy of a pool shares its keys](copied-pool-shares-keys.md)
 - [A column of Parquet dates and CSV numbers broke every query of its table](crash.md)
 - [After a failover, a creation waited for an unrelated table](creation-waits-for-other-table.md)
 - [A stage was made again though all its holders had drained](crossing-complaint-drops-copies.md)
@@ -728,7 +728,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Two tables of a subquery that only the outer row ties were paired in full](lifted-conditions-leave-no-key.md)
 - [A symbolic link to itself in a table's folder hung the submission](link-loop-hangs.md)
 - [A disk that was full for a moment failed a job as ACCESS_DENIED](local-open-denied.md)
-- [With a local state, a restart puts a job in doubt](local-restart-doubts-job.md) (open)
+- [With a local state, a restart puts a job in doubt](local-restart-doubts-job.md)
 - [A split that had to run alone waited for as long as every worker had a long task](lone-split-waits-for-long-tasks.md)
 - [A chain of 1,000 terms was refused, and a shorter one could fill the stack](long-chain-refused.md)
 - [An expiry that took over five minutes could forget a job's plan](long-expiry-forgets-plans.md)
@@ -821,7 +821,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A rotation of keys failed jobs at once](stale-keys.md)
 - [Old keys on the leader alone failed a job for good](stale-leader-fails-jobs.md)
 - [A worker that was slow over an order was given up](starved-new-worker-given-up.md)
-- [A query fails or hangs once its state is moved from a bucket to a disk](state-moved-to-disk-fails-query.md) (open)
+- [A query fails or hangs once its state is moved from a bucket to a disk](state-moved-to-disk-fails-query.md)
 - [Overwriting a colleague's file in a sticky folder stayed committing](sticky-folder-commits-for-ever.md)
 - [Three seconds of a gateway's 404 failed a job as INPUT_CHANGED](store-gateway-404.md)
 - [Three seconds of a gateway's 302 failed a job as ACCESS_DENIED](store-redirect-fails-job.md)
@@ -858,7 +858,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A summary that fitted no message was asked for again for ever](unsendable-summary-loops.md)
 - [Tasks in a full queue, and those that ran alone, were never tried elsewhere](unstarted-and-lone-tasks-never-late.md)
 - [A pool's own updates of one table failed each other](updates-fail-each-other.md)
-- [An upgrade from 0.4.0 ended scripts as `OUTCOME_UNKNOWN`](upgrade-doubts-scripts.md) (open)
+- [An upgrade from 0.4.0 ended scripts as `OUTCOME_UNKNOWN`](upgrade-doubts-scripts.md)
 - [An upgrade failed a creation that had not committed, and spoke of a restore](upgrade-fails-creation.md)
 - [A job that waited during the upgrade failed on a row that its join drops](upgrade-fails-guarded-cast.md)
 - [New rules broke the views and functions that 0.4.0 had stored](upgrade-fails-partial-aliases.md)

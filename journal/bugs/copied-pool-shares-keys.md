@@ -2,7 +2,7 @@
 
 - **Harm:** an unjust failure
 - **Found by:** an independent tester (a model), of the fixes of trails
-- **Test:** `CopiedPoolTest`. `aCopyHasKeysOfItsOwn` is expected to fail
+- **Test:** `MovedStateTest.aCopyDoesNotTakeTheOriginalsCommitForItsOwn`
 - **Open**
 
 ## How it showed
@@ -23,3 +23,7 @@ None can be automatic. The same commands make both of these histories:
 So the operator says which it is, by writing a new name to the copy's `state/pool-origin`. Both messages about a forgotten job name that step, and the tester's case passes with it. Any text will do as a name.
 
 Deleting the note would be a plainer step, if a new name came from the state's URL. But a backup of 0.4.0 has no note either, and would then miss its trails when it is restored elsewhere. A needless failure is the lesser harm.
+
+## Fix, after 0.5.0
+
+[One mark](../one-mark.md) replaced trails. A copy has its own mark, and tables know its keys by its own state's URL.

@@ -2,7 +2,7 @@
 
 - **Harm:** an unjust failure
 - **Found by:** the author of the fix
-- **Test:** `RestoredJobTest.alsoWithALocalStateAndNoWarehouse`, `VouchingTest`. `TrailKnownIssuesTest.aJobThatNeverRanHasAKnownOutcomeThoughItsTrailIsOutOfReach` is expected to fail
+- **Test:** `CancelAfterRestartTest.afterARestartOrAChangeOfLeaderItLeavesNoDoubt`
 - **Open**
 
 ## How it showed
@@ -24,3 +24,7 @@ So it vouches only for what its folder holds, and any other output gets a copy o
 2. The job publishes, and someone may rebuild its table from those rows. An image of the machine is put back. The job must say neither.
 
 Only a third store could tell them apart, and every commit would then [wait for that](trail-holds-up-job.md).
+
+## Fix, after 0.5.0
+
+[One mark](../one-mark.md) replaced trails. A state at or past the mark is a restart, after which no job proves anything.

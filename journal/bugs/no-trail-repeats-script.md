@@ -2,7 +2,7 @@
 
 - **Harm:** lost data
 - **Found by:** the author of the fix
-- **Test:** `ScriptRunTest.aForgottenScriptThatHadNoTrailIsFoundInItsTable`, `anIdleDropWhoseAnnouncementWasLostDropsNoNewerTable` and `norDoesOneWhoseAnnouncementWasRefused`. `aForgottenScriptThatHadNoTrailDropsNoNewerTable` and `norIfItWasHiddenUntilAfterItsFirstChange` are expected to fail
+- **Test:** `RestoreTest.aStateBehindTheMarkIsRestoredOnceAllHaveBeenHeard`
 - **Open**
 
 ## How it showed
@@ -27,3 +27,7 @@ Let 0.4.0 run such a script after a backup, under the key `monday` in one histor
 A trail is missed too if its place [refuses the listing](refusal-hides-forgotten-run.md) until the script's first change has been bound. A tester erased a row so. To list it again before each change would mend that once the refusal ends. That was not tried.
 
 If that note is refused too, or goes back with the state's folder, an idle `DROP` has left no byte, just like one that never ran.
+
+## Fix, after 0.5.0
+
+[One mark](../one-mark.md) replaced trails. A restored pool refuses a key that it does not know, until the operator reopens the team.

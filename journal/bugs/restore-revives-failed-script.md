@@ -2,8 +2,7 @@
 
 - **Harm:** lost data
 - **Found by:** an independent tester (a model), of the fixes of trails
-- **Test:** `TrailKnownIssuesTest.aScriptThatHasFailedSinceTheBackupDropsNothing` is expected to fail
-- **Open:** no fix was tried
+- **Test:** `ScriptRunTest.aScriptThatHasFailedSinceTheBackupDropsNothing`
 
 ## How it showed
 
@@ -14,3 +13,7 @@
 By reading: its [trail](../trails.md) has a turn that the log lacks, but no change. That only asks each name for proof that no statement has acted on it, and none has.
 
 To end a script whose trail has a forgotten end would mend it. A turn's announcement does not yet say whether it is an end.
+
+## Fix, after 0.5.0
+
+[One mark](../one-mark.md) replaced trails. A restore ends every unfinished job.

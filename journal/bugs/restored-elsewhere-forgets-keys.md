@@ -2,7 +2,7 @@
 
 - **Harm:** lost data; doubled rows
 - **Found by:** an independent tester (a model), of trails
-- **Test:** `MovedStateTest`; `moved-state-keeps-keys`, on real processes. `TrailKnownIssuesTest.aKeyIsKnownWhereverAStateWithNoOriginIsRestored` and `FormerStatesTest.oneThatComesBackDoesNotClearAJobThatHasRunMeanwhile` are expected to fail
+- **Test:** `RestoreTest.aStateAtANewUrlIsRestoredUnlessItIsDeclaredCurrent`
 - **Open**
 
 ## How it showed
@@ -31,3 +31,7 @@ So is a former place that is out of reach. These two leave the same bytes in it:
 2. During that day a backup runs in another bucket, the job publishes, and a loader takes the output. The pool then starts in the first bucket again.
 
 To let no commit go on without the former place would stop the very pool that was moved because that is gone.
+
+## Fix, after 0.5.0
+
+[One mark](../one-mark.md) replaced trails. A state at a new URL is a restore, which refuses unknown keys whatever the path.

@@ -2,7 +2,7 @@
 
 - **Harm:** doubled rows
 - **Found by:** the author of the fix
-- **Test:** `RestoredJobTest.norIfTheWholeFolderOfTheStateWasPutBack`, `VouchingTest`; `whole-folder-restore` and `sibling-warehouse-vouches-falsely`, on real processes. `TrailKnownIssuesTest.anOutputIsNotPublishedAgainThoughItsTrailWasPutBack` is expected to fail
+- **Test:** `RestoredJobTest.afterABackupAtAnyStepAJobWritesAndDeletesNothingMore`, `RestoredImagesTest`
 - **Open**
 
 ## How it showed
@@ -27,3 +27,7 @@ A script that also changes a local warehouse keeps a copy in both places. With o
 2. It is stopped, copied and started. The job publishes, a loader takes the output, and the copy is put back.
 
 The job must publish in the first, and must not in the second. A declared place for trails would be a new setting that does what a `state` in a bucket does.
+
+## Fix, after 0.5.0
+
+[One mark](../one-mark.md) replaced trails. The mark lies outside the folder of `up`, and a restore ends every unfinished job. A copy that holds the mark too has the bytes of a restart, and must be declared.

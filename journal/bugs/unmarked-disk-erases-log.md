@@ -2,8 +2,7 @@
 
 - **Harm:** confirmed jobs are forgotten, with no refusal
 - **Found by:** an independent tester (a model), who reviewed [a test's fix](unmarked-member-fails-joining-test.md)
-- **Test:** `JoiningTest.suchADiskAndALaggingMemberEraseNoOthersLog`, expected to fail
-- **Open:** as `unmarked-disk-erases-log`
+- **Test:** `JoiningTest.suchADiskAndALaggingMemberEraseNoOthersLog`
 
 ## How it showed
 One coordinator was away until a backup. It and a second confirmed a job while the third was down. Then `state` was restored and the
@@ -24,3 +23,7 @@ No fix was tried.
 |---|---|
 | Compare within a generation too | An intact disk that is ahead of the state is just what brings that up to date. It would have to know that another leader has testified since, without its entries. Versions alone do not show that, so the disk's note would need a new format |
 | Let every empty disk begin a generation | A new pool's slowest member would end its first generation, and the empty folders of a restore would end each other's |
+
+## Fix, after 0.5.0
+
+[One mark](../one-mark.md) replaced trails. While the state is behind the mark, folders that lack the marked log wait to hear from all, and never form a majority by themselves.

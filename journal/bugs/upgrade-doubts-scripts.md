@@ -2,7 +2,7 @@
 
 - **Harm:** an unjust failure
 - **Found by:** an independent tester (a model), the operator's tools
-- **Test:** `ForgottenStatementsTest.whatItsOwnCascadeHasDroppedIsNotMissed`. `UpgradedScriptTest.oneThatOnlyWaitedGoesOn` is expected to fail
+- **Test:** `UpgradedScriptTest.oneThatOnlyWaitedGoesOn`, `RestoreTest.aMajorityOfIntactFoldersVouchesForAnUpgrade`
 - **Open**
 
 ## How it showed
@@ -31,3 +31,7 @@ For the rest, `CHANGELOG.md` says to let scripts end first.
 
 Narrower proofs may exist, and were not tried: only an awaited job's last use of a name, and only a schema that holds nothing else.
 Intact folders of the coordinators would tell an upgrade from the manual's restore, but not from images that are put back.
+
+## Fix, after 0.5.0
+
+[One mark](../one-mark.md) replaced trails. A majority of intact folders vouches for a state that has no mark yet.

@@ -138,7 +138,7 @@ class DaybreakOperator(BaseOperator):
             return found
         for key in found:
             self._key = key
-            self._tell_plugin(context, key=key, team=self.team)
+            self._tell_plugin(context, key=str(key), team=self.team)
             if self._killed:
                 raise AirflowException("The task was killed before it had a job.")
             try:
@@ -147,6 +147,8 @@ class DaybreakOperator(BaseOperator):
                 # An earlier try's submission, with other values in its templates, may have got in first.
                 if client.find(key, team=self.team):
                     break
+                if refusal.code == "KEY_IN_DOUBT":
+                    raise AirflowFailException(str(refusal)) from refusal  # An earlier try may have run.
                 if refusal.code != "CANCELLED" or key == found[-1]:
                     raise
         return self._job_of_this_try(client, tries, context)

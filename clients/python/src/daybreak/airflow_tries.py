@@ -12,7 +12,7 @@ from typing import Any
 from airflow.exceptions import AirflowFailException
 from airflow.sdk import Context
 
-from .client import ROWS, Client
+from .client import ROWS, Client, NewKey
 from .model import Job, Refused, State
 
 # A parameter that no query can name. A job's status gives only the path that the pool resolved.
@@ -76,7 +76,9 @@ class Tries:
                 self._client.wait(abandoned.id)
         first = max(number, self._cleared_after()) + 1
         # Each earlier try may have been killed before it had a job, and have cancelled one key.
-        return [self._key(each) for each in range(first, max(first, self._task.try_number) + 1)]
+        keys = [self._key(each) for each in range(first, max(first, self._task.try_number) + 1)]
+        # No earlier try has used this try's number, so a restore cannot have forgotten a job under it.
+        return [NewKey(key) if key == self._key(self._task.try_number) else key for key in keys]
 
     def _end_stale(self, job: Job, why: str) -> Job:
         """A script that is cut short, and cannot be run again, would leave its tables half done."""

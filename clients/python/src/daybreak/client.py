@@ -45,6 +45,13 @@ TEXT_BY_TYPE: dict[type, Callable[[Any], str]] = {
 }
 
 
+class NewKey(str):
+    """A key that no earlier request can have had. A restored pool takes it, though it refuses other unknown keys."""
+
+    # The pool's incarnation that a try has named, once one may have acted. No later one may then be named.
+    sent_under: str | None = None
+
+
 class Client:
     """One cluster. Every call finds the leader by itself, and tries for `patience_s`."""
 
@@ -52,6 +59,7 @@ class Client:
         self, coordinators: Sequence[str], token: str, *, authority: Path | None = None, patience_s: float = 60
     ) -> None:
         self._leader = LeaderConnection(coordinators, token, authority, patience_s)
+        self._incarnation = ""
 
     @classmethod
     def from_file(cls, path: Location | None = None, *, patience_s: float = 60) -> Self:
@@ -80,19 +88,35 @@ class Client:
 
         A script has no `output`. `mode` and `partition_by` are for a table: `iceberg:FOLDER` or `NAMESPACE.TABLE`.
         """
+        # Without a key, a request that is repeated after a lost reply would make a second job.
+        key = NewKey(uuid.uuid4()) if key is None else key
         submission = _request(sql, output, tables, parameters, after, mode, partition_by, dialect) | {
             "team": team,
             "name": name,
-            # Without a key, a request that is repeated after a lost reply would make a second job.
-            "key": str(uuid.uuid4()) if key is None else key,
+            "key": key,
             "deadline": deadline.astimezone().isoformat() if deadline else None,
             "overwrite": overwrite,
         }
         try:
+            if isinstance(key, NewKey):
+                return Job.from_json(self._submit_under(key, submission))
             return Job.from_json(self._leader.send("POST", "/v1/jobs", submission))
         except Unreachable as error:
             advice = f"To try again without making a second job, submit it with the key {submission['key']}."
             raise Unreachable(f"{error}\n{advice}") from error
+
+    def _submit_under(self, key: NewKey, submission: object) -> Any:
+        named = self._incarnation if key.sent_under is None else key.sent_under
+        path = f"/v1/jobs?incarnation={named}" if named else "/v1/jobs"
+        try:
+            return self._leader.send("POST", path, submission, unanswered=lambda: setattr(key, "sent_under", named))
+        except Refused as refusal:
+            if refusal.code != "KEY_IN_DOUBT":
+                raise
+            self._incarnation = self._leader.send("GET", "/v1/restore")["incarnation"]
+            if key.sent_under is not None or self._incarnation == named:
+                raise
+        return self._submit_under(key, submission)
 
     def query(self, sql: str, **options: Any) -> Rows:
         """Run a query or a script, with the options of `submit`, and return its last statement's rows.
@@ -122,7 +146,7 @@ class Client:
         ]
 
     def _run(self, sql: str, output: str, options: Mapping[str, Any]) -> Job:
-        key = str(uuid.uuid4()) if options.get("key") is None else options["key"]
+        key = NewKey(uuid.uuid4()) if options.get("key") is None else options["key"]
         try:
             job = self._submit_for_rows(sql, output, {**options, "key": key})
             return self.wait(job.id).check()

@@ -6,7 +6,7 @@ import re
 import ssl
 import time
 import uuid
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from http import HTTPStatus
 from http.client import HTTPException
@@ -47,6 +47,7 @@ KNOWN_CODES = (
     "CANCELLED",
     "UPLOAD_GONE",
     "OUTCOME_UNKNOWN",
+    "KEY_IN_DOUBT",
     "STORE_UNAVAILABLE",
     "NO_LEADER",
     "NODE_FAILED",
@@ -124,8 +125,18 @@ class LeaderConnection:
             ProxyHandler({}), _NoRedirects(), HTTPSHandler(context=ssl.create_default_context(cafile=authority))
         )
 
-    def send(self, method: str, path: str, body: object = None, held_s: float = 0) -> Any:
-        """Return the leader's reply, which the request may ask it to hold for `held_s`."""
+    def send(
+        self,
+        method: str,
+        path: str,
+        body: object = None,
+        held_s: float = 0,
+        unanswered: Callable[[], None] = lambda: None,
+    ) -> Any:
+        """Return the leader's reply, which the request may ask it to hold for `held_s`.
+
+        `unanswered` is called after each try that may have acted, and has not said so.
+        """
         give_up = time.monotonic() + self._patience_s
         timeout_s = FIRST_TIMEOUT_S
         troubles: dict[str, str] = {}
@@ -152,7 +163,9 @@ class LeaderConnection:
                     troubles[url] = str(error)
                     refused = isinstance(getattr(error, "reason", None), ConnectionRefusedError)
                     unsent = isinstance(error, _UnsentError)
-                    may_have_acted |= acts and not (refused or unsent)
+                    if not (refused or unsent):
+                        may_have_acted = acts
+                        unanswered()
                     if isinstance(error.__cause__ if unsent else error, TimeoutError):
                         silent.append(url)
                     continue
@@ -165,7 +178,9 @@ class LeaderConnection:
                 known = reply["code"] in KNOWN_CODES
                 if status != HTTPStatus.SERVICE_UNAVAILABLE and (known or not may_have_acted):
                     raise Refused(reply["code"], reply["message"])
-                may_have_acted |= acts and (begun or not known)
+                if begun or not known:
+                    may_have_acted = acts
+                    unanswered()
                 troubles[url] = reply["message"]
                 named_leaders |= _hints_in(reply, url)
                 urls.extend(named_leaders.difference(urls))

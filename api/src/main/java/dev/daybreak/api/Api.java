@@ -86,6 +86,18 @@ public final class Api {
   /** PUT {@link TeamSettings}. */
   public static final String TEAM = "/v1/teams/{team}";
 
+  /** POST, after a restore, to have a team's unknown keys taken again. */
+  public static final String TEAM_REOPEN = "/v1/teams/{team}/reopen";
+
+  /** GET the last {@link Restore}. */
+  public static final String RESTORE = "/v1/restore";
+
+  /** POST to reopen every team. */
+  public static final String REOPEN = "/v1/restore/reopen";
+
+  /** The query parameter of a submission whose key was made up in that incarnation of the pool. */
+  public static final String INCARNATION = "incarnation";
+
   /** GET gives a map from team to {@link Grants}. A team's token sees only its own. */
   public static final String GRANTS = "/v1/grants";
 

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param leader the leader's URL
  */
 public record ApiError(String code, String message, @Nullable String leader) {
-  /** The header of a reply to a request that got past its token's check, and so may have acted. */
+  /**
+   * The header of a reply to a request that got past its token's check at a leader, and so may have
+   * acted.
+   */
   public static final String BEGUN = "Daybreak-Begun";
 }

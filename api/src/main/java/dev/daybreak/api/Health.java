@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param leader the leader's URL, if one is known
  * @param coordinators the URLs of all
  * @param workers how many have a link to it
- * @param versionAtStart how far the pool's log had got when its process joined
+ * @param folder while it doubts that the pool's state is current, whether its own log is {@code
+ *     later} or {@code behind}
  */
 public record Health(
     String name,
@@ -20,4 +21,4 @@ public record Health(
     @Nullable String leader,
     List<String> coordinators,
     int workers,
-    long versionAtStart) {}
+    @Nullable String folder) {}

@@ -292,10 +292,10 @@ class CatalogRacesTest {
   }
 
   @Test
-  void aRestoredJobKnowsThatItCreatedAWarehousesDroppedTable() throws Exception {
+  void aJobThatHasLostItsListKnowsThatItCreatedAWarehousesDroppedTable() throws Exception {
     start(ScriptRig.Kind.WAREHOUSE);
     String url = rig.catalog.locate("lake.t");
-    String job = Targets.historyAt(rig.stores, rig.catalog, url, _ -> {}).receipts().getFirst();
+    String job = Targets.versionAt(rig.stores, rig.catalog, url, _ -> {}).receipt();
     rig.run("DROP TABLE lake.t");
     assertThat(new TableCommit(rig.stores, rig.catalog, url, job, _ -> {}).recall(() -> null))
         .isEqualTo(new TableCommit.Committed());

@@ -187,7 +187,7 @@ class DroppedTablesTest {
   void aLateCopyOfAJobsCommitIsSwept() throws IOException {
     rig.run("INSERT INTO lake.t VALUES (2)");
     String url = rig.catalog.locate("lake.t");
-    String job = Targets.historyAt(rig.stores, rig.catalog, url, _ -> {}).receipts().getFirst();
+    String job = Targets.versionAt(rig.stores, rig.catalog, url, _ -> {}).receipt();
     dropAndRepeatLastCommit();
     new TableSweep(rig.stores, rig.catalog, url, job, _ -> {}).tidy();
     requireOnlyTheMark();

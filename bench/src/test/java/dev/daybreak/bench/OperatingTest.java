@@ -131,6 +131,7 @@ class OperatingTest {
 
     assertThat(runJob(cluster, "kept")).isEqualTo(kept);
     assertThat(cluster.run("status", lost).exitCode()).isEqualTo(2);
+    assertThat(cluster.run("team", "reopen", "default").exitCode()).isZero();
     runJob(cluster, "new");
     assertThat(worker.process()).isPresent();
   }

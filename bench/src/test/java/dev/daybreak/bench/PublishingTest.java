@@ -213,7 +213,7 @@ class PublishingTest {
           .contains("ignores If-None-Match");
     }
     assertThat(reader.list("s3://careless", 10))
-        .allMatch(object -> object.size() == 0 && object.url().contains("/.daybreak-trails/"));
+        .allMatch(object -> object.size() == 0 && object.url().contains("/.daybreak-mark-"));
   }
 
   /** The header is signed, so it cannot be taken out. Its refusal is made a success instead. */

@@ -11,10 +11,6 @@ import dev.daybreak.bench.cluster.EmbeddedCatalog;
 import dev.daybreak.bench.cluster.RealCluster;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TableWrite.Mode;
-import dev.daybreak.storage.iceberg.Catalog;
-import dev.daybreak.storage.iceberg.CatalogSettings;
-import dev.daybreak.storage.iceberg.TableSweep;
-import dev.daybreak.storage.store.ObjectStores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -179,21 +175,21 @@ class RestoredCatalogJobsTest {
   }
 
   @Test
-  void aJobFindsItsCommit() throws IOException {
-    assertThat(end("untouched").state()).isEqualTo(JobState.SUCCEEDED);
+  void aJobDoesNotCommitAgain() throws IOException {
+    assertThat(end("untouched").errorCode()).isEqualTo("OUTCOME_UNKNOWN");
     assertThat(rows("untouched")).containsExactly("1", "2");
   }
 
   @Test
-  void aJobFindsItsCommitInATableWhoseNameAnotherHasTaken() throws IOException {
-    assertThat(end("swapped").state()).isEqualTo(JobState.SUCCEEDED);
+  void norToATableWhoseNameAnotherHasTaken() throws IOException {
+    assertThat(end("swapped").errorCode()).isEqualTo("OUTCOME_UNKNOWN");
     assertThat(rows("swapped_live")).containsExactly("1", "2");
     assertThat(rows("swapped")).isEmpty();
   }
 
   @Test
   void aRenamedTableKeepsTheFilesOfASnapshotThatHasExpired() throws IOException {
-    assertThat(end("expired").errorCode()).isIn(null, "OUTCOME_UNKNOWN");
+    assertThat(end("expired").errorCode()).isEqualTo("OUTCOME_UNKNOWN");
     assertThat(rows("expired_live")).containsExactly("1", "2", "3");
   }
 
@@ -205,7 +201,7 @@ class RestoredCatalogJobsTest {
 
   @Test
   void aNewTableThatHasBeenRenamedIsNotMadeAgain() throws IOException {
-    assertThat(end("created").state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(end("created").errorCode()).isEqualTo("OUTCOME_UNKNOWN");
     assertThat(catalog.tables().tableExists(name("created"))).isFalse();
     assertThat(rows("created_live")).containsExactly("2");
   }
@@ -217,15 +213,15 @@ class RestoredCatalogJobsTest {
   }
 
   @Test
-  void aNewTableThatHasBeenRenamedIsFoundByItsFiles() throws IOException {
-    assertThat(end("created_expired").state()).isEqualTo(JobState.SUCCEEDED);
+  void aNewTableThatHasBeenRenamedKeepsItsFiles() throws IOException {
+    assertThat(end("created_expired").errorCode()).isEqualTo("OUTCOME_UNKNOWN");
     assertThat(catalog.tables().tableExists(name("created_expired"))).isFalse();
     assertThat(rows("created_expired_live")).containsExactly("2", "3");
   }
 
   @Test
   void aJobThatPinsItsTableAgainAddsNothingTwice() throws IOException {
-    assertThat(end("waited").state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(end("waited").errorCode()).isEqualTo("OUTCOME_UNKNOWN");
     assertThat(rows("waited")).containsExactly("1", "2");
     assertThat(end("waited_rewritten").errorCode()).isEqualTo("OUTCOME_UNKNOWN");
     assertThat(rows("waited_rewritten")).containsExactly("1", "2");
@@ -233,7 +229,7 @@ class RestoredCatalogJobsTest {
 
   @Test
   void aNewTableThatHasLostEveryFileOfTheJobsIsNotMadeAgain() throws IOException {
-    assertThat(end("created_rewritten").state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(end("created_rewritten").errorCode()).isEqualTo("OUTCOME_UNKNOWN");
     assertThat(catalog.tables().tableExists(name("created_rewritten"))).isFalse();
     assertThat(rows("created_rewritten_live")).containsExactly("2");
   }
@@ -245,9 +241,9 @@ class RestoredCatalogJobsTest {
   }
 
   @Test
-  void aGapFromBeforeTheJobLeavesNoDoubtWhateverTheClocksSay() throws IOException {
-    assertThat(end("waited_long_ago").state()).isEqualTo(JobState.SUCCEEDED);
-    assertThat(rows("waited_long_ago")).containsExactly("1", "2");
+  void aJobWhoseTableHasGoneBackTooDoesNotGoOn() throws IOException {
+    assertThat(end("waited_long_ago").errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+    assertThat(rows("waited_long_ago")).containsExactly("1");
   }
 
   @ParameterizedTest
@@ -260,14 +256,7 @@ class RestoredCatalogJobsTest {
 
   @Test
   void aJobThatFailsBeforeItsCommitLeavesARenamedTablesFiles() throws Exception {
-    // Its input has changed, so it looks for its commit instead.
-    JobStatus job = end("failing");
-    assertThat(job.state()).isEqualTo(JobState.SUCCEEDED);
-    // Had that look been refused, the job would have failed, and been swept.
-    try (var store = ObjectStores.fromEnvironment()) {
-      var tables = new Catalog(CatalogSettings.of(catalog.uri().toString()));
-      new TableSweep(store, tables, job.output(), job.id(), _ -> {}).discard(true);
-    }
+    assertThat(end("failing").errorCode()).isEqualTo("OUTCOME_UNKNOWN");
     assertThat(rows("failing_live")).containsExactly("1", "2");
   }
 

@@ -58,9 +58,8 @@ class RestoredImagesTest {
       cluster.kill(cluster.leader());
       RealCluster.delete(pool);
       Files.move(image, pool);
-
       cluster.up();
-      assertThat(Waiting.forEnd(cluster.client(), job).state()).isEqualTo(JobState.SUCCEEDED);
+      assertThat(Waiting.forEnd(cluster.client(), job).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
       succeed(cluster, Submission.of("FROM lake.t ORDER BY n", Map.of(), answer.toString()));
     }
 

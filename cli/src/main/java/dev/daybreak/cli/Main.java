@@ -11,6 +11,7 @@ import dev.daybreak.cli.command.JobsCommand;
 import dev.daybreak.cli.command.NightCommand;
 import dev.daybreak.cli.command.NodesCommand;
 import dev.daybreak.cli.command.ReferenceCommand;
+import dev.daybreak.cli.command.RestoreCommand;
 import dev.daybreak.cli.command.SqlCommand;
 import dev.daybreak.cli.command.StatusCommand;
 import dev.daybreak.cli.command.SubmitCommand;
@@ -57,6 +58,7 @@ public final class Main {
           TokenCommand.class,
           CredentialsCommand.class,
           DiskCommand.class,
+          RestoreCommand.class,
           CoordinatorCommand.class,
           WorkerCommand.class);
 

@@ -31,10 +31,7 @@ import dev.daybreak.coordinator.submit.Sessions;
 import dev.daybreak.coordinator.submit.SqlPlanning;
 import dev.daybreak.coordinator.submit.SqlScripts;
 import dev.daybreak.coordinator.submit.Submitter;
-import dev.daybreak.coordinator.trails.OriginNote;
-import dev.daybreak.coordinator.trails.TrailPlaces;
-import dev.daybreak.coordinator.trails.TrailSweeper;
-import dev.daybreak.coordinator.trails.Trails;
+import dev.daybreak.coordinator.witness.Marking;
 import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.coordinator.witness.Witness;
 import dev.daybreak.plan.ErrorCode;
@@ -53,13 +50,11 @@ import dev.daybreak.wire.Transport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneId;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -111,6 +106,24 @@ public final class Coordinator implements AutoCloseable {
    */
   public void attend(Supplier<List<Member>> inFile) throws InterruptedException {
     requireNonNull(started).attend(inFile);
+  }
+
+  /** Declares that the state has gone back, so that the pool's next start is a restore. */
+  public static void declareRestore(CoordinatorConfig config, ObjectStore store) {
+    for (Member member : config.members()) {
+      if (member.listens()) {
+        throw new JobException(
+            ErrorCode.INVALID_ARGUMENT,
+            "%s is running. Stop every coordinator first.".formatted(member.name()));
+      }
+    }
+    String pool = NodeCredentials.load(config.credentials()).clusterId();
+    try {
+      new Marking(store, new Witness(store, config.state()), config.state(), config.markUrl(pool))
+          .declareRestore();
+    } catch (StoreException e) {
+      throw e.asJobException();
+    }
   }
 
   /** Whether it leads, and has an unfinished job. */
@@ -186,6 +199,8 @@ public final class Coordinator implements AutoCloseable {
       // It is run again before the first upload, as it is when the state is in a local folder.
     }
     var witness = new Witness(store, config.state(), disk::hasRunIn);
+    var marking =
+        new Marking(store, witness, config.state(), config.markUrl(credentials.clusterId()));
     var state = new StateFolder(config.state(), witness::requireMounted);
     var crashes = new Crashes(new WorkMarks(config.dir()), store, state, InstantSource.system());
     crashes.share();
@@ -204,13 +219,6 @@ public final class Coordinator implements AutoCloseable {
     var calls =
         new BlockingCalls(store, state, planning, outputCheck.andThen(trial::requireFor), disks);
     var scripts = new SqlScripts(onDisks, planning, new Places(guard, disks), results);
-    var origin = OriginNote.in(store, state, credentials.derive("name of trails").substring(0, 16));
-    var trailPlaces =
-        new TrailPlaces(
-            PathGuard.configured(config.state()),
-            origin,
-            planning.catalog(),
-            url -> disks.guarding(url, null, () -> guard.checkWrite(url, null)));
     var transport = new Transport(credentials, self.name(), NETWORK_THREADS);
     closers.push(transport::close);
     var links = new WorkerLinks(transport, footers);
@@ -224,7 +232,9 @@ public final class Coordinator implements AutoCloseable {
             disk,
             credentials,
             witness,
-            calls.with(scripts).with(new Trails(onDisks, trailPlaces)).withOrigin(origin),
+            marking,
+            config.stateIsCurrent(),
+            calls.with(scripts),
             results,
             crashes,
             links,
@@ -242,14 +252,6 @@ public final class Coordinator implements AutoCloseable {
     closers.push(api::close);
     supervisor.start();
     repeat("Expired results", new ResultSweeper(supervisor, results)::sweep);
-    var trails = new TrailSweeper(store, trailPlaces, ThreadLocalRandom.current().nextInt());
-    repeat(
-        "Old trails",
-        () -> {
-          Leadership leader = supervisor.leadership();
-          trails.sweep(
-              Instant.now(), job -> leader.ask(reports -> reports.log().find(job) != null));
-        });
     if (!ObjectStores.isLocal(config.state())) {
       var trials =
           new TrialSweeper(

@@ -15,7 +15,6 @@ import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.coordinator.witness.Witness;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
-import dev.daybreak.testkit.KnownIssue;
 import dev.daybreak.wire.NodeCredentials;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -124,7 +123,7 @@ class JoiningTest {
 
     assertRefused(1, "older than the log");
     assertThat(filesOf(1, "2-")).hasSize(1);
-    // An empty one cannot know, and begins another generation of the same number.
+    // An empty one waits for the others.
     wipe(0);
     cluster.start(0);
     assertRefused(1, "older than the log");
@@ -132,7 +131,7 @@ class JoiningTest {
   }
 
   @Test
-  void aGenerationThatBeginsFromAnOlderStateErasesNoDisk() throws IOException {
+  void noGenerationBeginsFromAnOlderStateWhileIntactDisksAreAway() throws IOException {
     cluster.submit("early");
     cluster.awaitMark(0);
     backUpState();
@@ -146,19 +145,11 @@ class JoiningTest {
     wipe(0);
     cluster.start(0);
 
-    for (int node : List.of(1, 2)) {
-      assertRefused(node, "older than the log");
-      assertThat(filesOf(node, "log_")).isNotEmpty();
-    }
+    assertThat(cluster.supervisor(0).trouble().orElseThrow()).contains("behind the pool's mark");
 
-    // The way out that the refusal names.
-    assertRefused(1, "start only the coordinators whose folders are intact");
-    restoreState();
     cluster.start(1);
     cluster.start(2);
     assertThat(cluster.submit("late")).isEqualTo(late);
-    wipe(0);
-    cluster.start(0);
     cluster.stop(1);
     assertThat(cluster.submit("late")).isEqualTo(late);
   }
@@ -167,6 +158,7 @@ class JoiningTest {
   private void backUpWithoutTheFirst() throws IOException {
     cluster.stopAll();
     FileUtils.deleteFully(cluster.state());
+    cluster.mark = root.resolve("new mark").toString();
     for (int node = 0; node < 3; node++) {
       wipe(node);
     }
@@ -195,19 +187,16 @@ class JoiningTest {
     backUpWithoutTheFirst();
     cluster.start(0);
     cluster.start(1);
-    cluster.submit("late");
-    long version = cluster.witnessed();
-    TestCluster.await(() -> TestCluster.noteIn(cluster.dir(1)).witnessed() >= version);
+    String late = cluster.submit("late");
     restoreState();
     wipe(0);
     cluster.start(0);
     cluster.start(2);
-    cluster.submit("other");
+    TestCluster.await(() -> cluster.supervisor(2).trouble().orElse("").contains("hear from c1"));
+    assertThat(cluster.supervisor(0).raft()).isEmpty();
 
-    KnownIssue.shows(
-        "unmarked-disk-erases-log",
-        "to raise a throwable",
-        () -> assertRefused(1, "older than the log"));
+    cluster.start(1);
+    assertThat(cluster.submit("late")).isEqualTo(late);
   }
 
   @Test
@@ -274,7 +263,7 @@ class JoiningTest {
     cluster.startWorker();
     backUpState();
     cluster.stopAll();
-    new Witness(cluster.store, cluster.state().toString()).join(null, _ -> false, 9);
+    new Witness(cluster.store, cluster.state().toString()).join(null, _ -> false, 9, old -> old);
     cluster.startAll();
     cluster.assertSucceeds(cluster.submit("lost"));
     restoreState();
@@ -283,6 +272,7 @@ class JoiningTest {
     }
     cluster.startAll();
 
+    cluster.client().reopen("default");
     cluster.assertSucceeds(cluster.submit("restored"));
     assertThat(cluster.generation().number()).isGreaterThan(9);
   }

@@ -4,7 +4,6 @@ import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.Submission;
-import dev.daybreak.coordinator.trails.Trails;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.storage.store.ObjectStores;
@@ -44,8 +43,6 @@ class TableGenerationsTest {
     // Until then the leader is making a folder in it.
     TestCluster.await(this::hasUpload);
     FileUtils.deleteFully(folder);
-    // Without its trail, the job's end shows whether the pool has seen a cold start.
-    FileUtils.deleteFully(root.resolve(Trails.FOLDER));
     awaitJoined();
   }
 
@@ -131,14 +128,14 @@ class TableGenerationsTest {
   }
 
   @Test
-  void aRestartOfAllMayBeOfImages() {
+  void norDoesARestartOfAll() {
     cluster.stopAll();
     cluster.startAll();
-    assertThat(errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+    assertThat(errorCode()).isEqualTo("OUTPUT_EXISTS");
   }
 
   @Test
-  void copiesThatStartAloneMayHaveComeBackWithTheState() throws IOException {
+  void norDoCopiesOfAllFolders() throws IOException {
     cluster.stopAll();
     for (int node = 0; node < 3; node++) {
       copyInPlace(node);
@@ -146,11 +143,11 @@ class TableGenerationsTest {
     cluster.startAll();
     cluster.stopAll();
     cluster.startAll();
-    assertThat(errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+    assertThat(errorCode()).isEqualTo("OUTPUT_EXISTS");
   }
 
   @Test
-  void aRestoreIsSeenThoughTheFirstToStartWasAwayAtTheBackup() throws IOException {
+  void norDoEmptyFoldersOfWhichTheFirstToStartHadBeenAway() throws IOException {
     cluster.awaitMark(1);
     cluster.stop(2);
     int before = cluster.generation().number();
@@ -165,11 +162,11 @@ class TableGenerationsTest {
     }
     cluster.start(2);
     cluster.start(0);
-    assertThat(errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+    assertThat(errorCode()).isEqualTo("OUTPUT_EXISTS");
   }
 
   @Test
-  void whatMayHaveBeenARestoreIsNotForgotten() throws IOException {
+  void norDoesTheLossOfEveryDiskAndThenOfAnother() throws IOException {
     cluster.stopAll();
     for (int node = 0; node < 3; node++) {
       FileUtils.deleteFully(cluster.dir(node));
@@ -177,6 +174,6 @@ class TableGenerationsTest {
     cluster.startAll();
     awaitJoined();
     loseDisk(cluster.leader());
-    assertThat(errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+    assertThat(errorCode()).isEqualTo("OUTPUT_EXISTS");
   }
 }

@@ -74,6 +74,11 @@ final class TestCluster implements AutoCloseable {
   /** If there is one, nodes that start from now on plan real SQL. */
   CatalogPlace warehouse;
 
+  /** For the nodes that start from now on. */
+  String mark;
+
+  boolean stateIsCurrent;
+
   /** Takes the name of the method, on any coordinator. */
   volatile Consumer<String> beforeStoreCall = _ -> {};
 
@@ -180,20 +185,29 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
+  void declareRestore() {
+    Coordinator.declareRestore(configOf(0), store);
+  }
+
+  private CoordinatorConfig configOf(int node) {
+    return new CoordinatorConfig(
+        members.get(node).name(),
+        dir(node),
+        List.copyOf(members),
+        otherStates.getOrDefault(node, state()).toString(),
+        root.resolve("credentials"),
+        TOKEN,
+        List.copyOf(disks.keySet()),
+        Map.copyOf(disks),
+        List.of(),
+        Rates.UNKNOWN,
+        warehouse,
+        mark,
+        stateIsCurrent);
+  }
+
   void start(int node) {
-    var config =
-        new CoordinatorConfig(
-            members.get(node).name(),
-            dir(node),
-            List.copyOf(members),
-            otherStates.getOrDefault(node, state()).toString(),
-            root.resolve("credentials"),
-            TOKEN,
-            List.copyOf(disks.keySet()),
-            Map.copyOf(disks),
-            List.of(),
-            Rates.UNKNOWN,
-            warehouse);
+    CoordinatorConfig config = configOf(node);
     ObjectStore reachable =
         FaultyStore.of(
             store,

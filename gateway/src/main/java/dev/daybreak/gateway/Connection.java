@@ -110,7 +110,7 @@ final class Connection {
         false,
         team,
         Dbt.nodeOf(sql).orElse("sql"),
-        UUID.randomUUID().toString(),
+        null,
         null,
         List.of(),
         null,

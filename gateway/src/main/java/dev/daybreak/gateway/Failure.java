@@ -76,7 +76,7 @@ record Failure(String code, String message) {
       case "BAD_DATA" -> "22000";
       case "LIMIT_EXCEEDED" -> "54000";
       case "CANCELLED" -> "HY008";
-      case "OUTCOME_UNKNOWN" -> "40003";
+      case "OUTCOME_UNKNOWN", "KEY_IN_DOUBT" -> "40003";
       default -> "HY000";
     };
   }

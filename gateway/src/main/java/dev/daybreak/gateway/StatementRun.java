@@ -9,6 +9,7 @@ import dev.daybreak.api.Outcome;
 import dev.daybreak.api.Rows;
 import dev.daybreak.api.StatementStatus;
 import dev.daybreak.api.client.Client;
+import dev.daybreak.api.client.NewKey;
 import dev.daybreak.api.client.RefusedException;
 import dev.daybreak.api.client.UnreachableException;
 import dev.daybreak.plan.ErrorCode;
@@ -69,13 +70,13 @@ final class StatementRun {
 
   private Outcome outcomeOf(@Nullable String session, Map<String, String> settings, String sql) {
     var request = new Outcome.Request(connection.submissionOf(sql), session, settings);
-    var byKey =
-        new Cancellation(requireNonNull(request.submission().key()), request.submission().team());
+    var key = new NewKey();
+    var byKey = new Cancellation(key.text(), request.submission().team());
     cancellation = byKey;
     if (call.isCancelled()) {
       throw neverRan();
     }
-    Outcome outcome = submit(request, byKey);
+    Outcome outcome = submit(request, key, byKey);
     job = outcome.job() instanceof JobStatus status ? status.id() : null;
     while (outcome.job() instanceof JobStatus status && !status.state().ended()) {
       outcome = ask(() -> follow(status.id()));
@@ -102,10 +103,10 @@ final class StatementRun {
     return new JobException(ErrorCode.CANCELLED, "The statement was cancelled.");
   }
 
-  private Outcome submit(Outcome.Request request, Cancellation byKey) {
+  private Outcome submit(Outcome.Request request, NewKey key, Cancellation byKey) {
     for (boolean inDoubt = false; !call.isCancelled(); inDoubt = true) {
       try {
-        return client.execute(request, Duration.ZERO, call::isCancelled);
+        return client.execute(request, key, Duration.ZERO, call::isCancelled);
       } catch (UnreachableException _) {
         // Statements wait for a leader.
       } catch (RefusedException e) {

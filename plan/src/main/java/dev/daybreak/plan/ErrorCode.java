@@ -26,6 +26,8 @@ public enum ErrorCode {
 
   /** The output may have been published, so running the job again could publish it twice. */
   OUTCOME_UNKNOWN(Fault.USER),
+  /** A restore may have forgotten a job that had this key, so the submission is refused. */
+  KEY_IN_DOUBT(Fault.USER),
   STORE_UNAVAILABLE(Fault.ENVIRONMENT),
   NO_LEADER(Fault.ENVIRONMENT),
   NODE_FAILED(Fault.ENVIRONMENT),

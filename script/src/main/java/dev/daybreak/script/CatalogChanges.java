@@ -216,9 +216,7 @@ public final class CatalogChanges {
     CatalogLookup lookup = CatalogNames.forWriting(resources);
     if (!lookup.contents(schema, false).isEmpty()) {
       // An earlier try may have dropped the schema, and this be a newer one.
-      if (attempt.mayHaveActed()
-          && receipt != null
-          && !lookup.historyOfSchema(schema).receipts().contains(receipt)) {
+      if (attempt.mayHaveActed() && receipt != null && !lookup.schemaHasReceipt(schema, receipt)) {
         throw attempt.overtaken(schema);
       }
       throw new JobException(

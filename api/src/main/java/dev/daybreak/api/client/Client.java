@@ -20,6 +20,7 @@ import dev.daybreak.api.OperatorToken;
 import dev.daybreak.api.Outcome;
 import dev.daybreak.api.Outlook;
 import dev.daybreak.api.PoolStatus;
+import dev.daybreak.api.Restore;
 import dev.daybreak.api.Rows;
 import dev.daybreak.api.SessionMerge;
 import dev.daybreak.api.Submission;
@@ -27,6 +28,7 @@ import dev.daybreak.api.TableDefinition;
 import dev.daybreak.api.TeamSettings;
 import dev.daybreak.api.Token;
 import dev.daybreak.api.Watch;
+import dev.daybreak.plan.ErrorCode;
 import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,7 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
-import java.util.UUID;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,9 @@ public final class Client {
 
   private final LeaderConnection leader;
 
+  /** The pool's, as last heard. Empty until it is known to have been restored. */
+  private volatile String incarnation = "";
+
   /**
    * Connects to nothing until the first call.
    *
@@ -66,10 +71,30 @@ public final class Client {
 
   /** Returns once the job is durable. However often the request is repeated, it makes one job. */
   public JobStatus submit(Submission submission) {
-    Submission keyed =
-        submission.key() == null ? submission.withKey(UUID.randomUUID().toString()) : submission;
+    return submission.key() == null
+        ? submit(submission, new NewKey())
+        : submit(submission, "", () -> {});
+  }
+
+  /** The same under a key that the caller knows beforehand, as it must to cancel by that key. */
+  public JobStatus submit(Submission submission, NewKey key) {
+    return under(
+        key, (query, unanswered) -> submit(submission.withKey(key.text()), query, unanswered));
+  }
+
+  private JobStatus submit(Submission keyed, String query, Runnable unanswered) {
+    String path = Api.JOBS + (query.isEmpty() ? "" : "?" + query);
     try {
-      return call("POST", Api.JOBS, keyed, JobStatus.class);
+      return Api.JSON.treeToValue(
+          leader.send(
+              "POST",
+              path,
+              keyed,
+              Duration.ZERO,
+              answer -> answer.has("id"),
+              () -> false,
+              unanswered),
+          JobStatus.class);
     } catch (UnreachableException e) {
       throw new UnreachableException(
           "%s%nTo try again without making a second job, submit it with the key %s."
@@ -84,20 +109,65 @@ public final class Client {
 
   /** The same, but no further copy of the request is sent once it is withdrawn. */
   public Outcome execute(Outcome.Request request, Duration wait, BooleanSupplier withdrawn) {
-    Submission submission = request.submission();
+    return request.submission().key() == null
+        ? execute(request, new NewKey(), wait, withdrawn)
+        : outcome("POST", Api.STATEMENTS + "?", request, wait, withdrawn, () -> {});
+  }
+
+  /** The same under a key that the caller knows beforehand. */
+  public Outcome execute(
+      Outcome.Request request, NewKey key, Duration wait, BooleanSupplier withdrawn) {
     var keyed =
-        submission.key() == null
-            ? new Outcome.Request(
-                submission.withKey(UUID.randomUUID().toString()),
-                request.session(),
-                request.settings())
-            : request;
-    return outcome("POST", Api.STATEMENTS, keyed, wait, withdrawn);
+        new Outcome.Request(
+            request.submission().withKey(key.text()), request.session(), request.settings());
+    return under(
+        key,
+        (query, unanswered) ->
+            outcome(
+                "POST",
+                Api.STATEMENTS + (query.isEmpty() ? "?" : "?" + query + "&"),
+                keyed,
+                wait,
+                withdrawn,
+                unanswered));
+  }
+
+  /** Takes a call, to which it gives the query that names the incarnation, and a hook for doubt. */
+  private <T> T under(NewKey key, BiFunction<String, Runnable, T> send) {
+    while (true) {
+      String named = key.incarnation(incarnation);
+      try {
+        return send.apply(
+            named.isEmpty() ? "" : Api.INCARNATION + "=" + encode(named),
+            () -> key.mayHaveActedUnder(named));
+      } catch (RefusedException e) {
+        if (!e.code().equals(ErrorCode.KEY_IN_DOUBT.name())) {
+          throw e;
+        }
+        incarnation = lastRestore().incarnation();
+        if (key.incarnation(incarnation).equals(named)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** It is refused if the pool has never been restored. */
+  public Restore lastRestore() {
+    return call("GET", Api.RESTORE, null, Restore.class);
+  }
+
+  /** Has the pool take a team's keys again, or those of {@link Restore#ALL_TEAMS}. */
+  public void reopen(String team) {
+    send(
+        "POST",
+        team.equals(Restore.ALL_TEAMS) ? Api.REOPEN : route(Api.TEAM_REOPEN, team),
+        Map.of());
   }
 
   /** What has come of such a job, as soon as it has ended or {@code wait} is over. */
   public Outcome outcome(String id, Duration wait) {
-    return outcome("GET", route(Api.JOB_OUTCOME, id), null, wait, () -> false);
+    return outcome("GET", route(Api.JOB_OUTCOME, id) + "?", null, wait, () -> false, () -> {});
   }
 
   public String merge(SessionMerge sessions) {
@@ -117,16 +187,23 @@ public final class Client {
     send("DELETE", route(Api.KEPT_SESSION, id), null);
   }
 
+  /** Takes a path to which a query parameter can be appended. */
   private Outcome outcome(
-      String method, String path, @Nullable Object body, Duration wait, BooleanSupplier withdrawn) {
+      String method,
+      String path,
+      @Nullable Object body,
+      Duration wait,
+      BooleanSupplier withdrawn,
+      Runnable unanswered) {
     JsonNode answer =
         leader.send(
             method,
-            path + "?wait_ms=" + wait.toMillis(),
+            path + "wait_ms=" + wait.toMillis(),
             body,
             wait,
             reply -> reply.has("job"),
-            withdrawn);
+            withdrawn,
+            unanswered);
     return new Outcome(
         answer.hasNonNull("job") ? Api.JSON.treeToValue(answer.get("job"), JobStatus.class) : null,
         answer.hasNonNull("session") ? answer.get("session").asString() : null,

@@ -114,17 +114,22 @@ final class LeaderConnection {
       @Nullable Object body,
       Duration held,
       Predicate<JsonNode> isAnswer) {
-    return send(method, path, body, held, isAnswer, () -> false);
+    return send(method, path, body, held, isAnswer, () -> false, () -> {});
   }
 
-  /** The same, unless the request is withdrawn before one of its tries. */
+  /**
+   * The same, unless the request is withdrawn before one of its tries.
+   *
+   * @param unanswered is run after each try that may have acted, and has not said so
+   */
   JsonNode send(
       String method,
       String path,
       @Nullable Object body,
       Duration held,
       Predicate<JsonNode> isAnswer,
-      BooleanSupplier withdrawn) {
+      BooleanSupplier withdrawn,
+      Runnable unanswered) {
     byte[] request = body == null ? null : encode(body);
     String name = method.equals("GET") ? null : UUID.randomUUID().toString();
     long giveUpNanos = System.nanoTime() + patience.toNanos();
@@ -159,7 +164,10 @@ final class LeaderConnection {
         if (reply.status() != HTTP_UNAVAILABLE && (known || !mayHaveActed)) {
           throw new RefusedException(reply.status(), error);
         }
-        mayHaveActed |= acts && (reply.begun() || !known);
+        if (reply.begun() || !known) {
+          mayHaveActed = acts;
+          unanswered.run();
+        }
         troubles.put(target, error.message());
         hint = hintIn(error, target);
       } catch (Disowned e) {
@@ -180,7 +188,10 @@ final class LeaderConnection {
           troubles.put(target, "no reply");
           silent.add(target);
         }
-        mayHaveActed |= acts && !(e instanceof ConnectException || e instanceof Unsent);
+        if (!(e instanceof ConnectException || e instanceof Unsent)) {
+          mayHaveActed = acts;
+          unanswered.run();
+        }
       }
       if (hint != null) {
         namedLeaders.add(hint);

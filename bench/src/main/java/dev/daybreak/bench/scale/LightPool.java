@@ -60,6 +60,7 @@ final class LightPool implements AutoCloseable {
             PoolConfig.VERSION,
             "credentials",
             "state",
+            null,
             members,
             unused,
             List.of(outputs.toString()),

@@ -32,7 +32,7 @@ final class ShapeCoordinator implements AutoCloseable {
   /** Starts it with the JVM options of a real coordinator. */
   ShapeCoordinator(Path config, String name) throws IOException {
     List<String> command =
-        new ArrayList<>(NodeJvm.coordinator(config, name, config.resolveSibling(name)));
+        new ArrayList<>(NodeJvm.coordinator(config, name, config.resolveSibling(name), false));
     command.set(command.indexOf("-cp") + 1, System.getProperty("java.class.path", ""));
     command.set(command.indexOf(NodeMain.class.getName()), ShapeCoordinator.class.getName());
     process =

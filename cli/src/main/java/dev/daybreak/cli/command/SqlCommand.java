@@ -6,6 +6,7 @@ import dev.daybreak.api.JobStatus;
 import dev.daybreak.api.Rows;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.client.Client;
+import dev.daybreak.api.client.NewKey;
 import dev.daybreak.api.client.RefusedException;
 import dev.daybreak.api.client.UnreachableException;
 import dev.daybreak.cli.Exit;
@@ -16,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -45,7 +45,7 @@ public final class SqlCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     Client client = cluster.connect();
-    String key = UUID.randomUUID().toString();
+
     var submission =
         new Submission(
             sql,
@@ -55,12 +55,12 @@ public final class SqlCommand implements Callable<Integer> {
             false,
             team,
             "sql",
-            key,
+            null,
             null,
             List.of(),
             null,
             query.dialect());
-    JobStatus job = run(client, submission, key);
+    JobStatus job = run(client, submission, new NewKey());
     if (job.state() != JobState.SUCCEEDED) {
       return Exit.of(job.state());
     }
@@ -83,11 +83,11 @@ public final class SqlCommand implements Callable<Integer> {
   }
 
   /** Nobody is left to read the rows of a command that is interrupted, so that cancels its job. */
-  private JobStatus run(Client client, Submission submission, String key) {
-    Thread cancel = Thread.ofPlatform().unstarted(() -> cancel(key));
+  private JobStatus run(Client client, Submission submission, NewKey key) {
+    Thread cancel = Thread.ofPlatform().unstarted(() -> cancel(key.text()));
     Runtime.getRuntime().addShutdownHook(cancel);
     try {
-      return WaitCommand.follow(client, client.submit(submission).id());
+      return WaitCommand.follow(client, client.submit(submission, key).id());
     } finally {
       try {
         Runtime.getRuntime().removeShutdownHook(cancel);

@@ -3,12 +3,14 @@ package dev.daybreak.cli.command;
 import dev.daybreak.api.Grants;
 import dev.daybreak.api.JobLimits;
 import dev.daybreak.api.PoolStatus;
+import dev.daybreak.api.Restore;
 import dev.daybreak.api.TeamSettings;
 import dev.daybreak.api.client.Client;
 import dev.daybreak.cli.io.Terminal;
 import dev.daybreak.cli.io.UserFiles;
 import dev.daybreak.cli.io.Words;
 import dev.daybreak.cli.node.Size;
+import dev.daybreak.coordinator.submit.Names;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -161,6 +163,19 @@ public final class TeamCommand {
           @Nullable String dialect,
       @Mixin ClusterOption cluster) {
     cluster.connect().setTeam(team, new TeamSettings(weight, dialect));
+  }
+
+  @Command(
+      name = "reopen",
+      description = "After a restore, take a team's keys again. First check what it had run.")
+  void reopen(
+      @Parameters(paramLabel = "TEAM", arity = "0..1") @Nullable String team,
+      @Option(names = "--all", description = "Of every team.") boolean all,
+      @Mixin ClusterOption cluster) {
+    if (all == (team != null)) {
+      throw UserFiles.invalid("Name a team, or give --all.");
+    }
+    cluster.connect().reopen(team == null ? Restore.ALL_TEAMS : Names.check("team", team));
   }
 
   @Command(name = "list", description = "List the teams and their use of the pool.")

@@ -55,12 +55,18 @@ public final class UpCommand implements Callable<Integer> {
 
   @Mixin JsonOption json;
 
+  @Option(
+      names = "--state-is-current",
+      description =
+          "Declare that the state has not gone back, if the pool waits to be told. Give it for one start only.")
+  boolean stateIsCurrent;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (catalog != null && warehouse.url() != null) {
       throw UserFiles.invalid("Give --catalog or --warehouse, not both.");
     }
-    LocalCluster cluster = new LocalCluster(dir);
+    LocalCluster cluster = new LocalCluster(dir).withCurrentState(stateIsCurrent);
     String stateUrl = state == null ? null : UserFiles.absolute(state);
     List<ClusterFile.Node> started =
         cluster.up(

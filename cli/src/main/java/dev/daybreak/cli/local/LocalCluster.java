@@ -62,9 +62,16 @@ public final class LocalCluster {
       boolean connect) {}
 
   private final Path dir;
+  private boolean stateIsCurrent;
 
   public LocalCluster(Path dir) {
     this.dir = dir.toAbsolutePath().normalize();
+  }
+
+  /** Gives the coordinators that it starts the operator's word that the state has not gone back. */
+  public LocalCluster withCurrentState(boolean declared) {
+    stateIsCurrent = declared;
+    return this;
   }
 
   public Path clusterFile() {
@@ -124,6 +131,17 @@ public final class LocalCluster {
     }
   }
 
+  /** Declares that the folder, or its state, has gone back. */
+  public void declareRestore() throws IOException {
+    if (!Files.exists(poolFile())) {
+      throw invalid("%s holds no cluster.".formatted(dir));
+    }
+    if (RunningNodes.in(dir).stream().anyMatch(node -> node.role() == Role.COORDINATOR)) {
+      throw invalid("The cluster in %s is running. Run down first.".formatted(dir));
+    }
+    read(false).withMarkOutside(dir).declareRestore();
+  }
+
   Path log(String node) {
     return dir.resolve("logs").resolve(node + ".log");
   }
@@ -154,7 +172,7 @@ public final class LocalCluster {
     for (Node node : wanted) {
       Optional<Node> found =
           running.stream().filter(old -> old.name().equals(node.name())).findAny();
-      after.add(found.isPresent() ? found.get() : start(node, pool, preTouch));
+      after.add(found.isPresent() ? found.get() : start(node, pool, preTouch, stateIsCurrent));
     }
     ClusterFile file = pool.clusterFile(hasTls() ? AUTHORITY : null, after);
     // The operator's token may have been replaced.
@@ -177,11 +195,12 @@ public final class LocalCluster {
     return new Node(name, role, 0, dir.resolve("nodes").resolve(name).toString());
   }
 
-  private Node start(Node node, PoolConfig pool, boolean preTouch) throws IOException {
+  private Node start(Node node, PoolConfig pool, boolean preTouch, boolean stateIsCurrent)
+      throws IOException {
     Path home = Files.createDirectories(Path.of(node.dir()));
     List<String> java =
         switch (node.role()) {
-          case COORDINATOR -> NodeJvm.coordinator(poolFile(), node.name(), home);
+          case COORDINATOR -> NodeJvm.coordinator(poolFile(), node.name(), home, stateIsCurrent);
           case WORKER ->
               NodeJvm.worker(poolFile(), node.name(), home, HOST, pool.workers(), preTouch, false);
         };
@@ -223,7 +242,8 @@ public final class LocalCluster {
           Put the folder back, or set "warehouse" in %s to an empty folder."""
               .formatted(dir, former, pool.warehouse(), poolFile()));
     }
-    return pool.moved(former, dir);
+    // Another name of the same folder must not give its state a new URL, which would be a restore.
+    return moved ? pool.moved(former, dir) : pool.withMarkOutside(former);
   }
 
   private PoolConfig configure(Shape shape, boolean running, FreePorts ports) throws IOException {
@@ -231,7 +251,8 @@ public final class LocalCluster {
       throw invalid(
           "A cluster that was deleted from %s still runs. Run down first.".formatted(dir));
     }
-    PoolConfig pool = Files.exists(poolFile()) ? read(running) : create(shape, ports);
+    PoolConfig pool =
+        (Files.exists(poolFile()) ? read(running) : create(shape, ports)).withMarkOutside(dir);
     if ((shape.state() != null && !shape.state().equals(pool.state()))
         || (shape.coordinators() != null && shape.coordinators() != pool.coordinators().size())) {
       throw invalid(
@@ -302,6 +323,7 @@ public final class LocalCluster {
         PoolConfig.VERSION,
         credentials.toString(),
         shape.state() == null ? dir.resolve("state").toString() : shape.state(),
+        null,
         members,
         workers,
         List.of("/"),

@@ -64,7 +64,8 @@ public final class NodeJvm {
 
   private NodeJvm() {}
 
-  public static List<String> coordinator(Path config, String name, Path dir) {
+  public static List<String> coordinator(
+      Path config, String name, Path dir, boolean stateIsCurrent) {
     // Planning's memory is seen only once it has survived a collection, so eden stays small.
     List<String> options =
         List.of(
@@ -74,7 +75,7 @@ public final class NodeJvm {
             .flatMap(List::stream)
             .toList(),
         Role.COORDINATOR,
-        List.of(config, name, dir));
+        List.of(config, name, dir, stateIsCurrent));
   }
 
   /**

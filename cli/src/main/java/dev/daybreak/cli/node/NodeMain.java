@@ -52,7 +52,7 @@ public final class NodeMain {
     Path scratch = dir.toAbsolutePath().resolve("daybreak-practice.tmp");
     switch (Role.valueOf(args[0])) {
       case COORDINATOR -> {
-        var config = pool.coordinator(name, dir);
+        var config = pool.coordinator(name, dir, args.length > 4 && Boolean.parseBoolean(args[4]));
         Coordinator coordinator = Coordinator.start(config);
         SqlGateway.start(pool, name);
         Terminal.note(started);

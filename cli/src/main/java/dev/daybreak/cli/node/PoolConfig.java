@@ -9,6 +9,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import dev.daybreak.api.Rates;
 import dev.daybreak.cli.io.ClusterFile;
 import dev.daybreak.cli.io.UserFiles;
+import dev.daybreak.coordinator.Coordinator;
 import dev.daybreak.coordinator.CoordinatorConfig;
 import dev.daybreak.coordinator.submit.PathGuard;
 import dev.daybreak.coordinator.witness.Member;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param credentials the folder that {@code daybreak credentials} fills, relative to the file
  * @param state where the cluster keeps its own records in the store
+ * @param mark the folder outside it that holds the pool's mark; by default, the one that holds it
  * @param allowed the local folders that jobs may read and write
  * @param disks the id of the disk that belongs in each, as {@code daybreak disk mark} writes it
  * @param denied folders, local or in the store, that they may not
@@ -49,6 +51,7 @@ public record PoolConfig(
     int version,
     @JsonProperty(required = true) String credentials,
     @JsonProperty(required = true) String state,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String mark,
     List<Member> coordinators,
     @JsonProperty(required = true) Workers workers,
     List<String> allowed,
@@ -223,6 +226,7 @@ public record PoolConfig(
         version,
         credentials,
         state,
+        mark,
         coordinators,
         workers,
         allowed,
@@ -249,11 +253,12 @@ public record PoolConfig(
   public static PoolConfig read(Path file) {
     PoolConfig pool = UserFiles.readJson(file, PoolConfig.class);
     Path folder = UserFiles.folderOf(file);
-    ObjectStores.requireNoMistakenUrl(pool.state);
+
     return new PoolConfig(
         pool.version,
         folder.resolve(pool.credentials).toString(),
-        ObjectStores.isLocal(pool.state) ? folder.resolve(pool.state).toString() : pool.state,
+        absolute(pool.state, folder),
+        pool.mark == null ? null : absolute(pool.mark, folder),
         pool.coordinators,
         pool.workers,
         pool.allowed,
@@ -266,11 +271,42 @@ public record PoolConfig(
         pool.connect);
   }
 
+  private static String absolute(String url, Path folder) {
+    ObjectStores.requireNoMistakenUrl(url);
+    return ObjectStores.isLocal(url) ? folder.resolve(url).toString() : url;
+  }
+
+  /** The same for the folder of {@code up}. A copy of that must not take the mark with it. */
+  public PoolConfig withMarkOutside(Path folder) {
+    boolean isInside =
+        ObjectStores.isLocal(state)
+            ? Path.of(state).startsWith(folder)
+            : state.matches("s3://[^/]+/*");
+    return mark != null || !isInside
+        ? this
+        : new PoolConfig(
+            version,
+            credentials,
+            state,
+            String.valueOf(folder.getParent()),
+            coordinators,
+            workers,
+            allowed,
+            disks,
+            denied,
+            rates,
+            catalog,
+            warehouse,
+            sql,
+            connect);
+  }
+
   public PoolConfig with(Workers newWorkers) {
     return new PoolConfig(
         version,
         credentials,
         state,
+        mark,
         coordinators,
         newWorkers,
         allowed,
@@ -308,6 +344,7 @@ public record PoolConfig(
         version,
         move.apply(credentials),
         move.apply(state),
+        String.valueOf(from.getParent()).equals(mark) ? String.valueOf(to.getParent()) : mark,
         coordinators,
         workers,
         allowed,
@@ -325,6 +362,10 @@ public record PoolConfig(
   }
 
   public CoordinatorConfig coordinator(String name, Path dir) {
+    return coordinator(name, dir, false);
+  }
+
+  public CoordinatorConfig coordinator(String name, Path dir, boolean stateIsCurrent) {
     NodeCredentials secrets = loadCredentials();
     // Before it starts: the others would follow it into a membership with a voter they cannot
     // reach.
@@ -340,13 +381,22 @@ public record PoolConfig(
         disks,
         denied,
         Objects.requireNonNullElse(rates, Rates.UNKNOWN),
-        catalogPlace());
+        catalogPlace(),
+        mark,
+        stateIsCurrent);
   }
 
   public List<InetSocketAddress> coordinatorsForWorkers() {
     return coordinators.stream()
         .map(member -> new InetSocketAddress(member.host(), member.workerPort()))
         .toList();
+  }
+
+  /** Makes the pool's next start a restore. */
+  public void declareRestore() {
+    Coordinator.declareRestore(
+        coordinator(coordinators.getFirst().name(), Path.of(credentials)),
+        ObjectStores.fromEnvironment());
   }
 
   /** What an operator's client needs. */

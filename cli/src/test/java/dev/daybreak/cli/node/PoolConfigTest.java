@@ -123,6 +123,7 @@ class PoolConfigTest {
         1,
         credentials,
         "state",
+        null,
         members,
         workers,
         List.of(),

@@ -1,22 +1,33 @@
 package dev.daybreak.coordinator.host;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.api.Restore;
+import dev.daybreak.coordinator.log.Settings;
 import dev.daybreak.coordinator.log.Snapshot;
 import dev.daybreak.coordinator.raft.DiskNote;
 import dev.daybreak.coordinator.raft.RaftDisk;
 import dev.daybreak.coordinator.witness.Generation;
+import dev.daybreak.coordinator.witness.Incarnation;
+import dev.daybreak.coordinator.witness.Marking;
 import dev.daybreak.coordinator.witness.Member;
+import dev.daybreak.coordinator.witness.PoolMark;
+import dev.daybreak.coordinator.witness.RestoreRule.Finding;
+import dev.daybreak.coordinator.witness.RestoreRule.Move;
 import dev.daybreak.coordinator.witness.Testimony;
 import dev.daybreak.coordinator.witness.Witness;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.storage.store.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.ServerSocket;
-import java.net.Socket;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -26,8 +37,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides which generation a coordinator runs in, from its list of coordinators, its disk and the
- * witness.
+ * Decides which generation a coordinator runs in, from its list of coordinators, its disk, the
+ * witness and the pool's mark.
  *
  * <p>Invariant: one that is refused has changed neither the witness nor its disk.
  */
@@ -35,7 +46,6 @@ final class Joining {
   private static final Logger LOG = LoggerFactory.getLogger(Joining.class);
   private static final Duration OTHERS_START_WITHIN = Duration.ofSeconds(5);
   private static final Duration LOOK_EVERY = Duration.ofMillis(250);
-  private static final int CONNECT_TIMEOUT_MS = 1000;
 
   /** A generation, and the job log that it starts from. */
   record Joined(Generation generation, Snapshot base) {}
@@ -45,6 +55,8 @@ final class Joining {
   private final String pool;
   private final RaftDisk disk;
   private final Witness witness;
+  private final Marking marking;
+  private final ColdStart coldStart;
 
   /** The last generation that is known to be over, or in which Raft has gone wrong. */
   private final AtomicInteger over = new AtomicInteger();
@@ -52,11 +64,19 @@ final class Joining {
   /** Whether the configured list has been acted on. */
   private boolean joinedOnce;
 
-  private volatile long versionAtStart;
   private volatile @Nullable DiskNote note;
   private volatile @Nullable JobException removal;
 
-  Joining(Member self, List<Member> configured, String pool, RaftDisk disk, Witness witness) {
+  Joining(
+      Member self,
+      List<Member> configured,
+      String pool,
+      RaftDisk disk,
+      Witness witness,
+      Marking marking,
+      ColdStart coldStart) {
+    this.marking = marking;
+    this.coldStart = coldStart;
     this.self = self;
     this.configured = configured;
     this.pool = pool;
@@ -73,11 +93,6 @@ final class Joining {
     return generation.number() <= over.get();
   }
 
-  /** The version of the job log that the witness held when this process first joined. */
-  long versionAtStart() {
-    return versionAtStart;
-  }
-
   /** Fails once the pool has gone on without this coordinator, which no waiting mends. */
   void requireMember() {
     if (removal instanceof JobException refusal) {
@@ -91,20 +106,25 @@ final class Joining {
       note = disk.note().orElse(null);
     }
     // A disk with a log shows by itself that the pool is not new.
-    Testimony last = (disk.isEmpty() ? witness.latestUnlessNew() : witness.latest()).orElse(null);
+    Testimony found = (disk.isEmpty() ? witness.latestUnlessNew() : witness.latest()).orElse(null);
     requireOwnDisk();
-    requireOwnState(last);
+    requireOwnState(found);
+    Marking.Look look = marking.look(found);
+    Testimony last = look.last();
     if (last != null) {
+      requireLogNotLater(last, look);
       end(witness.contestedUpTo(last));
     }
-    if (!joinedOnce) {
-      versionAtStart = last == null ? 0 : last.position().version();
+    Move move = coldStart.choose(look, last != null && !isOver(last.generation()));
+    if (move == Move.CATCH_UP) {
+      return catchUp(requireNonNull(last));
     }
-    List<Member> members = last == null || changesMembers(last.generation()) ? configured : null;
-    if (last != null && members != null) {
-      prepareToFound(last);
+    boolean movesMark =
+        !joinedOnce && look.finding() == Finding.CURRENT && marking.isElsewhere(look);
+    Generation generation = found(movesMark ? Move.ADOPT : move, look);
+    if (movesMark) {
+      marking.eraseFormer(look);
     }
-    Generation generation = witness.join(members, this::canStayIn, over.get() + 1);
     if (!generation.members().contains(self)) {
       removal =
           refusal(
@@ -121,8 +141,64 @@ final class Joining {
       LOG.warn(
           "This node's list of coordinators is out of date: they are {}.", generation.members());
     }
-    noteJoined(generation.group(), base.position().version());
+    noteJoined(generation.group(), base);
+    coldStart.joined();
     return new Joined(generation, base);
+  }
+
+  /** Carries out a move, and gives the generation to run in, which it begins if need be. */
+  private Generation found(Move move, Marking.Look look) throws IOException {
+    Testimony last = look.last();
+    if (move == Move.RESTORE) {
+      Optional.ofNullable(last).ifPresent(witness::requireWhole);
+      LOG.warn(
+          "The pool is restored from its state. Unfinished jobs end, and unknown keys are refused.");
+      forgetLog();
+    }
+    List<Member> members = last == null || changesMembers(last.generation()) ? configured : null;
+    if (last != null && (members != null || move != Move.JOIN)) {
+      prepareToFound(last);
+    }
+    if (move == Move.RESTORE && look.mark() instanceof PoolMark mark) {
+      // Workers that have run on obey only a later generation.
+      end(Generation.numberOf(mark.position().epoch()));
+    }
+    var wanted =
+        marking.carryOut(
+            move, look, UUID.randomUUID(), Instant.now().truncatedTo(ChronoUnit.MILLIS));
+    return witness.join(members, this::canStayIn, over.get() + 1, wanted);
+  }
+
+  /** The state may be behind, so nothing is begun from it, and no new list takes effect yet. */
+  private Joined catchUp(Testimony last) {
+    Generation generation = last.generation();
+    if (isOver(generation) || !generation.members().contains(self)) {
+      throw new StoreException(
+          StoreException.Kind.TRY_AGAIN,
+          "It waits for other coordinators to bring the state up to date. If they cannot, stop them all and run 'daybreak restore'.");
+    }
+    LOG.info("The state is not known to be current, so this node runs on its own log first.");
+    marking.doubt();
+    return new Joined(generation, witness.base(generation));
+  }
+
+  /** A restore ends the logs of all incarnations before it. Any other later log is kept. */
+  private void requireLogNotLater(Testimony last, Marking.Look look) throws IOException {
+
+    if (look.finding() == Finding.RESTORE_BEGUN) {
+      return;
+    }
+    // Numbers of incarnations can repeat once a mark is lost, so their names are compared.
+    if (look.finding() == Finding.CURRENT
+        && last.incarnation() instanceof Incarnation current
+        && current.restore() instanceof Restore restore
+        && !(note instanceof DiskNote found && restore.incarnation().equals(found.incarnation()))
+        && !disk.hasRunIn(last.generation())) {
+      forgetLog();
+    }
+    if (disk.isAheadOf(last.generation())) {
+      throw olderState();
+    }
   }
 
   private void requireOwnDisk() throws IOException {
@@ -152,10 +228,9 @@ final class Joining {
     witness.requireOwner(pool, known.contains(self));
     if (last != null && hasFoundedAlone(last.generation())) {
       LOG.warn("This node began a pool of its own before the state was mounted, and gives it up.");
-      forgetDisk();
-    }
-    if (last != null && disk.isAheadOf(last.generation())) {
-      throw olderState();
+      forgetLog();
+      joinedOnce = false;
+      over.set(0);
     }
   }
 
@@ -165,11 +240,9 @@ final class Joining {
         && (current.number() == 1 || !witness.wereMembers(configured));
   }
 
-  private synchronized void forgetDisk() throws IOException {
+  private synchronized void forgetLog() throws IOException {
     disk.clear();
     note = null;
-    joinedOnce = false;
-    over.set(0);
   }
 
   /** A list takes effect only where it is news, so that no stale file brings an old one back. */
@@ -207,16 +280,7 @@ final class Joining {
   }
 
   private boolean anyOtherRunsNow(Generation current) {
-    return current.members().stream().anyMatch(other -> !other.equals(self) && runs(other));
-  }
-
-  private static boolean runs(Member member) {
-    try (var socket = new Socket()) {
-      socket.connect(new InetSocketAddress(member.host(), member.raftPort()), CONNECT_TIMEOUT_MS);
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
+    return current.members().stream().anyMatch(other -> !other.equals(self) && other.runsRaft());
   }
 
   private boolean canStayIn(Testimony last) {
@@ -255,12 +319,12 @@ final class Joining {
         """
         The pool's state is older than the log in %s, as if it had been restored from an earlier \
         backup. Restore a later one. If there is none, restore this one again, and at first start \
-        only the coordinators whose folders are intact. If they are refused then too, empty every \
-        coordinator's folder, which loses all that has happened since the backup."""
+        only the coordinators whose folders are intact. If they are refused then too, stop them all \
+        and run 'daybreak restore', which loses all that has happened since the backup."""
             .formatted(disk));
   }
 
-  private synchronized void noteJoined(UUID group, long baseVersion) {
+  private synchronized void noteJoined(UUID group, Snapshot base) {
     DiskNote before = note;
     boolean same = before != null && before.group().equals(group);
     keep(
@@ -268,7 +332,11 @@ final class Joining {
             self.name(),
             joinedOnce && before != null ? before.configured() : configured,
             group,
-            before != null && same ? before.witnessed() : baseVersion));
+            before != null && same ? before.witnessed() : base.position().version(),
+            base.settings() instanceof Settings settings
+                    && settings.restore() instanceof Restore restore
+                ? restore.incarnation()
+                : null));
     joinedOnce = true;
   }
 
@@ -284,7 +352,12 @@ final class Joining {
         && found.group().equals(last.generation().group())
         && found.witnessed() < last.position().version()) {
       keep(
-          new DiskNote(found.name(), found.configured(), found.group(), last.position().version()));
+          new DiskNote(
+              found.name(),
+              found.configured(),
+              found.group(),
+              last.position().version(),
+              found.incarnation()));
     }
   }
 
@@ -293,7 +366,13 @@ final class Joining {
     if (note instanceof DiskNote found
         && !found.lists(current.members())
         && current.has(inFile.get())) {
-      keep(new DiskNote(found.name(), current.members(), found.group(), found.witnessed()));
+      keep(
+          new DiskNote(
+              found.name(),
+              current.members(),
+              found.group(),
+              found.witnessed(),
+              found.incarnation()));
     }
   }
 

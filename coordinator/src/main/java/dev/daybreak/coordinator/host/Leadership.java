@@ -1,7 +1,5 @@
 package dev.daybreak.coordinator.host;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Suppliers;
 import dev.daybreak.api.Rates;
 import dev.daybreak.coordinator.crashes.CrashGuard;
@@ -21,6 +19,7 @@ import dev.daybreak.coordinator.log.Settings;
 import dev.daybreak.coordinator.log.Verdict;
 import dev.daybreak.coordinator.raft.RaftNode;
 import dev.daybreak.coordinator.results.Results;
+import dev.daybreak.coordinator.witness.Marking;
 import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.coordinator.witness.Testimony;
 import dev.daybreak.coordinator.witness.Witness;
@@ -47,7 +46,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,8 +67,8 @@ public final class Leadership {
   record Tools(
       String name,
       String pool,
-      LongSupplier versionAtStart,
       Witness witness,
+      Marking marking,
       BlockingCalls calls,
       Results results,
       CrashGuard crashes,
@@ -130,8 +128,8 @@ public final class Leadership {
     var witnessSession =
         new WitnessSession(
             tools.witness(),
+            tools.marking(),
             epoch,
-            this::anyRanBefore,
             Leadership::now,
             version -> raft.evidence(epoch, version));
     writer =
@@ -165,15 +163,6 @@ public final class Leadership {
     startThread("leader-loop", this::loop);
   }
 
-  private boolean anyRanBefore(long version) {
-    List<Member> others =
-        raft.generation().members().stream()
-            .filter(each -> !each.name().equals(tools.name()))
-            .toList();
-    return tools.versionAtStart().getAsLong() < version
-        || (version > 0 && tools.peers().anyRanBefore(version, others));
-  }
-
   private void startThread(String name, Task task) {
     Thread.ofPlatform()
         .name(name)
@@ -193,11 +182,9 @@ public final class Leadership {
 
   private void loop() throws InterruptedException {
     JobLog log = JobLog.of(raft.state().withResultsAt(tools.results()::urlFor));
-    long restoredUpTo = requireNonNull(firstTestimony.join().restoredUpTo());
+    var _ = firstTestimony.join();
     strayPlans.discardThoseNotIn(log);
-    var core =
-        new LeaderCore(
-            tools.name(), epoch, log, restoredUpTo, tools.tuning(), tools.rates(), now());
+    var core = new LeaderCore(tools.name(), epoch, log, tools.tuning(), tools.rates(), now());
     LOG.info("Leading, with {} unfinished jobs.", log.unfinished());
     bindOperator(log.settings());
     List<Object> taken = new ArrayList<>();

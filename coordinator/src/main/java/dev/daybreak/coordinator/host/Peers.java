@@ -6,13 +6,18 @@ import dev.daybreak.api.client.Client;
 import dev.daybreak.api.client.RefusedException;
 import dev.daybreak.api.client.UnreachableException;
 import dev.daybreak.coordinator.witness.Member;
+import dev.daybreak.coordinator.witness.RestoreRule.Folder;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.wire.TlsFiles;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the other coordinators what only they know. */
@@ -31,34 +36,35 @@ public final class Peers {
         .findFirst();
   }
 
-  /** Whether any has run in the pool since before this version of its log. It may take seconds. */
-  boolean anyRanBefore(long version, List<Member> others) {
-    var any = new CompletableFuture<Boolean>();
-    var asked =
-        others.stream()
-            .map(
-                member ->
-                    CompletableFuture.runAsync(
-                        () -> {
-                          if (ranBefore(version, member)) {
-                            any.complete(true);
-                          }
-                        },
-                        Thread::startVirtualThread))
-            .toArray(CompletableFuture<?>[]::new);
-    var _ = CompletableFuture.allOf(asked).whenComplete((_, _) -> any.complete(false));
-    return any.join();
+  /** By name, what those that answer say of their folders. It may take seconds. */
+  Map<String, Folder> foldersOf(List<Member> others) {
+    return others.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                Math.max(1, others.size()),
+                member -> folderOf(member).map(folder -> Map.entry(member.name(), folder))))
+        .flatMap(Optional::stream)
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
-  private boolean ranBefore(long version, Member member) {
+  private Optional<Folder> folderOf(Member member) {
     try {
       Health health = clientOf(member, "").health();
-      return health.leader() != null
-          && health.name().equals(member.name())
-          && health.versionAtStart() < version;
+      return Stream.of(Folder.values())
+          .filter(
+              folder ->
+                  health.leading()
+                      ? folder == Folder.SERVING
+                      : nameOf(folder).equals(health.folder()))
+          .filter(_ -> health.name().equals(member.name()))
+          .findAny();
     } catch (UnreachableException | RefusedException _) {
-      return false;
+      return Optional.empty();
     }
+  }
+
+  static String nameOf(Folder folder) {
+    return folder.name().toLowerCase(Locale.ROOT);
   }
 
   private int workersOf(Member member) {

@@ -9,6 +9,7 @@ import dev.daybreak.coordinator.raft.RaftDisk;
 import dev.daybreak.coordinator.raft.RaftNode;
 import dev.daybreak.coordinator.results.Results;
 import dev.daybreak.coordinator.witness.Generation;
+import dev.daybreak.coordinator.witness.Marking;
 import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.coordinator.witness.Witness;
 import dev.daybreak.coordinator.witness.WitnessSession;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -48,9 +50,11 @@ public final class Supervisor implements AutoCloseable {
   private final Thread thread = Thread.ofPlatform().name("supervisor").unstarted(this::supervise);
 
   private final OutageHandOver outageHandOver;
+  private final ColdStart coldStart;
   private final Joining joining;
   private final CloseWatch closing = new CloseWatch();
   private final ElectionWatch elections = new ElectionWatch();
+  private final AtomicLong leadChanges = new AtomicLong();
   private long lastEpochLed;
 
   /** The last of the workers' epochs that has been looked up in the witness. */
@@ -69,6 +73,8 @@ public final class Supervisor implements AutoCloseable {
       RaftDisk disk,
       NodeCredentials credentials,
       Witness witness,
+      Marking marking,
+      boolean stateIsCurrent,
       BlockingCalls calls,
       Results results,
       CrashGuard crashes,
@@ -77,7 +83,10 @@ public final class Supervisor implements AutoCloseable {
       Outage outage) {
     this.outageHandOver = new OutageHandOver(outage, calls.disks());
     this.self = self;
-    this.joining = new Joining(self, members, credentials.clusterId(), disk, witness);
+    var peers = new Peers(credentials.tls());
+    coldStart = new ColdStart(self, members, disk, peers, stateIsCurrent);
+    joining =
+        new Joining(self, members, credentials.clusterId(), disk, witness, marking, coldStart);
     this.disk = disk;
     this.credentials = credentials;
     this.witness = witness;
@@ -85,8 +94,8 @@ public final class Supervisor implements AutoCloseable {
         new Leadership.Tools(
             self.name(),
             credentials.clusterId(),
-            joining::versionAtStart,
             witness,
+            marking,
             calls,
             results,
             crashes,
@@ -94,7 +103,7 @@ public final class Supervisor implements AutoCloseable {
             Tuning.DEFAULT,
             rates,
             patience,
-            new Peers(credentials.tls()),
+            peers,
             new Succession(credentials, links, System::nanoTime),
             changed::release);
   }
@@ -107,13 +116,13 @@ public final class Supervisor implements AutoCloseable {
       if (e.kind() == StoreException.Kind.REFUSED) {
         throw e.asJobException();
       }
+      trouble = "It cannot join the cluster: " + e.getMessage();
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
     thread.start();
     Thread.ofPlatform().name("lookout").daemon().start(this::lookOut);
     Thread.ofPlatform().name("notes").daemon().start(this::followWitness);
-    Thread.ofPlatform().name("origin").daemon().start(this::noteOrigin);
   }
 
   /**
@@ -240,6 +249,7 @@ public final class Supervisor implements AutoCloseable {
       var started = new Leadership(tools, node, epoch);
       storeSeenNanos = System.nanoTime();
       started.start();
+      leadChanges.incrementAndGet();
       leadership = started;
     } else if (epoch != 0 && leadership == null) {
       // A term has one scheduler, so to lead again takes an election.
@@ -258,6 +268,7 @@ public final class Supervisor implements AutoCloseable {
     if (current != null) {
       tools.links().stopListening();
       current.resign(reason);
+      leadChanges.incrementAndGet();
     }
   }
 
@@ -289,21 +300,6 @@ public final class Supervisor implements AutoCloseable {
         }
       }
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(CHECK_MILLIS));
-    }
-  }
-
-  /** The first backup must have the note, which is written only in a state that is this pool's. */
-  private void noteOrigin() {
-    while (!closed) {
-      try {
-        if (raft != null) {
-          var _ = tools.calls().origin();
-          return;
-        }
-      } catch (StoreException _) {
-        // The lookout reports a store that cannot be read.
-      }
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS));
     }
   }
 
@@ -370,8 +366,14 @@ public final class Supervisor implements AutoCloseable {
     return tools.links().count();
   }
 
-  public long versionAtStart() {
-    return joining.versionAtStart();
+  /** What it says of its folder, while it doubts that the state is current. */
+  public @Nullable String folder() {
+    return coldStart.folder().map(Peers::nameOf).orElse(null);
+  }
+
+  /** A number that is odd while this coordinator leads, and rises whenever that changes. */
+  public long leadChanges() {
+    return leadChanges.get();
   }
 
   /** What is wrong here, if anything is known to be. */

@@ -124,6 +124,9 @@ final class WitnessWriter {
     patience.testified(isCheckpoint(), Duration.ofNanos(nanoClock.getAsLong() - beganNanos));
     Testimony last = witnessSession.last();
     listener.witnessed(last);
+    witnessSession
+        .markPruning()
+        .ifPresent(pruning -> Thread.startVirtualThread(() -> pruneMark(pruning)));
     if (last.checkpoint() > prunedUpTo) {
       prunedUpTo = last.checkpoint();
       Thread.startVirtualThread(() -> prune(last));
@@ -154,6 +157,14 @@ final class WitnessWriter {
       }
     } catch (StoreException | InterruptedException e) {
       LOG.warn("Old records stay in the state store until the next checkpoint: {}", e.getMessage());
+    }
+  }
+
+  private static void pruneMark(Runnable pruning) {
+    try {
+      pruning.run();
+    } catch (StoreException e) {
+      LOG.warn("Old names stay in the mark's folder for now: {}", e.getMessage());
     }
   }
 }

@@ -53,6 +53,7 @@ public final class ApiServer implements AutoCloseable {
   private final HttpServer server;
   private final Directory directory;
   private final Authentication authentication;
+  private final Supervisor supervisor;
   private final Bodies bodies = new Bodies(Runtime.getRuntime().maxMemory());
   private final List<Route> routes = new ArrayList<>();
 
@@ -67,6 +68,7 @@ public final class ApiServer implements AutoCloseable {
       Results results)
       throws IOException {
     this.authentication = authentication;
+    this.supervisor = supervisor;
     directory = new Directory(self, tls != null, supervisor);
     var jobs = new JobRoutes(supervisor, submitter);
     routes.addAll(jobs.routes());
@@ -100,9 +102,14 @@ public final class ApiServer implements AutoCloseable {
   private void serve(HttpExchange exchange) throws IOException {
     try (exchange) {
       Route.Raw reply;
+      long leadChanges = supervisor.leadChanges();
       try {
         reply = answer(exchange);
       } catch (NotLeading e) {
+        if (leadChanges % 2 == 0 && leadChanges == supervisor.leadChanges()) {
+          // It has not led since the request came, and so has not acted on it.
+          exchange.getResponseHeaders().remove(ApiError.BEGUN);
+        }
         reply = Route.Raw.json(503, directory.whyNotHere());
       } catch (Bodies.NoRoom e) {
         String code = ErrorCode.LIMIT_EXCEEDED.name();

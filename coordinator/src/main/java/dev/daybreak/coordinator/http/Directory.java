@@ -48,7 +48,7 @@ final class Directory {
         supervisor.leader().map(this::urlOf).orElse(null),
         urls(),
         supervisor.workers(),
-        supervisor.versionAtStart());
+        supervisor.folder());
   }
 
   ApiError whyNotHere() {

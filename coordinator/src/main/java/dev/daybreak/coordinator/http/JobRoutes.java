@@ -57,6 +57,7 @@ final class JobRoutes {
   List<Route> routes() {
     return List.of(
         Route.of("POST", Api.JOBS, TOKEN, "Submits a job, and answers once it is durable")
+            .query(Api.INCARNATION)
             .takes(Submission.class)
             .gives(JobStatus.class)
             .by(this::submit),

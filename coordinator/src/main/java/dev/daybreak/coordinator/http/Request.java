@@ -142,7 +142,8 @@ final class Request {
         name == null || name.isBlank()
             ? null
             : Stored.digest(String.join("\n", pass.digest(), route, bodyDigest, name))
-                .substring(0, DIGEST_LENGTH));
+                .substring(0, DIGEST_LENGTH),
+        values.get(Api.INCARNATION));
   }
 
   /**

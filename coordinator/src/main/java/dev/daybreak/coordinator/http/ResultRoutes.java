@@ -56,7 +56,7 @@ final class ResultRoutes {
                 Api.STATEMENTS,
                 TOKEN,
                 "Runs statements in a session, with a job only if they need one")
-            .query("wait_ms")
+            .query("wait_ms", Api.INCARNATION)
             .takes(Outcome.Request.class)
             .gives(Outcome.class)
             .by(this::execute),

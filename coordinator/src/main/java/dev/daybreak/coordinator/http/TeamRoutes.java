@@ -10,6 +10,7 @@ import dev.daybreak.api.Grants;
 import dev.daybreak.api.Identity;
 import dev.daybreak.api.JobLimits;
 import dev.daybreak.api.OperatorToken;
+import dev.daybreak.api.Restore;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.api.TeamSettings;
 import dev.daybreak.api.Token;
@@ -59,6 +60,13 @@ final class TeamRoutes {
         Route.of("PUT", Api.TEAM, OPERATOR, "Sets a team's weight or dialect")
             .takes(TeamSettings.class)
             .by(this::setTeam),
+        Route.of("GET", Api.RESTORE, TOKEN, "Describes the pool's last restore")
+            .gives(Restore.class)
+            .by(_ -> lastRestore()),
+        Route.of("POST", Api.TEAM_REOPEN, OPERATOR, "Takes a team's keys again after a restore")
+            .by(request -> log(request, new Change.TeamReopened(team(request)))),
+        Route.of("POST", Api.REOPEN, OPERATOR, "Does that for every team")
+            .by(request -> log(request, new Change.TeamReopened(Restore.ALL_TEAMS))),
         Route.of("PUT", Api.TEAM_LIMITS, OPERATOR, "Sets what each of a team's jobs may use")
             .takes(JobLimits.class)
             .by(request -> log(request, new Change.LimitsSet(team(request), limits(request)))),
@@ -92,6 +100,13 @@ final class TeamRoutes {
             .takes(OperatorToken.class)
             .by(this::replaceOperator),
         Route.of("DELETE", Api.TOKEN, OPERATOR, "Revokes a token").by(this::revoke));
+  }
+
+  private Restore lastRestore() {
+    if (settings().restore() instanceof Restore last) {
+      return last;
+    }
+    throw new JobException(ErrorCode.UNKNOWN_NAME, "This pool has never been restored.");
   }
 
   private Object setTeam(Request request) {

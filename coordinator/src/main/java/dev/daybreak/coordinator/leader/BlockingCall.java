@@ -8,11 +8,8 @@ import dev.daybreak.api.TableDefinition;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.InputDigest;
-import dev.daybreak.coordinator.log.Trail;
 import dev.daybreak.coordinator.log.Turn;
 import dev.daybreak.coordinator.log.Upload;
-import dev.daybreak.coordinator.trails.Announcement;
-import dev.daybreak.coordinator.trails.Trails;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Query;
@@ -24,14 +21,12 @@ import dev.daybreak.plan.stage.Step;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
-import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.script.Inserts;
 import dev.daybreak.storage.iceberg.WrittenFiles;
 import dev.daybreak.wire.Transport;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Work for one job that blocks or takes long, so the leader's loop does not do it. */
@@ -103,16 +98,10 @@ public sealed interface BlockingCall {
    * Keeps the list of the files that workers wrote to a table, which may be long, in the state
    * store. A job that may create its table also begins its list of sent commits.
    *
-   * @param creationKey given if a restore may have forgotten a commit, which that list would lack
    * @param request its team, key and fingerprint, if a second job of them would count rows twice
    */
   record ListFiles(
-      String job,
-      String url,
-      int attempt,
-      WrittenFiles files,
-      @Nullable UUID creationKey,
-      @Nullable String request)
+      String job, String url, int attempt, WrittenFiles files, @Nullable String request)
       implements BlockingCall {}
 
   /** What the calls that have been made to complete an upload may have done, the least first. */
@@ -145,32 +134,13 @@ public sealed interface BlockingCall {
       implements BlockingCall {}
 
   /**
-   * Looks for an output that the job published after a backup which has been restored.
+   * Asks a table whether it has the job's commit, for which the state store has lost the list of
+   * files.
    *
-   * @param query if it has one that was pinned before any such commit to its table
-   * @param atSubmission otherwise, that table when the job was submitted, if there was one
    * @param rival as for {@link Publish}
-   * @param forgotten the commits in its trail that the log does not know
    */
-  record Recall(
-      String job,
-      String url,
-      @Nullable Blob query,
-      TargetTable.@Nullable Version atSubmission,
-      @Nullable String rival,
-      List<Announcement> forgotten)
+  record Recall(String job, String url, Blob query, @Nullable String rival)
       implements BlockingCall {}
-
-  /** Adds a commit, or a change of the catalog, to the job's trail. */
-  record Announce(String job, Trail trail, Announcement commit) implements BlockingCall {}
-
-  /** Reads the trail of a job that is older than the last cold start. */
-  record ReadTrail(Change.Submitted submitted) implements BlockingCall {
-    @Override
-    public String job() {
-      return submitted.job();
-    }
-  }
 
   /**
    * Aborts an upload that is known not to have been published, then looks at the key.
@@ -189,7 +159,6 @@ public sealed interface BlockingCall {
    * @param published the upload that it completed, if any
    * @param mayHaveStrays whether it may have opened an upload whose id was never logged
    * @param spared the upload of a later job to the same key
-   * @param mayBeRestored whether it may have committed after a backup that has been restored
    */
   record Clean(
       String job,
@@ -198,20 +167,18 @@ public sealed interface BlockingCall {
       @Nullable String published,
       boolean mayHaveStrays,
       @Nullable String spared,
-      boolean hasStoredPlans,
-      boolean mayBeRestored)
+      boolean hasStoredPlans)
       implements BlockingCall {
     /**
      * Aborts one upload that nothing will use. A table's is the same for every leader, and stays.
      */
     public static Clean of(Open open, String uploadId) {
       List<String> unused = IcebergUrl.is(open.url()) ? List.of() : List.of(uploadId);
-      return new Clean(open.job(), open.url(), unused, null, false, null, false, false);
+      return new Clean(open.job(), open.url(), unused, null, false, null, false);
     }
 
     Clean sparing(@Nullable String other) {
-      return new Clean(
-          job, url, uploadIds, published, mayHaveStrays, other, hasStoredPlans, mayBeRestored);
+      return new Clean(job, url, uploadIds, published, mayHaveStrays, other, hasStoredPlans);
     }
   }
 
@@ -225,10 +192,6 @@ public sealed interface BlockingCall {
    * @param attempt from 1: how often this statement has been bound, with this time
    * @param assigned the turn before, if its job has left the value of a variable
    * @param begun null unless some of the statement's inserts have committed
-   * @param onlyRead whether all its statements so far are known to have changed nothing
-   * @param look whether only to look for statements that a restore has forgotten
-   * @param cleared whether the script's trail is whole, and has nothing that the log lacks
-   * @param mayBeRestored whether jobs that a restore has forgotten may have had the plain ids
    */
   record Bind(
       Change.Submitted script,
@@ -239,10 +202,6 @@ public sealed interface BlockingCall {
       int attempt,
       @Nullable Turn assigned,
       @Nullable Inserts begun,
-      boolean onlyRead,
-      boolean look,
-      boolean cleared,
-      boolean mayBeRestored,
       Instant now)
       implements BlockingCall {
     @Override
@@ -292,18 +251,11 @@ public sealed interface BlockingCall {
     }
   }
 
-  /** No table shows a statement from that one on. */
-  record NoneForgotten() implements OfScript {}
-
   /** Of a change or a sweep, which may have left work for a later sweep. */
   record CatalogChanged(boolean needsSweep) implements OfScript {}
 
   /** Other writers kept coming first, and the change has surely not been made. */
   record Outraced(Failed cause) implements OfScript {}
-
-  record Announced() implements Result {}
-
-  record TrailRead(Trails.Reading reading) implements Result {}
 
   record Pinned(Blob query, InputDigest input) implements Result {}
 
@@ -346,12 +298,8 @@ public sealed interface BlockingCall {
    */
   record Unsettled(Failed cause, Doubt call, boolean storeAnswers) implements Result {}
 
-  /**
-   * The store shows no earlier output of the job.
-   *
-   * @param provisional whether it shows no table either, so that one may yet be rebuilt from it
-   */
-  record NoneRecalled(boolean provisional) implements Result {}
+  /** The table shows that the job has not committed. */
+  record NoneRecalled() implements Result {}
 
   /**
    * The table shows no commit of the job, which proves that there was none only if this other job

@@ -13,11 +13,6 @@ import dev.daybreak.coordinator.log.Action;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.InputDigest;
 import dev.daybreak.coordinator.log.Stored;
-import dev.daybreak.coordinator.log.Trail;
-import dev.daybreak.coordinator.trails.Announcement;
-import dev.daybreak.coordinator.trails.Origin;
-import dev.daybreak.coordinator.trails.TrailPlaces;
-import dev.daybreak.coordinator.trails.Trails;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Query;
@@ -30,7 +25,6 @@ import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.script.ViewQueries;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.Language;
-import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.WrittenFiles;
 import dev.daybreak.storage.store.HeapBudget;
 import dev.daybreak.storage.store.ObjectStore;
@@ -62,8 +56,6 @@ public final class BlockingCalls {
   private final Consumer<String> outputCheck;
   private final SharedDisks disks;
   private @Nullable ScriptCalls scripts;
-  private Trails trails;
-  private Supplier<Origin> origin;
 
   /** Takes a check that throws {@link JobException} for an output that may no longer be written. */
   public BlockingCalls(
@@ -90,34 +82,12 @@ public final class BlockingCalls {
     this.objects = new ObjectPublisher(store, plans, outputCheck);
     this.state = state;
     this.planning = planning;
-    origin = () -> new Origin("pool", List.of(state.url()));
-    trails = new Trails(store, new TrailPlaces(state.url(), Catalog.NONE, url -> url));
   }
 
   /** Lets it run scripts. Call this before it is used. */
   public BlockingCalls with(ScriptPlanning scriptPlanning) {
-    scripts = new ScriptCalls(scriptPlanning, plans, this::trails, this::asCommitted);
+    scripts = new ScriptCalls(scriptPlanning, plans);
     return this;
-  }
-
-  /** Lets it keep trails elsewhere than beside the state. Call this before it is used. */
-  public BlockingCalls with(Trails others) {
-    trails = others;
-    return this;
-  }
-
-  /** Lets it know its keys after the state has moved. Call this before it is used. */
-  public BlockingCalls withOrigin(Supplier<Origin> noted) {
-    origin = noted;
-    return this;
-  }
-
-  public Origin origin() {
-    return origin.get();
-  }
-
-  public Trails trails() {
-    return trails;
   }
 
   public ScriptCalls scripts() {
@@ -149,12 +119,8 @@ public final class BlockingCalls {
         case BlockingCall.Publish publish ->
             publishing(publish.url(), to -> to.publish(publish, stillLeads));
         case BlockingCall.Inquire inquiry -> publishing(inquiry.url(), to -> to.inquire(inquiry));
-        case BlockingCall.Recall recall -> publishing(recall.url(), to -> to.recall(recall));
-        case BlockingCall.Announce(_, Trail trail, Announcement commit) -> {
-          trails.announce(trail, commit);
-          yield new BlockingCall.Announced();
-        }
-        case BlockingCall.ReadTrail(var job) -> new BlockingCall.TrailRead(trails.read(job));
+        case BlockingCall.Recall recall ->
+            onDisk(recall.url(), held -> tables(held).recall(recall));
         case BlockingCall.Abort abort -> onDisk(abort.url(), _ -> objects.abort(abort));
         case BlockingCall.Clean clean -> clean(clean, stillLeads);
       };
@@ -364,20 +330,17 @@ public final class BlockingCalls {
         .toList();
   }
 
-  /** What a table keeps of a keyed request. */
-  String asCommitted(String request) {
-    return Stored.digest(origin().states().getFirst() + " " + request);
-  }
-
   private BlockingCall.FilesListed listFiles(BlockingCall.ListFiles list) {
-    String request = list.request() == null ? null : asCommitted(list.request());
+    // A copy of the pool has another state, and so does not take the original's commits for its
+    // own.
+    String request =
+        list.request() == null ? null : Stored.digest(state.url() + " " + list.request());
     String sentKey =
-        list.files().table().base() == null && list.creationKey() == null
+        list.files().table().base() == null
             ? onDisk(list.url(), held -> tables(held).beginList(list.job(), list.url()))
             : null;
     var files =
-        new WrittenFiles(
-            list.files().table(), list.files().splits(), list.creationKey(), request, sentKey);
+        new WrittenFiles(list.files().table(), list.files().splits(), null, request, sentKey);
     Blob blob = plans.keepInStore(list.job(), planning.aside(() -> Blob.of(files)));
     return new BlockingCall.FilesListed(list.attempt(), blob.digest());
   }

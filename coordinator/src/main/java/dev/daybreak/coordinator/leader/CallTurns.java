@@ -6,7 +6,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
@@ -38,15 +37,6 @@ final class CallTurns {
   void add(String team, BlockingCall call) {
     waiting.computeIfAbsent(team, _ -> new ArrayDeque<>()).add(call);
     startNext();
-  }
-
-  /** Lets a job's call, if it is waiting, be its team's next. */
-  void hurry(String team, String job) {
-    if (waiting.get(team) instanceof Deque<BlockingCall> calls) {
-      List<BlockingCall> own = calls.stream().filter(call -> call.job().equals(job)).toList();
-      calls.removeAll(own);
-      own.forEach(calls::addFirst);
-    }
   }
 
   void done(String team) {

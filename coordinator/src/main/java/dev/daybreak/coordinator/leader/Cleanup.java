@@ -45,18 +45,13 @@ final class Cleanup {
   private boolean creationMayRecur;
 
   private final boolean inherited;
-  private final boolean mayBeRestored;
 
-  Cleanup(
-      Upload logged,
-      boolean inherited,
-      boolean mayBeRestored,
-      JobCalls calls,
-      JobRun.Context leader) {
+  Cleanup(Upload logged, boolean inherited, JobCalls calls, JobRun.Context leader) {
+
     this.calls = calls;
     this.leader = leader;
     this.inherited = inherited;
-    this.mayBeRestored = mayBeRestored;
+
     // A leader opens an upload only while the witness holds none, and logs any doubt with the id.
     if (inherited && (logged.id() == null || logged.afterDoubt())) {
       unloggedOpens = 1;
@@ -138,8 +133,8 @@ final class Cleanup {
             || Stream.concat(Stream.ofNullable(ended.query()), ended.steps().stream())
                 .anyMatch(blob -> blob.bytes() == null);
     Upload upload = ended.upload();
-    // An abandoned or a forgotten upload may have been completed, which leaves the last one open.
-    boolean closed = published && (table || (upload.abandoned().isEmpty() && !mayBeRestored));
+    // An abandoned upload may have been completed, which leaves the last one open.
+    boolean closed = published && (table || upload.abandoned().isEmpty());
     List<String> open =
         Stream.concat(Stream.ofNullable(closed ? null : upload.id()), upload.abandoned().stream())
             .toList();
@@ -150,8 +145,7 @@ final class Cleanup {
         published ? upload.id() : null,
         unloggedOpens > 0,
         null,
-        hasStoredPlans,
-        mayBeRestored);
+        hasStoredPlans);
   }
 
   private static long firstPauseMicros(LoggedJob ended, @Nullable Staging staging) {

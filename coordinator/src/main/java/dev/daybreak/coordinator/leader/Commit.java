@@ -1,15 +1,12 @@
 package dev.daybreak.coordinator.leader;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.Submission;
 import dev.daybreak.coordinator.log.Action;
-import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.LoggedJob;
-import dev.daybreak.coordinator.log.Trail;
 import dev.daybreak.coordinator.log.Upload;
-import dev.daybreak.coordinator.trails.Announcement;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.table.IcebergUrl;
@@ -18,7 +15,6 @@ import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.storage.iceberg.LateRequests;
 import dev.daybreak.storage.iceberg.WrittenFiles;
 import java.util.List;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Upload} alone, so a new leader carries on from wherever the last one stopped.
  *
  * <pre>
- * open -> log the id -> workers upload -> log the decision -> announce, publish -> log success
+ * open -> log the id -> workers upload -> log the decision -> publish -> log success
  *   ^                         | upload gone                      | any failure
  *   +---- log the drop <------+--- ask what became of the upload -+
  * </pre>
@@ -81,9 +77,6 @@ final class Commit {
   /** The log's version when it was first decided to commit; the greatest until then. */
   private long decisionVersion = Long.MAX_VALUE;
 
-  private final @Nullable Trail trail;
-  private boolean mayBeRestored;
-
   /** The job of this pool that won the race to create this one's table, once that is known. */
   private @Nullable String rival;
 
@@ -91,8 +84,6 @@ final class Commit {
   private @Nullable Upload handled;
 
   private int refusals;
-
-  private boolean listLost;
 
   private int vanishings;
 
@@ -115,13 +106,12 @@ final class Commit {
   /** Until then such a call may be under way. */
   private long quietFromMicros;
 
-  Commit(LoggedJob logged, boolean mayBeRestored, JobCalls calls, Context context) {
+  Commit(LoggedJob logged, JobCalls calls, Context context) {
     this.calls = calls;
     this.job = logged.id();
     this.url = logged.output();
     this.context = context;
-    this.trail = logged.submitted().trail();
-    this.mayBeRestored = mayBeRestored;
+
     writesTable = logged.action() instanceof Action.WriteTable;
     uploadChanged(logged);
     if (logged.upload().publishable()) {
@@ -164,42 +154,13 @@ final class Commit {
           new BlockingCall.Open(job, url, upload.replaces() != null), upload.attempt());
     } else if (upload.publishable()) {
       handled = upload;
-      calls.run(
-          trail == null
-              ? publish(upload)
-              : new BlockingCall.Announce(job, trail, Announcement.of(job, upload)));
-    }
-  }
-
-  void announced(Upload upload) {
-    calls.run(publish(upload));
-  }
-
-  /**
-   * Nothing was sent, so a refusal is as the store's own, unless an earlier leader may have sent
-   * it.
-   */
-  void notAnnounced(Upload upload, BlockingCall call, BlockingCall.Failed cause) {
-    if (cause.code().fault() == ErrorCode.Fault.ENVIRONMENT || doubt() != BlockingCall.Doubt.NONE) {
-      calls.retry(call, cause);
-    } else {
-      calls.run(new BlockingCall.Inquire(job, url, upload, cause, BlockingCall.Doubt.NONE));
+      calls.run(publish(upload));
     }
   }
 
   /** No commit can be sent without it, so the table is only asked whether one has landed. */
   void listLost(LoggedJob logged) {
-    listLost = true;
-    calls.run(recall(logged, List.of(Announcement.of(job, logged.upload()))));
-  }
-
-  boolean hasLostList() {
-    return listLost;
-  }
-
-  /** Its trail shows that no restore has forgotten a commit. */
-  void cleared() {
-    mayBeRestored = false;
+    calls.run(recall(logged));
   }
 
   void opened(Upload upload, String uploadId, boolean afterDoubt) {
@@ -221,13 +182,8 @@ final class Commit {
       handled = upload;
       calls.run(
           new BlockingCall.ListFiles(
-              job, url, upload.attempt(), files, creationKey(), requestOf(logged, query, files)));
+              job, url, upload.attempt(), files, requestOf(logged, query, files)));
     }
-  }
-
-  /** It must differ from any that the job had in a time which a restore has forgotten. */
-  private @Nullable UUID creationKey() {
-    return mayBeRestored ? UUID.nameUUIDFromBytes((job + context.now()).getBytes(UTF_8)) : null;
   }
 
   private static @Nullable String requestOf(LoggedJob logged, Query query, WrittenFiles files) {
@@ -292,38 +248,29 @@ final class Commit {
   }
 
   void giveUpInDoubt() {
-    String since =
-        mayBeRestored
-            ? "a reply was lost, or every coordinator was stopped, as for a restore"
-            : "the store's reply was lost";
     context.failInDoubt(
         writesTable
             ? """
-              The rows may have been committed to %s: %s, and the table has since been dropped, made \
-              by another writer, become unreadable or had snapshots expired. Look for the rows \
-              before you submit the job again."""
-                .formatted(url, since)
+              The rows may have been committed to %s: the store's reply was lost, and the table has \
+            since been dropped, made by another writer, become unreadable or had snapshots expired. \
+            Look for the rows before you submit the job again."""
+                .formatted(url)
             : """
-              The output may have been published at %s, and then removed or replaced: %s, and the \
-              store keeps no trace. Find out whether it was read before you submit the job again. A \
-              bucket with versioning can always tell."""
-                .formatted(url, since));
+              The output may have been published at %s, and then removed or replaced: the store's \
+            reply was lost, and the store keeps no trace. Find out whether it was read \
+            before you submit the job again. A bucket with versioning can always tell."""
+                .formatted(url));
   }
 
-  /** The look that a job which may have been restored takes before it pins, commits or ends. */
-  BlockingCall recall(LoggedJob logged, List<Announcement> forgotten) {
-    Blob query = logged.submission().after().isEmpty() ? logged.query() : null;
-    return new BlockingCall.Recall(job, url, query, logged.submitted().table(), rival, forgotten);
+  private BlockingCall recall(LoggedJob logged) {
+    return new BlockingCall.Recall(job, url, requireNonNull(logged.query()), rival);
   }
 
   /** Makes the call again, now that the table's first writer is known to have rebuilt nothing. */
   void lostRaceTo(String winner, LoggedJob logged, BlockingCall call) {
     rival = winner;
     note(call instanceof BlockingCall.Publish ? BlockingCall.Doubt.PAST : BlockingCall.Doubt.NONE);
-    calls.run(
-        call instanceof BlockingCall.Recall look
-            ? recall(logged, look.forgotten())
-            : publish(logged.upload()));
+    calls.run(call instanceof BlockingCall.Recall ? recall(logged) : publish(logged.upload()));
   }
 
   private BlockingCall publish(Upload upload) {
@@ -364,7 +311,7 @@ final class Commit {
     declined = false;
     replyLost = false;
     vanishings = 0;
-    listLost = false;
+
     ErrorCode code = result.cause().code();
     setbacks++;
     lastSetback =

@@ -2,11 +2,8 @@ package dev.daybreak.coordinator.leader;
 
 import dev.daybreak.api.Submission;
 import dev.daybreak.coordinator.log.Action;
-import dev.daybreak.coordinator.log.Change;
-import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.plan.table.TableWrite;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,17 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class CreationRace {
   private CreationRace() {}
 
-  /** What a leader logs before it pins anything, since a later cold start would hide this one. */
-  static List<Change> exposures(JobLog log, long restoredUpTo) {
-    return log.jobs().headMap(restoredUpTo, true).values().stream()
-        .filter(job -> job.ending() == null && job.action() instanceof Action.WriteTable)
-        .filter(job -> job.exposedAt() == null)
-        .<Change>map(job -> new Change.Exposed(job.id(), restoredUpTo))
-        .toList();
-  }
-
   /** Whether the job may go on as if it had lost a plain race to the table's first writer. */
-  static boolean isLostTo(@Nullable LoggedJob firstWriter, LoggedJob job, long restoredUpTo) {
+  static boolean isLostTo(@Nullable LoggedJob firstWriter, LoggedJob job) {
     if (firstWriter == null
         || !(firstWriter.pinnedAt() instanceof Long pinnedAt)
         || !(firstWriter.action() instanceof Action.WriteTable theirs)
@@ -38,7 +26,7 @@ final class CreationRace {
       return false;
     }
     return onlyCreates(job.submission())
-        || pinnedAt <= (job.exposedAt() instanceof Long logged ? logged : restoredUpTo);
+        || (job.exposedAt() instanceof Long exposedAt && pinnedAt <= exposedAt);
   }
 
   /** Such a job adds nothing to the other's table, and fails because that exists. */

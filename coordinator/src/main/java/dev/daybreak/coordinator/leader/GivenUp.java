@@ -22,13 +22,11 @@ public final class GivenUp {
   public static BlockingCall.Result resultOf(BlockingCall call) {
     return switch (call) {
       case BlockingCall.Clean _, BlockingCall.SweepCatalog _ -> new BlockingCall.Cleaned();
-      case BlockingCall.Bind bind when bind.look() -> IN_DOUBT;
+
       case BlockingCall.ChangeCatalog _,
           BlockingCall.Publish _,
           BlockingCall.Inquire _,
           BlockingCall.Recall _,
-          BlockingCall.Announce _,
-          BlockingCall.ReadTrail _,
           BlockingCall.Abort _ ->
           IN_DOUBT;
       case BlockingCall.Pin _,

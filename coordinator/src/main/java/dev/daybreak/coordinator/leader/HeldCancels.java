@@ -34,26 +34,13 @@ final class HeldCancels {
     return !cancels.isEmpty();
   }
 
-  boolean hasDecision() {
-    return decision != null;
-  }
-
-  void release(Runnable cancel) {
-    if (cancels.remove(cancel)) {
-      cancel.run();
-    }
-    offerDecision();
-  }
-
   void releaseAll() {
-    List.copyOf(cancels).forEach(this::release);
-    offerDecision();
-  }
-
-  private void offerDecision() {
-    if (decision instanceof Change held) {
+    List<Runnable> held = List.copyOf(cancels);
+    cancels.clear();
+    held.forEach(Runnable::run);
+    if (decision instanceof Change behind) {
       decision = null;
-      offerAgain.accept(held);
+      offerAgain.accept(behind);
     }
   }
 }

@@ -10,7 +10,7 @@ final class JobCalls {
   private final JobRun.Context leader;
   private int out;
   private int failures;
-  private long successes;
+
   private @Nullable String trouble;
 
   JobCalls(JobRun.Context leader) {
@@ -44,7 +44,7 @@ final class JobCalls {
   void returned(BlockingCall.Result result) {
     out--;
     if (!(result instanceof BlockingCall.Failed || result instanceof BlockingCall.Unsettled)) {
-      successes++;
+
       failures = 0;
       trouble = null;
     }
@@ -53,10 +53,6 @@ final class JobCalls {
   /** Whether none is under way, or waiting for its pause to end. */
   boolean areOver() {
     return out == 0;
-  }
-
-  long successes() {
-    return successes;
   }
 
   boolean areFailing() {

@@ -49,9 +49,6 @@ abstract sealed class JobRun permits QueryRun, ScriptRun {
     /** Cancels another job, unless it is committing. */
     void cancel(String job, String reason);
 
-    /** Lets the job's look for forgotten commits go first, since a cancellation waits for it. */
-    void hurry(JobRun run);
-
     /** Has another job driven. */
     void drive(String job);
 

@@ -59,7 +59,7 @@ public final class LeaderCore {
 
   private final long epoch;
   private final JobLog log;
-  private final long restoredUpTo;
+
   private final Outbox outbox;
   private final LogRoom room;
   private final History history;
@@ -72,8 +72,7 @@ public final class LeaderCore {
   private final WitnessedFigures shown;
   private final Host host = new Host();
   private final CallTurns sweeps = new CallTurns(this::start);
-  private final CallTurns recalls = new CallTurns(this::start);
-  private final CallTurns trailReads = new CallTurns(this::start);
+
   private final CommitQueues commits = new CommitQueues(this::start, host::later);
   private final RerunQueues reruns;
 
@@ -102,30 +101,17 @@ public final class LeaderCore {
   private long trimAtMicros;
   private long limitsAtMicros;
 
-  /** Takes over in a cluster's first generation. */
-  public LeaderCore(String name, long epoch, JobLog log, Tuning tuning, Rates rates, Moment now) {
-    this(name, epoch, log, 0, tuning, rates, now);
-  }
-
   /**
    * Takes over.
    *
    * @param log this leader's own copy of all that was committed before it, which the witness holds
-   * @param restoredUpTo the last version of the log that a restore may have brought back
    */
-  public LeaderCore(
-      String name,
-      long epoch,
-      JobLog log,
-      long restoredUpTo,
-      Tuning tuning,
-      Rates rates,
-      Moment now) {
+  public LeaderCore(String name, long epoch, JobLog log, Tuning tuning, Rates rates, Moment now) {
+
     this(
         name,
         epoch,
         log,
-        restoredUpTo,
         tuning,
         rates,
         PlanMemory.DEFAULT_BYTES,
@@ -137,7 +123,6 @@ public final class LeaderCore {
       String name,
       long epoch,
       JobLog log,
-      long restoredUpTo,
       Tuning tuning,
       Rates rates,
       long planBytes,
@@ -145,7 +130,7 @@ public final class LeaderCore {
       Moment now) {
     this.epoch = epoch;
     this.log = log;
-    this.restoredUpTo = restoredUpTo;
+
     this.now = now;
     outbox = new Outbox(epoch);
     room = new LogRoom(log, heapBytes);
@@ -165,7 +150,7 @@ public final class LeaderCore {
     runs.values().stream()
         .filter(run -> run.logged().ending() == null && !run.logged().steps().isEmpty())
         .forEach(loading::add);
-    CreationRace.exposures(log, restoredUpTo).forEach(host::propose);
+
     tellLoading();
     openAtMicros = now.micros() + PLANS_PATIENCE_MICROS;
     forecasts = new Forecasts(log, runs, pool);
@@ -248,8 +233,8 @@ public final class LeaderCore {
         } else if (result instanceof BlockingCall.Unsettled unsettled) {
           note(run, "cannot settle its upload: " + unsettled.cause().message());
         }
-        if (turnsOf(call) instanceof CallTurns turns) {
-          turns.done(run.logged().team());
+        if (isSweep(call)) {
+          sweeps.done(run.logged().team());
         } else if (tableOf(call) instanceof String table) {
           commits.done(table, call);
         }
@@ -279,7 +264,7 @@ public final class LeaderCore {
     if (run == null) {
       propose.run();
     } else {
-      host.hurry(run);
+
       run.cancel(propose);
     }
   }
@@ -346,8 +331,8 @@ public final class LeaderCore {
   private JobRun adopt(LoggedJob job, boolean inherited) {
     JobRun run =
         job.action() instanceof Action.RunScript
-            ? new ScriptRun(job, inherited, restoredUpTo, host)
-            : new QueryRun(job, inherited, restoredUpTo, host);
+            ? new ScriptRun(job, inherited, host)
+            : new QueryRun(job, inherited, host);
     runs.put(job.id(), run);
     if (job.ending() == null) {
       admission.add(run);
@@ -457,8 +442,8 @@ public final class LeaderCore {
   }
 
   private void dispatch(BlockingCall call) {
-    if (turnsOf(call) instanceof CallTurns turns) {
-      turns.add(log.get(call.job()).team(), call);
+    if (isSweep(call)) {
+      sweeps.add(log.get(call.job()).team(), call);
     } else if (tableOf(call) instanceof String table) {
       commits.add(table, call);
     } else {
@@ -475,13 +460,8 @@ public final class LeaderCore {
   }
 
   /** Only jobs that have been admitted make the other calls, which bounds those. */
-  private @Nullable CallTurns turnsOf(BlockingCall call) {
-    return switch (call) {
-      case BlockingCall.Clean _, BlockingCall.SweepCatalog _ -> sweeps;
-      case BlockingCall.Recall _ -> recalls;
-      case BlockingCall.ReadTrail _ -> trailReads;
-      default -> null;
-    };
+  private static boolean isSweep(BlockingCall call) {
+    return call instanceof BlockingCall.Clean || call instanceof BlockingCall.SweepCatalog;
   }
 
   private void start(BlockingCall call) {
@@ -571,12 +551,6 @@ public final class LeaderCore {
     @Override
     public void propose(List<Change> changes, Precondition precondition) {
       outbox.add(new Outbox.Proposal(changes, null, precondition));
-    }
-
-    @Override
-    public void hurry(JobRun run) {
-      trailReads.hurry(run.logged().team(), run.id());
-      recalls.hurry(run.logged().team(), run.id());
     }
 
     @Override

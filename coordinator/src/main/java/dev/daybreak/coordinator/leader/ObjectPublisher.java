@@ -198,20 +198,6 @@ final class ObjectPublisher implements Publisher {
         : new BlockingCall.Vanished();
   }
 
-  @Override
-  public BlockingCall.Result recall(BlockingCall.Recall recall) {
-    if (trace(recall.job(), recall.url()) instanceof BlockingCall.Published published) {
-      return published;
-    }
-    List<String> open = recall.forgotten().isEmpty() ? List.of() : store.listUploads(recall.url());
-    return recall.forgotten().stream()
-            .allMatch(
-                commit ->
-                    open.stream().anyMatch(id -> commit.isOfUpload(id) && isOpen(recall.url(), id)))
-        ? new BlockingCall.NoneRecalled(false)
-        : new BlockingCall.Vanished();
-  }
-
   /** The call that made the name may have failed to make it durable. */
   private BlockingCall.Published found(String url) {
     store.syncFolder(Partitions.folderOf(url));

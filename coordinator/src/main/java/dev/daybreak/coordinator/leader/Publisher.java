@@ -13,7 +13,5 @@ sealed interface Publisher permits ObjectPublisher, TablePublisher {
 
   BlockingCall.Result inquire(BlockingCall.Inquire inquiry);
 
-  BlockingCall.Result recall(BlockingCall.Recall recall);
-
   BlockingCall.Cleaned clean(BlockingCall.Clean clean, BooleanSupplier stillLeads);
 }

@@ -1,7 +1,6 @@
 package dev.daybreak.coordinator.leader;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.api.Grants;
 import dev.daybreak.api.JobLimits;
@@ -28,14 +27,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Drives a job that is one query, from its submission until nothing of it is left to clean up. */
 final class QueryRun extends JobRun implements Commit.Context {
-  private final RestoreCheck restoreCheck;
+
   private final ReadCheck readCheck;
   private final HeldCancels held = new HeldCancels(this::log);
   private final Commit commit;
   private final Cleanup cleanup;
   private final Usage usage;
   private final boolean inheritedLocalTable;
-  private final long restoredUpTo;
+
   private Phase phase;
 
   /** Why its plan could not be loaded, until that has been made again. */
@@ -44,23 +43,22 @@ final class QueryRun extends JobRun implements Commit.Context {
   /** The end that the job has come to by itself, unless the log has refused it. */
   private @Nullable Change proposedEnd;
 
-  QueryRun(LoggedJob job, boolean inherited, long restoredUpTo, JobRun.Context leader) {
+  QueryRun(LoggedJob job, boolean inherited, JobRun.Context leader) {
     super(job, leader);
-    boolean mayBeRestored = job.number() <= restoredUpTo;
+
     this.inheritedLocalTable =
         job.upload().id() != null
             && IcebergUrl.is(job.output())
             && ObjectStores.isLocal(IcebergUrl.place(job.output()));
-    this.restoredUpTo = restoredUpTo;
+
     this.phase = job.ending() == null ? new Phase.Waiting() : new Phase.Ended(null);
     this.usage = new Usage(leader.log().ledger().secondsRun(id));
     if (job.startedAt() != null) {
       usage.runsFrom(leader.now());
     }
-    this.cleanup = new Cleanup(job.upload(), inherited, mayBeRestored, calls, leader);
-    this.commit = new Commit(job, mayBeRestored, calls, this);
+    this.cleanup = new Cleanup(job.upload(), inherited, calls, leader);
+    this.commit = new Commit(job, calls, this);
     this.readCheck = new ReadCheck(calls);
-    this.restoreCheck = new RestoreCheck(mayBeRestored, job.submitted().trail() != null);
   }
 
   @Override
@@ -75,18 +73,8 @@ final class QueryRun extends JobRun implements Commit.Context {
           ErrorCode.ACCESS_DENIED,
           "The team's grant to write %s has been revoked.".formatted(job.output()));
     }
-    if (restoreCheck.beginTrail()) {
-      calls.run(new BlockingCall.ReadTrail(job.submitted()));
-    } else if (restoreCheck.begin(job.upload())) {
-      calls.run(commit.recall(job, restoreCheck.forgotten()));
-      if (held.hasCancel()) {
-        leader.hurry(this);
-      }
-    }
     if (failure != null && !job.upload().publishable() && proposedEnd == null) {
-      if (!awaitsLook()) {
-        end(JobState.FAILED, failure.code(), failure.message());
-      }
+      end(JobState.FAILED, failure.code(), failure.message());
     } else if (isAdmitted() && proposedEnd == null) {
       work(job);
     }
@@ -117,9 +105,7 @@ final class QueryRun extends JobRun implements Commit.Context {
       case Phase.Running(Execution execution) -> execution.drive(job, witnessed);
       case Phase.Loading _, Phase.Ended _, Phase.Cleaning _ -> {}
     }
-    if (job.upload().publishable() && awaitsLook()) {
-      return;
-    }
+
     if (witnessed) {
       commit.advance(job.upload());
     } else if (job.upload().id() == null
@@ -131,7 +117,7 @@ final class QueryRun extends JobRun implements Commit.Context {
   }
 
   private void pin(LoggedJob job) {
-    if (!(phase instanceof Phase.Waiting) || awaitsLook()) {
+    if (!(phase instanceof Phase.Waiting)) {
       return;
     }
     if (job.query() != null && needsSession(job)) {
@@ -179,23 +165,9 @@ final class QueryRun extends JobRun implements Commit.Context {
             leader.log().settings().grantsOf(job.team()).write(), IcebergUrl.place(job.output()));
   }
 
-  private boolean awaitsLook() {
-    return restoreCheck.holdsBack(logged().upload());
-  }
-
   @Override
   void cancel(Runnable propose) {
-    LoggedJob job = logged();
-    if (job.ending() == null && awaitsLook() && !job.upload().publishable()) {
-      held.hold(propose);
-      long before = calls.successes();
-      leader.later(
-          RestoreCheck.PATIENCE_MICROS,
-          () -> {
-            long longer = calls.successes() > before ? RestoreCheck.PATIENCE_MICROS : 0;
-            leader.later(longer, () -> held.release(propose));
-          });
-    } else if (job.upload().publishable() && commit.isStuckWithoutDoubt()) {
+    if (logged().upload().publishable() && commit.isStuckWithoutDoubt()) {
       held.hold(propose);
     } else {
       propose.run();
@@ -205,11 +177,6 @@ final class QueryRun extends JobRun implements Commit.Context {
   /** A cancellation, which loses to a decision to commit. If that is stuck, the job fails. */
   @Override
   Change cancellation(String reason) {
-    boolean loses = logged().upload().committing() && !commit.isStuck();
-    if (awaitsLook() && !restoreCheck.isCleared() && !loses) {
-      return new Change.Ended(
-          id, leader.ending(this, JobState.FAILED, ErrorCode.OUTCOME_UNKNOWN, withoutLook(reason)));
-    }
     if (!commit.isStuck()) {
       return new Change.Ended(
           id, leader.ending(this, JobState.CANCELLED, ErrorCode.CANCELLED, reason));
@@ -261,7 +228,6 @@ final class QueryRun extends JobRun implements Commit.Context {
         commit.uploadChanged(logged());
       }
       case Change.Pinned _,
-          Change.Exposed _,
           Change.Turned _,
           Change.Stopped _,
           Change.Ended _,
@@ -285,8 +251,8 @@ final class QueryRun extends JobRun implements Commit.Context {
     }
     boolean answers =
         call instanceof BlockingCall.Recall
-            ? !(result instanceof BlockingCall.Failed) && (!awaitsLook() || proposedEnd != null)
-            : Commit.settles(call) && !(result instanceof BlockingCall.MustAbort) && !awaitsLook();
+            ? !(result instanceof BlockingCall.Failed)
+            : Commit.settles(call) && !(result instanceof BlockingCall.MustAbort);
     if (answers) {
       // They follow in the log whatever the result has led to.
       held.releaseAll();
@@ -326,26 +292,15 @@ final class QueryRun extends JobRun implements Commit.Context {
       case BlockingCall.Lost lost when call instanceof BlockingCall.Load ->
           planLost(job, lost.message());
       case BlockingCall.Lost _ -> commit.listLost(job);
-      case BlockingCall.NoneRecalled _ when commit.hasLostList() ->
+      case BlockingCall.NoneRecalled() ->
           unpublished(
               job.upload(), new BlockingCall.Unpublished(null, TablePublisher.LIST_LOST, true));
-      case BlockingCall.Announced() -> commit.announced(job.upload());
-      case BlockingCall.TrailRead(var reading) ->
-          restoreCheck.trailRead(reading, job, leader.log());
-      case BlockingCall.NoneRecalled _, BlockingCall.Vanished _, BlockingCall.BegunBy _
-          when needsNoProof(call) ->
-          goOnAsAfterRestart();
-      case BlockingCall.NoneRecalled _
-          when restoreCheck.forgotten().stream().anyMatch(other -> !other.job().equals(id)) ->
-          failInDoubt(ScriptCalls.goneOnTo(restoreCheck.forgotten()).message());
-      case BlockingCall.NoneRecalled(boolean provisional) ->
-          restoreCheck.foundNone(provisional && !held.hasDecision());
       case BlockingCall.Unpublished unpublished -> unpublished(job.upload(), unpublished);
       case BlockingCall.Unsettled unsettled ->
           calls.retry(commit.afterUnsettled(job.upload(), call, unsettled), unsettled.cause());
       case BlockingCall.MustAbort mustAbort -> commit.mustAbort(mustAbort);
       case BlockingCall.BegunBy(String other)
-          when CreationRace.isLostTo(leader.log().find(other), job, restoredUpTo) ->
+          when CreationRace.isLostTo(leader.log().find(other), job) ->
           commit.lostRaceTo(other, job, call);
       case BlockingCall.Vanished _, BlockingCall.BegunBy _
           when call instanceof BlockingCall.Recall ->
@@ -356,22 +311,8 @@ final class QueryRun extends JobRun implements Commit.Context {
     }
   }
 
-  private boolean needsNoProof(BlockingCall call) {
-    return call instanceof BlockingCall.Recall && restoreCheck.isCleared() && !commit.hasLostList();
-  }
-
-  private void goOnAsAfterRestart() {
-    restoreCheck.foundNone(false);
-    commit.cleared();
-  }
-
   private void unpublished(Upload upload, BlockingCall.Unpublished result) {
     calls.heldUpBy(result.cause().message());
-    // The object in its way may have replaced one that an upload which is forgotten published.
-    boolean overtaken = result.etag() != null && !result.etag().equals(upload.replaces());
-    if (upload.publishable() && !overtaken) {
-      restoreCheck.foundNone(false);
-    }
     commit.unpublished(upload, result, held.hasCancel());
   }
 
@@ -411,13 +352,7 @@ final class QueryRun extends JobRun implements Commit.Context {
     }
     if (failed.equals(GivenUp.IN_DOUBT)) {
       failInDoubt(failed.message());
-    } else if (call instanceof BlockingCall.Announce) {
-      commit.notAnnounced(job.upload(), call, failed);
-    } else if (!passing && needsNoProof(call)) {
-      goOnAsAfterRestart();
-      held.releaseAll();
-    } else if ((call instanceof BlockingCall.Recall || call instanceof BlockingCall.ReadTrail)
-        && !passing) {
+    } else if (call instanceof BlockingCall.Recall && !passing) {
       lookRefused(call, failed);
     } else if (call instanceof BlockingCall.Publish) {
       // The output may be in place, or may yet appear.
@@ -432,28 +367,17 @@ final class QueryRun extends JobRun implements Commit.Context {
     }
   }
 
-  /** It may not look there, which is often why the job fails. */
+  /**
+   * Its table may not be read, so it cannot learn whether a commit whose list is lost has landed.
+   */
   private void lookRefused(BlockingCall look, BlockingCall.Failed refusal) {
-    calls.heldUpBy(refusal.message());
-    int refusals = restoreCheck.refused();
-    boolean holdsJobUp =
-        failure != null
-            || held.hasDecision()
-            || logged().upload().publishable()
-            || (isAdmitted() && phase instanceof Phase.Waiting);
-    if (restoreCheck.isHopeless() && holdsJobUp) {
-      failInDoubt(withoutLook(failure == null ? "" : failure.message()));
+    if (commit.outlivesRefusal()) {
+      calls.retry(look, refusal);
     } else {
-      calls.runAfterFailures(look, refusals);
+      failInDoubt(
+          "The rows may have been committed to %s, which cannot be read. Look for them before you submit the job again. %s"
+              .formatted(logged().output(), refusal.message()));
     }
-  }
-
-  private String withoutLook(String cause) {
-    return """
-        The pool may have been restored from a backup, and could not look whether the job had \
-        published at %s since. Find that out before you submit it again. %s %s"""
-        .formatted(logged().output(), cause, requireNonNullElse(calls.trouble(), ""))
-        .strip();
   }
 
   void stageComplete(int stage, StageSummary summary) {
@@ -525,10 +449,8 @@ final class QueryRun extends JobRun implements Commit.Context {
 
   @Override
   public void log(Change change) {
-    if (change instanceof Change.CommitDecided) {
-      restoreCheck.commitIsNear();
-    }
-    if (change instanceof Change.CommitDecided decision && (awaitsLook() || held.hasCancel())) {
+
+    if (change instanceof Change.CommitDecided decision && held.hasCancel()) {
       held.hold(decision);
     } else if (change instanceof Change.CommitDecided) {
       // A revocation may be ahead of it, on the way to the log.
@@ -544,9 +466,7 @@ final class QueryRun extends JobRun implements Commit.Context {
   }
 
   private void end(JobState state, @Nullable ErrorCode code, @Nullable String reason) {
-    // A pool that was restored may have forgotten its decision to publish what it has now found.
-    boolean found = state == JobState.SUCCEEDED && !logged().upload().committing();
-    proposedEnd = new Change.Ended(id, leader.ending(this, state, code, reason), found);
+    proposedEnd = new Change.Ended(id, leader.ending(this, state, code, reason));
     log(proposedEnd);
   }
 

@@ -15,8 +15,6 @@ import dev.daybreak.coordinator.log.InputDigest;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.coordinator.log.TableDigest;
 import dev.daybreak.coordinator.log.Turn;
-import dev.daybreak.coordinator.trails.Announcement;
-import dev.daybreak.coordinator.trails.Trails;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
@@ -34,7 +32,6 @@ import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.script.Discarded;
 import dev.daybreak.script.Inserts;
 import dev.daybreak.script.KnownRows;
-import dev.daybreak.script.ScriptTraces;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.script.Variables;
 import dev.daybreak.sql.syntax.Language;
@@ -52,9 +49,6 @@ import java.util.StringJoiner;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the blocking calls of scripts: binds their statements to jobs, and changes the catalog. */
@@ -67,11 +61,6 @@ public final class ScriptCalls {
           ErrorCode.LIMIT_EXCEEDED,
           "A session's settings, variables, views and functions can take %d KiB when compressed. Drop some."
               .formatted(MAX_SESSION_BYTES >> 10));
-
-  private static final BlockingCall.Failed REPEAT =
-      new BlockingCall.Failed(
-          ErrorCode.OUTCOME_UNKNOWN,
-          "A job which the pool has forgotten, as in a restore, has run some or all of this script under the same key. This one has changed nothing. Look at its tables, and submit what is left under a new key. If the job ran in a copy of this pool, or in its original, write a new name to pool-origin in the copy's state, as docs/operating.md says.");
 
   /** Two bytes, and as much again while a value is copied. */
   private static final int HEAP_PER_CHARACTER = 4;
@@ -99,18 +88,8 @@ public final class ScriptCalls {
 
   private final ScriptPlanning planning;
   private final StoredPlans plans;
-  private final Supplier<Trails> trails;
 
-  /** Gives what a table keeps of a keyed request. */
-  private final UnaryOperator<String> asCommitted;
-
-  ScriptCalls(
-      ScriptPlanning planning,
-      StoredPlans plans,
-      Supplier<Trails> trails,
-      UnaryOperator<String> asCommitted) {
-    this.asCommitted = asCommitted;
-    this.trails = trails;
+  ScriptCalls(ScriptPlanning planning, StoredPlans plans) {
     this.planning = planning;
     this.plans = plans;
   }
@@ -215,16 +194,8 @@ public final class ScriptCalls {
       return new BlockingCall.Unbound(
           call.statement(),
           new BlockingCall.Failed(
-              call.look() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.NOT_SUPPORTED,
+              ErrorCode.NOT_SUPPORTED,
               "Since an upgrade this script has other statements. Check its text, and submit what is left."));
-    }
-    if (call.look()) {
-      return forgotten(call, job) instanceof BlockingCall.Failed doubt
-          ? new BlockingCall.Unbound(call.statement(), doubt)
-          : new BlockingCall.NoneForgotten();
-    }
-    if (call.statement() == 0 && isRepeatOfForgotten(call, job, statements)) {
-      return new BlockingCall.Unbound(0, REPEAT);
     }
     return HeapBudget.OF_PROCESS.keeping(
         job.team(),
@@ -244,21 +215,8 @@ public final class ScriptCalls {
                 ? cause
                 : new BlockingCall.Unbound(next.statement(), cause, session);
           }
-          // A place that refused the listing at the first statement may have been mended since.
-          if (call.statement() > 0
-              && call.onlyRead()
-              && hasEffect(next.work())
-              && isRepeatOfForgotten(call, job, statements)) {
-            return new BlockingCall.Unbound(next.statement(), REPEAT, session);
-          }
           return turnOf(call, job, next, statements, session);
         });
-  }
-
-  private static boolean hasEffect(@Nullable Bound work) {
-    return work instanceof Bound.Writes
-        || work instanceof Bound.Export
-        || work instanceof Bound.CatalogChange;
   }
 
   /**
@@ -281,33 +239,8 @@ public final class ScriptCalls {
     return new BlockingCall.Unbound(fits, FULL_SESSION, session);
   }
 
-  /**
-   * A run that had no trail, as under 0.4.0, has still left its key in the tables that it wrote.
-   */
-  private boolean isRepeatOfForgotten(
-      BlockingCall.Bind call, ScriptPlanning.Job job, List<StatementText> statements) {
-    Change.Submitted script = call.script();
-    Blob start = requireNonNull(script.script()).session();
-    if (call.attempt() > 1
-        || script.submission().key() == null
-        || !(planning
-                .traces(job, statements, unpack(start, job.submission().dialect()))
-                .orElse(null)
-            instanceof ScriptTraces traces)
-        || traces.isEmpty()) {
-      return false;
-    }
-    List<String> requests =
-        IntStream.rangeClosed(1, statements.size())
-            .mapToObj(number -> asCommitted.apply(requestOf(script, number, 0)))
-            .toList();
-    // A lone statement's commit makes that check itself.
-    return !trails.get().underKeyOf(script, traces.footprint()).isEmpty()
-        || (statements.size() > 1 && traces.showAnyOf(requests, call.now()));
-  }
-
   /** The same for this effect of any script that has the same team, key and text. */
-  static String requestOf(Change.Submitted script, int statement, int insert) {
+  private static String requestOf(Change.Submitted script, int statement, int insert) {
     Submission whole = script.submission();
     return "%s %s %d.%d %s"
         .formatted(whole.team(), script.fingerprint(), statement, insert, whole.key());
@@ -338,48 +271,6 @@ public final class ScriptCalls {
             call.statement(),
             Variables.assign(session, requireNonNull(variable.name()), value, variable.marks()))
         : advance(job, statements, turn.statement(), session);
-  }
-
-  /**
-   * A statement whose effect is gone cannot be told from one that never ran, and a later one may
-   * have removed it. So no statement is run, or passed over, once any has left a trace.
-   */
-  private BlockingCall.@Nullable Failed forgotten(BlockingCall.Bind call, ScriptPlanning.Job job) {
-    Change.Submitted.Script start = requireNonNull(call.script().script());
-    int last;
-    try {
-      last =
-          planning.lastShown(
-              job,
-              call.job(),
-              unpack(start.session(), job.submission().dialect()),
-              call.statement(),
-              start.pins() instanceof Blob pins
-                  ? pins.decode(ScriptTraces.Pins.class)
-                  : ScriptTraces.Pins.NONE,
-              call.cleared() ? call.script().trail() : null);
-    } catch (JobException e) {
-      if (e.codeAtLeader().fault() == ErrorCode.Fault.ENVIRONMENT) {
-        throw e;
-      }
-      return new BlockingCall.Failed(
-          ErrorCode.OUTCOME_UNKNOWN,
-          "The pool may have been restored from a backup, and could not tell whether the script had gone on since. "
-              + e.getMessage());
-    }
-    return last <= call.statement() ? null : goneOnTo(last);
-  }
-
-  static BlockingCall.Failed goneOnTo(List<Announcement> forgotten) {
-    return goneOnTo(Math.max(1, Announcement.lastStatementOf(forgotten)));
-  }
-
-  /** Takes a statement's number, from 1. */
-  private static BlockingCall.Failed goneOnTo(int last) {
-    return new BlockingCall.Failed(
-        ErrorCode.OUTCOME_UNKNOWN,
-        "The pool was restored from a backup, after which the script had gone on to statement %d at least. Look at its tables, and submit what is left."
-            .formatted(last));
   }
 
   private BlockingCall.Bound turnOf(
@@ -519,8 +410,7 @@ public final class ScriptCalls {
       if (call.attempt() > 1 && number == call.statement() + 1) {
         id.add("try" + call.attempt());
       }
-      if (call.mayBeRestored()
-          || (call.assigned() instanceof Turn turn && turn.statement() + 1 == number)) {
+      if (call.assigned() instanceof Turn turn && turn.statement() + 1 == number) {
         id.add(Long.toString(call.now().toEpochMilli(), Character.MAX_RADIX));
       }
       if (fills) {
@@ -578,17 +468,16 @@ public final class ScriptCalls {
       String request = whole.key() == null ? null : requestOf(script, number, before());
       changes.add(
           new Change.Submitted(
-                  id,
-                  submission,
-                  "",
-                  replaces,
-                  call.now(),
-                  script.confined(),
-                  table == null ? null : table.base(),
-                  result,
-                  null,
-                  new Change.Submitted.Part(call.job(), request))
-              .with(result == null ? script.trail() : null));
+              id,
+              submission,
+              "",
+              replaces,
+              call.now(),
+              script.confined(),
+              table == null ? null : table.base(),
+              result,
+              null,
+              new Change.Submitted.Part(call.job(), request)));
       changes.add(
           new Change.Pinned(
               id,

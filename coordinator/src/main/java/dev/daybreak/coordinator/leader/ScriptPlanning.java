@@ -6,7 +6,6 @@ import dev.daybreak.api.Grants;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.coordinator.log.TableDigest;
-import dev.daybreak.coordinator.log.Trail;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.OutputFormat;
@@ -15,7 +14,6 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.script.Bound;
 import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.script.Inserts;
-import dev.daybreak.script.ScriptTraces;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.storage.iceberg.Attempt;
@@ -99,21 +97,6 @@ public interface ScriptPlanning {
       Attempt attempt,
       @Nullable Grants grants,
       Function<String, TableNeeds> use);
-
-  /** Empty if the script's names cannot be looked at. */
-  default Optional<ScriptTraces> traces(
-      Job job, List<StatementText> statements, SessionState start) {
-    return Optional.empty();
-  }
-
-  /** As {@link ScriptTraces#lastShown}. It takes the script's trail, if that has cleared it. */
-  int lastShown(
-      Job job,
-      String script,
-      SessionState start,
-      int done,
-      ScriptTraces.Pins pins,
-      @Nullable Trail clear);
 
   /** As {@link dev.daybreak.script.CatalogChanges#sweep}. */
   default boolean sweep(

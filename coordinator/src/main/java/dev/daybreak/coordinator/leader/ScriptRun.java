@@ -10,10 +10,7 @@ import dev.daybreak.coordinator.log.Cursor;
 import dev.daybreak.coordinator.log.Ending;
 import dev.daybreak.coordinator.log.InputDigest;
 import dev.daybreak.coordinator.log.LoggedJob;
-import dev.daybreak.coordinator.log.Trail;
 import dev.daybreak.coordinator.log.Turn;
-import dev.daybreak.coordinator.trails.Announcement;
-import dev.daybreak.coordinator.trails.Trails;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.script.Failed;
@@ -39,39 +36,9 @@ final class ScriptRun extends JobRun {
   private static final int TRIES_AFTER_CANCEL = 11;
 
   private final int statements;
-  private final boolean mayBeRestored;
+
   private final RerunQueues.Place place;
   private final ScriptCleanup cleanup;
-
-  /** Whether the script is known to have done nothing that the log has forgotten. */
-  private boolean accountedFor;
-
-  /** Whether its trail has yet to be read, before which it makes no move. */
-  private boolean trailDue;
-
-  /** Whether its trail is whole, and has nothing that the log lacks. */
-  private boolean cleared;
-
-  /** Why its trail forbids it to go on, if it does. */
-  private BlockingCall.@Nullable Failed forgotten;
-
-  /** Whether this leader has added the turn's change to the trail. */
-  private boolean announced;
-
-  /** How far the announcement of a turn that is no change has got. */
-  private enum Progress {
-    DUE,
-    UNDER_WAY,
-    OVER
-  }
-
-  private Progress progress;
-
-  /** A statement that could not be bound. The script fails once that turn has been announced. */
-  private BlockingCall.@Nullable Unbound unbound;
-
-  /** What its trail has and the log lacks, until the next turn. */
-  private List<Announcement> unknown = List.of();
 
   /** Whether a change is on its way to the log, before which the next move cannot be chosen. */
   private boolean proposing;
@@ -92,58 +59,13 @@ final class ScriptRun extends JobRun {
   /** Whether the call that is out only binds, so that a cancellation need not wait for it. */
   private boolean binding;
 
-  ScriptRun(LoggedJob job, boolean inherited, long restoredUpTo, Context leader) {
+  ScriptRun(LoggedJob job, boolean inherited, Context leader) {
     super(job, leader);
     statements = ((Action.RunScript) job.action()).statements();
-    mayBeRestored = job.number() <= restoredUpTo;
-    // A turn is logged only once the look has passed, so one since the cold start is its proof.
-    accountedFor =
-        !mayBeRestored
-            || (requireNonNull(job.cursor()).turnedAt() instanceof Long last
-                && last > restoredUpTo);
-    trailDue = !accountedFor && job.submitted().trail() != null;
     inDoubt = inherited;
-    progress = progressOf(job);
+
     place = leader.reruns().placeFor(id);
     cleanup = new ScriptCleanup(job, calls, leader);
-  }
-
-  private static Progress progressOf(LoggedJob script) {
-    return script.submitted().trail() != null
-            && script.cursor() instanceof Cursor cursor
-            && cursor.turn() instanceof Turn turn
-            && turn.intent() == null
-        ? Progress.DUE
-        : Progress.OVER;
-  }
-
-  /** A DROP TABLE IF EXISTS that found no table must not drop a newer one after a restore. */
-  private void announceProgress(LoggedJob job) {
-    if (progressOf(job) == Progress.OVER) {
-      // The history has stripped it.
-      progress = Progress.OVER;
-    } else if (turnVersion > leader.witnessed()) {
-      leader.awaitWitness(this);
-    } else {
-      progress = Progress.UNDER_WAY;
-      Turn turn = requireNonNull(requireNonNull(job.cursor()).turn());
-      calls.run(
-          new BlockingCall.Announce(
-              id, requireNonNull(job.submitted().trail()), Announcement.ofProgress(id, turn)));
-    }
-  }
-
-  /** The script's next move waits for it. So does its end, since a client may then reuse names. */
-  private void progressTried(BlockingCall call, BlockingCall.Result result) {
-    boolean needless =
-        logged().ending() != null
-            || (cancelled() && requireNonNull(logged().cursor()).done() < statements);
-    if (result instanceof BlockingCall.Failed cause && !needless && !givesUp(cause)) {
-      calls.retry(call, cause);
-    } else if (progress == Progress.UNDER_WAY) {
-      progress = Progress.OVER;
-      failedChanges = 0;
-    }
   }
 
   @Override
@@ -152,24 +74,17 @@ final class ScriptRun extends JobRun {
     if (proposing) {
       return;
     }
-    if (progress == Progress.DUE) {
-      announceProgress(job);
-    }
+
     if (job.ending() != null) {
       windUp();
       return;
     }
     Cursor cursor = requireNonNull(job.cursor());
     passOnCancel(cursor);
-    if (progress != Progress.OVER || (!calls.areOver() && !(binding && cancelled()))) {
+    if (!calls.areOver() && !(binding && cancelled())) {
       return;
     }
-    if (trailDue) {
-      calls.run(new BlockingCall.ReadTrail(job.submitted()));
-    } else if (unbound
-        instanceof BlockingCall.Unbound(int statement, BlockingCall.Failed cause, var _)) {
-      failAt(statement, cause.code(), cause.message());
-    } else if (!(cursor.turn() instanceof Turn turn)) {
+    if (!(cursor.turn() instanceof Turn turn)) {
       goOn(0, 1, null);
     } else if (turn.intent() instanceof Blob intent) {
       followChange(turn, intent);
@@ -195,21 +110,11 @@ final class ScriptRun extends JobRun {
         && Failed.mayRunAgain(cause.code(), attemptsOf(turn))) {
       goOn(turn.statement(), attemptsOf(turn) + 1, null);
     } else if (changed instanceof BlockingCall.Failed cause) {
-      failedIn(turn, cause.code(), cause.message());
+      failAt(turn.statement(), cause.code(), cause.message());
     } else if (changed != null) {
       goOn(turn.statement() + 1, 1, null);
-    } else if (forgotten instanceof BlockingCall.Failed doubt) {
-      failAt(turn.statement(), doubt.code(), doubt.message());
-    } else if (Announcement.lastStatementOf(unknown) > turn.statement() + 1) {
-      // It has succeeded in a time that is forgotten, and its effect may have been undone since.
-      goOn(turn.statement() + 1, 1, null);
-    } else if (Announcement.lastStatementOf(unknown) > turn.statement()) {
-      failAt(turn.statement(), ErrorCode.OUTCOME_UNKNOWN, ScriptCalls.goneOnTo(unknown).message());
     } else if (turnVersion > leader.witnessed()) {
       leader.awaitWitness(this);
-    } else if (!announced && logged().submitted().trail() instanceof Trail trail) {
-      calls.runAfterFailures(
-          new BlockingCall.Announce(id, trail, Announcement.of(id, turn)), failedChanges);
     } else {
       calls.runAfterFailures(
           new BlockingCall.ChangeCatalog(
@@ -225,8 +130,8 @@ final class ScriptRun extends JobRun {
   private void followJobs(Turn turn) {
     if (leader.log().find(turn.jobs().getFirst()) == null) {
       // The log has refused the job: one unfinished job owns an object.
-      failedIn(
-          turn,
+      failAt(
+          turn.statement(),
           ErrorCode.OUTPUT_EXISTS,
           "Another job is writing to this directory. Wait for that one.");
       return;
@@ -249,7 +154,7 @@ final class ScriptRun extends JobRun {
         || Failed.mayRunAgain(cause.code(), attempts - (begun == null ? 0 : begun.done()))) {
       goOn(turn.statement(), attempts + 1, null);
     } else {
-      failedIn(turn, cause.code(), cause.getMessage());
+      failAt(turn.statement(), cause.code(), cause.getMessage());
     }
   }
 
@@ -296,32 +201,20 @@ final class ScriptRun extends JobRun {
             : failure;
     if (statement == statements && assigned == null && statements > 0) {
       succeed(null);
-    } else if (stop != null && accountedFor) {
+    } else if (stop != null) {
       failAt(assigned == null ? statement : assigned.statement(), stop.code(), stop.message());
-    } else if (stop == null && place.awaited(statement) instanceof String first) {
+    } else if (place.awaited(statement) instanceof String first) {
       calls.heldUpBy("Job %s goes first, since it writes the same table.".formatted(first));
-    } else if (stop != null || isAdmitted()) {
-      bindOrLook(statement, attempt, assigned);
+    } else if (isAdmitted()) {
+      bind(statement, attempt, assigned);
     }
   }
 
-  /** In a time that is forgotten the same statement may have succeeded, and others after it. */
-  private void failedIn(Turn turn, ErrorCode code, @Nullable String cause) {
-    if (accountedFor || code == ErrorCode.OUTCOME_UNKNOWN) {
-      failAt(turn.statement(), code, cause);
-    } else {
-      bindOrLook(turn.statement(), 1, null);
-    }
-  }
+  private void bind(int statement, int attempt, @Nullable Turn assigned) {
 
-  private void bindOrLook(int statement, int attempt, @Nullable Turn assigned) {
-    if (forgotten instanceof BlockingCall.Failed doubt) {
-      failAt(statement, doubt.code(), doubt.message());
-      return;
-    }
     LoggedJob job = logged();
     Cursor cursor = requireNonNull(job.cursor());
-    binding = accountedFor;
+    binding = true;
     calls.run(
         new BlockingCall.Bind(
             job.submitted(),
@@ -334,20 +227,12 @@ final class ScriptRun extends JobRun {
             attempt,
             assigned,
             begun(),
-            !mayHaveActedBefore(statement),
-            !accountedFor,
-            cleared,
-            mayBeRestored,
             leader.now().wall()));
   }
 
   @Override
   void callDone(BlockingCall call, BlockingCall.Result result) {
     calls.returned(result);
-    if (call instanceof BlockingCall.Announce note && note.commit().isProgress()) {
-      progressTried(call, result);
-      return;
-    }
     if (call instanceof BlockingCall.SweepCatalog) {
       cleanup.swept(result);
     } else if (call instanceof BlockingCall.ChangeCatalog change) {
@@ -359,13 +244,6 @@ final class ScriptRun extends JobRun {
     if (call instanceof BlockingCall.Bind bind) {
       bound(bind, result);
       binding &= !calls.areOver();
-    } else if (call instanceof BlockingCall.ReadTrail) {
-      trailRead(call, result);
-    } else if (result instanceof BlockingCall.Announced) {
-      announced = true;
-      failedChanges = 0;
-    } else if (call instanceof BlockingCall.Announce) {
-      failedWithNoEffect((BlockingCall.Failed) result);
     } else if (result instanceof BlockingCall.Outraced(var cause)) {
       failedWithNoEffect(cause);
     } else if (result instanceof BlockingCall.Failed failed
@@ -374,32 +252,6 @@ final class ScriptRun extends JobRun {
     } else {
       changed = result;
     }
-  }
-
-  private void trailRead(BlockingCall call, BlockingCall.Result result) {
-    if (result instanceof BlockingCall.TrailRead(Trails.Reading reading)) {
-      unknown = Announcement.forgotten(reading.announced(), logged(), leader.log());
-      // Each of its jobs finds out for itself what became of its own commits.
-      List<String> jobs = requireNonNull(logged().cursor()).jobs().toList();
-      List<Announcement> others =
-          unknown.stream()
-              .filter(each -> !each.isProgress() && jobs.stream().noneMatch(each::isCommitOf))
-              .toList();
-      forgotten = others.isEmpty() ? null : ScriptCalls.goneOnTo(others);
-      cleared = unknown.isEmpty() && reading.whole();
-      unknown = unknown.stream().filter(each -> !reading.undone().contains(each)).toList();
-      failedChanges = 0;
-    } else if (result instanceof BlockingCall.Failed cause && givesUp(cause)) {
-      forgotten =
-          new BlockingCall.Failed(
-              ErrorCode.OUTCOME_UNKNOWN,
-              "The pool may have been restored from a backup, and could not read whether the script had gone on since. "
-                  + cause.message());
-    } else {
-      calls.retry(call, (BlockingCall.Failed) result);
-      return;
-    }
-    trailDue = false;
   }
 
   private void failedWithNoEffect(BlockingCall.Failed cause) {
@@ -445,7 +297,6 @@ final class ScriptRun extends JobRun {
       return;
     }
     switch (result) {
-      case BlockingCall.NoneForgotten() -> accountedFor = true;
       case BlockingCall.Bound next when next.statement() == statements -> succeed(next.session());
       case BlockingCall.Bound next when place.givesWay(next.statement(), next.jobs()) -> {}
       case BlockingCall.Bound next when bind.begun() != null && !readsAsBefore(next) -> {
@@ -469,30 +320,13 @@ final class ScriptRun extends JobRun {
                 ScriptCalls.cascades(next.intent()));
         propose(turned(next.session(), turn), next.jobs(), granted);
       }
-      case BlockingCall.Unbound(int statement, var _, var session)
-          when !bind.look() && mustAnnounce(statement) -> {
-        unbound = (BlockingCall.Unbound) result;
-        comeTo(statement, session);
-      }
       case BlockingCall.Unbound(int statement, BlockingCall.Failed cause, var session) ->
           failAt(statement, session, cause.code(), cause.message());
       case BlockingCall.Failed cause when cause.code().fault() != ErrorCode.Fault.ENVIRONMENT ->
           failAt(bind.statement(), cause.code(), cause.message());
       case BlockingCall.Failed cause when !cancelled() -> calls.retry(bind, cause);
-      case BlockingCall.Failed _ when isVouchedFor() -> accountedFor = true;
-      case BlockingCall.Failed cause when !accountedFor ->
-          failAt(
-              bind.statement(),
-              ErrorCode.OUTCOME_UNKNOWN,
-              "It was cancelled before the pool could look whether a restore has forgotten later statements. "
-                  + cause.message());
       default -> {}
     }
-  }
-
-  /** Whether its trail alone shows that nothing was forgotten, whatever its outputs are. */
-  private boolean isVouchedFor() {
-    return cleared && requireNonNull(logged().submitted().trail()).unvouched().isEmpty();
   }
 
   /** Of the inserts that are left. The binder has seen to it, unless 0.4.0 logged the last turn. */
@@ -549,9 +383,8 @@ final class ScriptRun extends JobRun {
   }
 
   private boolean mayHaveActedBefore(int statement) {
-    return !accountedFor
-        || requireNonNull(logged().cursor()).turns().stream()
-            .anyMatch(turn -> turn.statement() < statement && !onlyReads(turn));
+    return requireNonNull(logged().cursor()).turns().stream()
+        .anyMatch(turn -> turn.statement() < statement && !onlyReads(turn));
   }
 
   private boolean onlyReads(Turn turn) {
@@ -563,23 +396,7 @@ final class ScriptRun extends JobRun {
   }
 
   private void succeed(@Nullable Blob session) {
-    if (mustAnnounce(statements)) {
-      comeTo(statements, session);
-    } else {
-      end(statements, session, JobState.SUCCEEDED, null, null);
-    }
-  }
-
-  /** Whether it has a trail, and no turn of this statement yet to announce there. */
-  private boolean mustAnnounce(int statement) {
-    return logged().submitted().trail() != null
-        && !(requireNonNull(logged().cursor()).turn() instanceof Turn turn
-            && turn.statement() >= statement);
-  }
-
-  private void comeTo(int statement, @Nullable Blob session) {
-    propose(
-        turned(session, Turn.last(statement, leader.now().wall())), List.of(), Precondition.NONE);
+    end(statements, session, JobState.SUCCEEDED, null, null);
   }
 
   private void end(
@@ -630,9 +447,7 @@ final class ScriptRun extends JobRun {
     proposing = false;
     if (accepted && change instanceof Change.Turned) {
       turnVersion = logged().version();
-      progress = progressOf(logged());
-      unknown = List.of();
-      announced = false;
+
       inDoubt = false;
       failedChanges = 0;
       changed = null;

@@ -86,20 +86,15 @@ final class TablePublisher implements Publisher {
     };
   }
 
-  @Override
-  public BlockingCall.Result recall(BlockingCall.Recall recall) {
+  BlockingCall.Result recall(BlockingCall.Recall recall) {
     Supplier<TargetTable.@Nullable Version> base =
-        () ->
-            recall.query() instanceof Blob query
-                ? requireNonNull(plans.read(recall.job(), query, Query.class).output()).base()
-                : recall.atSubmission();
+        () -> requireNonNull(plans.read(recall.job(), recall.query(), Query.class).output()).base();
     var commit =
         new TableCommit(store, catalog, recall.url(), recall.job(), outputCheck)
             .vouchingFor(recall.rival());
-    return switch (commit.recall(base, !recall.forgotten().isEmpty())) {
+    return switch (commit.recall(base)) {
       case TableCommit.Committed() -> new BlockingCall.Published();
-      case TableCommit.Uncommitted(boolean provisional) ->
-          new BlockingCall.NoneRecalled(provisional);
+      case TableCommit.Uncommitted() -> new BlockingCall.NoneRecalled();
       case TableCommit.Untraceable lack -> untraceable(lack);
     };
   }
@@ -115,7 +110,7 @@ final class TablePublisher implements Publisher {
     if (clean.published() != null) {
       sweepOf(clean.job(), clean.url()).tidy();
     } else if (!clean.uploadIds().isEmpty()) {
-      sweepOf(clean.job(), clean.url()).discard(clean.mayBeRestored());
+      sweepOf(clean.job(), clean.url()).discard();
     } else {
       sweepOf(clean.job(), clean.url()).dropStrays();
     }

@@ -52,7 +52,6 @@ public sealed interface Change {
    * @param result the columns of its result, if it returns one
    * @param script null unless it is one
    * @param part null unless it is one of a script's statements
-   * @param trail null if it changes nothing, no place took one, or a release up to 0.4.0 logged it
    * @param longComments whether a comment of its SQL may take in the next line. None did up to
    *     0.4.0
    */
@@ -67,7 +66,6 @@ public sealed interface Change {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Rows.Column> result,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Script script,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Part part,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Trail trail,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
           boolean longComments)
       implements Change {
@@ -85,16 +83,8 @@ public sealed interface Change {
      * What a script starts with.
      *
      * @param session null if it is a new one
-     * @param pins what had the names that it acts on; null if there are none
      */
-    public record Script(
-        int statements,
-        @Nullable Blob session,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Blob pins) {
-      public Script(int statements, @Nullable Blob session) {
-        this(statements, session, null);
-      }
-    }
+    public record Script(int statements, @Nullable Blob session) {}
 
     /**
      * Whose statement a job is.
@@ -103,7 +93,7 @@ public sealed interface Change {
      */
     public record Part(String script, @Nullable String request) {}
 
-    /** For one whose trail has not begun. */
+    /** For SQL that this release has read. */
     public Submitted(
         String job,
         Submission submission,
@@ -126,24 +116,7 @@ public sealed interface Change {
           result,
           script,
           part,
-          null,
           LenientText.mayContinueComment(submission.sql(), submission.dialect()));
-    }
-
-    public Submitted with(@Nullable Trail begun) {
-      return new Submitted(
-          job,
-          submission,
-          fingerprint,
-          replaces,
-          at,
-          confined,
-          table,
-          result,
-          script,
-          part,
-          begun,
-          longComments);
     }
 
     /** For a query that is a job of its own. */
@@ -222,8 +195,8 @@ public sealed interface Change {
       @JsonSetter(nulls = Nulls.AS_EMPTY) boolean afterDoubt)
       implements OfJob {}
 
-  /** A restore may have forgotten that the job published, at any time after this version. */
-  record Exposed(String job, long version) implements OfJob {}
+  /** Only releases up to 0.5.0 wrote it. It still takes a version, and changes nothing. */
+  record Exposed(String job) implements Change {}
 
   /** The decision to publish these parts. It wins over any later cancellation. */
   record CommitDecided(String job, int attempt, List<String> etags) implements OfJob {}
@@ -244,8 +217,8 @@ public sealed interface Change {
   /**
    * A job's end.
    *
-   * @param fromStore whether the leader has it from the store that the output is in place. That
-   *     counts for more than the lack of a decision to commit
+   * @param fromStore whether the output was found in place with no decision to commit. Only
+   *     releases up to 0.5.0 logged that
    */
   record Ended(String job, Ending ending, @JsonSetter(nulls = Nulls.AS_EMPTY) boolean fromStore)
       implements OfJob {
@@ -314,6 +287,9 @@ public sealed interface Change {
 
   /** Sets the limits that are not null, and leaves the others. */
   record LimitsAmended(String team, JobLimits limits) implements OfSettings {}
+
+  /** The team's keys that the last restore may have forgotten are taken again. */
+  record TeamReopened(String team) implements OfSettings {}
 
   record DrainSet(String worker, boolean draining) implements OfSettings {}
 

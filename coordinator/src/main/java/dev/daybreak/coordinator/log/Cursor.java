@@ -19,12 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param turns none for the statements that only change the session, and several for one that is
  *     run again
  * @param cancelled why no further statement may begin
- * @param turnedAt the log's version at the last turn; null if a release up to 0.4.0 logged it
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-public record Cursor(
-    @Nullable Blob session, List<Turn> turns, @Nullable String cancelled, @Nullable Long turnedAt) {
-  static final Cursor START = new Cursor(null, List.of(), null, null);
+public record Cursor(@Nullable Blob session, List<Turn> turns, @Nullable String cancelled) {
+  static final Cursor START = new Cursor(null, List.of(), null);
 
   public @Nullable Turn turn() {
     return turns.isEmpty() ? null : turns.getLast();
@@ -40,7 +38,7 @@ public record Cursor(
   }
 
   /** Null if the change has come too late. */
-  @Nullable Cursor after(Change.Turned change, long version) {
+  @Nullable Cursor after(Change.Turned change) {
     if (change.number() != turns.size() || (cancelled != null && change.turn().acts())) {
       return null;
     }
@@ -59,12 +57,11 @@ public record Cursor(
     return new Cursor(
         change.session() == null ? session : change.session(),
         Stream.concat(past, Stream.of(change.turn())).toList(),
-        cancelled,
-        version);
+        cancelled);
   }
 
   Cursor cancelledFor(String reason) {
-    return new Cursor(session, turns, reason, turnedAt);
+    return new Cursor(session, turns, reason);
   }
 
   boolean mayEnd(Ending how, int statements) {

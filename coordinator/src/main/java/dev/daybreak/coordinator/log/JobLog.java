@@ -3,6 +3,10 @@ package dev.daybreak.coordinator.log;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.daybreak.api.JobProfile;
+import dev.daybreak.api.JobState;
+import dev.daybreak.api.Restore;
+import dev.daybreak.api.SlotSeconds;
 import dev.daybreak.api.Submission;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.script.Exports;
@@ -49,7 +53,7 @@ public final class JobLog {
   private final Map<String, Long> tablesVersions = new HashMap<>();
 
   private Snapshot.@Nullable Removal removal;
-  private Position position = new Position(0, 0);
+  private Position position = Position.START;
   private long forgottenUpTo;
   private Settings settings = Settings.EMPTY;
   private Tally tally = Tally.EMPTY;
@@ -113,9 +117,51 @@ public final class JobLog {
       case Change.Tallied(Tally latest) -> tally = latest;
       case Change.Entered(List<Entry> entries) ->
           entries.forEach(entry -> ledger.put(new Ledger.Line(now, entry)));
-      case Change.Barrier() -> {}
+      case Change.Barrier _, Change.Exposed _ -> {}
     }
     return Verdict.ACCEPTED;
+  }
+
+  /**
+   * Takes a restore, unless it has already. Every unfinished job ends, since it may have gone on in
+   * the time that is forgotten. Like a change, this takes one version.
+   */
+  public void restore(Restore restore, long epoch) {
+    if (settings.restore() instanceof Restore last
+        && last.incarnation().equals(restore.incarnation())) {
+      return;
+    }
+    position = new Position(epoch, position.version() + 1);
+    settings = settings.restored(restore, position.version());
+    Blob noProfile = Blob.of(JobProfile.EMPTY);
+    for (LoggedJob job :
+        byNumber.values().stream().filter(each -> each.ending() == null).toList()) {
+      var end =
+          new Ending(
+              JobState.FAILED,
+              ErrorCode.OUTCOME_UNKNOWN,
+              whyGivenUp(job),
+              restore.at(),
+              0,
+              0,
+              SlotSeconds.NONE,
+              noProfile);
+      put(job.givenUp(end, position.version()));
+      ledger.drop(job.id());
+    }
+  }
+
+  private static String whyGivenUp(LoggedJob job) {
+    String cause = "The pool was restored from a backup in which this job was unfinished. ";
+    if (job.cursor() instanceof Cursor cursor) {
+      return cause
+          + "%d of its statements had succeeded by then, and later ones may have run since. Look at its tables, and submit what is left."
+              .formatted(cursor.done());
+    }
+    return cause
+        + (job.action() instanceof Action.ReturnRows
+            ? "Run it again."
+            : "It may have published its output since. Find that out before you submit it again.");
   }
 
   /** A script neither goes on nor ends while a job of its current statement is unfinished. */

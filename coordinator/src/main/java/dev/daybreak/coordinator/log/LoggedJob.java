@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param version the log's version when this last changed
  * @param pinnedAt the log's version by which its input was pinned
  * @param exposedAt the log's version after which its output may have been published: that of its
- *     first decision to commit, or of the first cold start that it lived through
+ *     first decision to commit
  * @param cursor null unless it is a script that has not been stripped, or may have a change to
  *     finish
  */
@@ -278,7 +278,7 @@ public record LoggedJob(
           attempt == upload.attempt() && upload.id() == null
               ? with(upload.opened(id, afterDoubt), now)
               : null;
-      case Change.Exposed(_, long after) -> exposedAt == null ? exposed(after, now) : null;
+
       case Change.CommitDecided(_, int attempt, List<String> etags) ->
           attempt == upload.attempt() && upload.id() != null && !upload.publishable()
               ? with(upload.decided(etags), now)
@@ -288,7 +288,7 @@ public record LoggedJob(
       case Change.Ended(_, Ending proposed, boolean fromStore) ->
           mayEnd(proposed, fromStore) ? ended(proposed, now) : null;
       case Change.Turned turned ->
-          cursor != null && cursor.after(turned, now) instanceof Cursor next
+          cursor != null && cursor.after(turned) instanceof Cursor next
               ? with(next, requireNonNullElse(startedAt, turned.turn().at()), now)
               : null;
       case Change.Stopped(_, String reason) ->
@@ -352,10 +352,22 @@ public record LoggedJob(
         exposedAt, next);
   }
 
-  private LoggedJob exposed(long after, long now) {
+  /** Ended and swept at once. No file of it may be deleted, since any may have been published. */
+  LoggedJob givenUp(Ending how, long now) {
     return new LoggedJob(
-        number, now, submitted, query, input, steps, startedAt, upload, null, false, pinnedAt,
-        after, cursor);
+        number,
+        now,
+        submitted,
+        null,
+        input,
+        List.of(),
+        startedAt,
+        upload.closed(false),
+        how,
+        true,
+        pinnedAt,
+        exposedAt,
+        cursor);
   }
 
   private LoggedJob ended(Ending how, long now) {

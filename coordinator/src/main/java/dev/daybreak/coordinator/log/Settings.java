@@ -1,10 +1,12 @@
 package dev.daybreak.coordinator.log;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.collect.Maps;
 import dev.daybreak.api.Grants;
 import dev.daybreak.api.JobLimits;
+import dev.daybreak.api.Restore;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.api.TeamSettings;
 import dev.daybreak.api.Token;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param limits by team
  * @param planning by subject, how often costly planning has begun since it last ended
  * @param dialects by team, that of the jobs that name none
+ * @param restore null if the pool has never been restored
  */
 public record Settings(
     long version,
@@ -40,7 +43,8 @@ public record Settings(
     @Nullable String operatorPool,
     @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, JobLimits> limits,
     @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Integer> planning,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> dialects) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> dialects,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Restore restore) {
 
   /** A subject stays only if its leader was lost and it never came again. */
   private static final int MAX_SUBJECTS = 100;
@@ -48,7 +52,7 @@ public record Settings(
   public static final Settings EMPTY =
       new Settings(
           0, Map.of(), Map.of(), Map.of(), List.of(), Map.of(), null, null, Map.of(), Map.of(),
-          Map.of());
+          Map.of(), null);
 
   public double weight(String team) {
     return weights.getOrDefault(team, 1.0);
@@ -86,7 +90,24 @@ public record Settings(
         operatorPool,
         limits,
         planning,
-        dialects);
+        dialects,
+        restore);
+  }
+
+  Settings restored(Restore last, long now) {
+    return new Settings(
+        now,
+        weights,
+        tokens,
+        tables,
+        draining,
+        grants,
+        operator,
+        operatorPool,
+        limits,
+        planning,
+        dialects,
+        last);
   }
 
   Settings after(Change.OfSettings change, long now) {
@@ -100,7 +121,10 @@ public record Settings(
     var newLimits = new TreeMap<>(limits);
     var newPlanning = new LinkedHashMap<>(planning);
     var newDialects = new TreeMap<>(dialects);
+    Restore newRestore = restore;
     switch (change) {
+      case Change.TeamReopened(String team) ->
+          newRestore = restore == null ? null : restore.reopening(team);
       case Change.TeamSet(String team, TeamSettings set) -> {
         Optional.ofNullable(set.weight()).ifPresent(weight -> newWeights.put(team, weight));
         Optional.ofNullable(set.dialect()).ifPresent(dialect -> newDialects.put(team, dialect));
@@ -148,6 +172,7 @@ public record Settings(
         newOperatorPool,
         newLimits,
         newPlanning,
-        newDialects);
+        newDialects,
+        newRestore);
   }
 }

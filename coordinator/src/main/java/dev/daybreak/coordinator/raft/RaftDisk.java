@@ -156,6 +156,16 @@ public final class RaftDisk implements AutoCloseable {
     return false;
   }
 
+  /** Empty if it has no entry of the generation, or its files are damaged. */
+  public Optional<Mark> lastEntryOf(Generation generation) {
+    Path files = filesOf(generation);
+    try {
+      return Files.notExists(files) ? Optional.empty() : LogFiles.lastEntry(files);
+    } catch (IOException | RuntimeException _) {
+      return Optional.empty();
+    }
+  }
+
   /** Empty if there is none, or it is damaged. */
   public Optional<DiskNote> note() throws IOException {
     try {

@@ -17,8 +17,13 @@ import org.jspecify.annotations.Nullable;
  * @param team null for an operator
  * @param token that the token is still good
  * @param request a digest of all that the copies share; null if the caller has not named it
+ * @param incarnation that of the pool in which it has made its key up, if it says so
  */
-public record Caller(@Nullable String team, Precondition token, @Nullable String request) {
+public record Caller(
+    @Nullable String team,
+    Precondition token,
+    @Nullable String request,
+    @Nullable String incarnation) {
   private static final int MAX_KEPT_MESSAGE = 500;
 
   /** The caller as it acts for a team, with what it may reach now. */

@@ -3,7 +3,7 @@ package dev.daybreak.coordinator.submit;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.Grants;
-import dev.daybreak.coordinator.trails.Trails;
+import dev.daybreak.coordinator.witness.MarkFolder;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
@@ -178,7 +178,7 @@ public final class PathGuard {
     }
     // An entry such as "hr-[2026]" may be a name or a glob, so it closes both.
     if (Grants.anyHolds(denied, place)
-        || (place + "/").contains("/" + Trails.FOLDER + "/")
+        || place.contains("/" + MarkFolder.PREFIX)
         || deniedGlobs.stream().anyMatch(entry -> Glob.covers(entry, place))) {
       throw new JobException(
           ErrorCode.ACCESS_DENIED,

@@ -17,13 +17,10 @@ import dev.daybreak.plan.Query;
 import dev.daybreak.plan.table.AsOf;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableWrite;
-import dev.daybreak.plan.table.TargetTable;
-import dev.daybreak.script.Footprint;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.storage.iceberg.Catalog;
-import dev.daybreak.storage.iceberg.Targets;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.Outputs;
@@ -78,22 +75,9 @@ record QueryIntake(
           "Cannot write %s: it exists. Choose another output, or submit with --overwrite."
               .formatted(request.output()));
     }
-    TargetTable.Version version =
-        table && planned == null
-            ? Targets.versionAt(
-                store,
-                planning.catalog(),
-                output,
-                url -> places.guard().checkWrite(url, sender.grants()))
-            : null;
     Query query = planned == null ? null : Async.join(planned);
-    var bare =
-        new Change.Submitted(
-            job, submission, fingerprint, replaces, now, sender.grants() != null, version, null);
-    boolean byName = IcebergUrl.isInCatalog(IcebergUrl.ofOutput(request.output()));
     var submitted =
-        bare.with(
-            calls.trails().begin(bare, new Footprint(byName, List.of(IcebergUrl.place(output)))));
+        new Change.Submitted(job, submission, fingerprint, replaces, now, sender.grants() != null);
     if (query == null) {
       return new Change[] {submitted};
     }

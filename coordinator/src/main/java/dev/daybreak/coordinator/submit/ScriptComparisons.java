@@ -21,7 +21,7 @@ import dev.daybreak.plan.table.AsOf;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableRead;
 import dev.daybreak.plan.table.TableSpec;
-import dev.daybreak.script.ScriptTraces;
+import dev.daybreak.script.ScriptTargets;
 import dev.daybreak.storage.iceberg.CatalogLookup;
 import dev.daybreak.storage.iceberg.CommittedRows;
 import dev.daybreak.storage.iceberg.StatementId;
@@ -98,8 +98,8 @@ record ScriptComparisons(SqlScripts scripts, Comparisons queries) {
 
   private Comparison compare(LoggedJob script, ScriptPlanning.Job job, List<LoggedJob> jobs) {
     Change.Submitted.Script start = script.submitted().script();
-    ScriptTraces traces =
-        scripts.tracesOf(
+    ScriptTargets targets =
+        scripts.targetsOf(
             job,
             scripts.statements(job),
             ScriptCalls.unpack(start == null ? null : start.session(), job.submission().dialect()));
@@ -108,7 +108,7 @@ record ScriptComparisons(SqlScripts scripts, Comparisons queries) {
     for (LoggedJob each : jobs) {
       if (!(each.action() instanceof Action.ReturnRows)) {
         int next = StatementId.of(each.id()).map(StatementId::statement).orElse(done);
-        writes.add(new Write(each, traces.renamed(each.output(), next, done)));
+        writes.add(new Write(each, targets.renamed(each.output(), next, done)));
       }
     }
     // By table, its last writer that may have committed, and the last that has.
@@ -125,15 +125,15 @@ record ScriptComparisons(SqlScripts scripts, Comparisons queries) {
             .anyMatch(
                 table ->
                     table.kindOfDefinition().orElse(null) instanceof StoredSql.Kind kind
-                        ? isRedefined(kind, table, script.id(), job, traces)
+                        ? isRedefined(kind, table, script.id(), job, targets)
                         : !isLastToChange(written.get(keyOf(table.url())), table, script.id(), job)
-                            && !traces.hasRemoved(table.url())
+                            && !targets.hasRemoved(table.url())
                             && !isAsListed(table, job)
                             && !isAltered(table, script.id(), job)
                             && !isLastToChange(
                                 writing.get(keyOf(table.url())), table, script.id(), job));
     Set<String> touchedSince =
-        Maps.filterValues(written, last -> !traces.endsWithout(last.url) && !isLatest(last, job))
+        Maps.filterValues(written, last -> !targets.endsWithout(last.url) && !isLatest(last, job))
             .keySet();
     boolean outputChanged =
         script.state() == JobState.SUCCEEDED
@@ -154,7 +154,7 @@ record ScriptComparisons(SqlScripts scripts, Comparisons queries) {
       TableDigest then,
       String script,
       ScriptPlanning.Job job,
-      ScriptTraces traces) {
+      ScriptTargets targets) {
     TeamResources resources = scripts.resourcesOf(job, "");
     return new CatalogLookup(resources.catalog(), resources.store(), resources::checkRead, "read")
                 .stored(kind, then.name())
@@ -162,8 +162,7 @@ record ScriptComparisons(SqlScripts scripts, Comparisons queries) {
             instanceof CatalogLookup.Stored now
         ? !TableDigest.of(kind, now).equals(then)
             && !String.valueOf(now.receipt()).startsWith(script + "-")
-        : !traces.pin().byName().containsKey(kind + " " + NameCase.fold(then.name()))
-            && !traces.dropsSchemaOf(then.name());
+        : !targets.actsOn(kind, then.name()) && !targets.dropsSchemaOf(then.name());
   }
 
   private boolean isLastToChange(

@@ -13,13 +13,11 @@ import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.InputDigest;
 import dev.daybreak.coordinator.log.TableDigest;
-import dev.daybreak.coordinator.log.Trail;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Query;
 import dev.daybreak.script.Bound;
 import dev.daybreak.script.KnownRows;
-import dev.daybreak.script.ScriptTraces;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.script.StatementBinder;
 import dev.daybreak.sql.syntax.StatementText;
@@ -77,8 +75,6 @@ record ScriptIntake(SqlScripts scripts, BlockingCalls calls, Sessions sessions) 
     StatementBinder.Checked checked = scripts.check(job, session);
     List<StatementText> statements = checked.statements();
     Requests.require(!statements.isEmpty() || terms.takesAnswer(), "The script has no statement.");
-    ScriptTraces traces = scripts.tracesOf(job, statements, session);
-    ScriptTraces.Pins pins = traces.pin();
     var whole =
         new Change.Submitted(
             id,
@@ -89,14 +85,12 @@ record ScriptIntake(SqlScripts scripts, BlockingCalls calls, Sessions sessions) 
             sender.grants() != null,
             null,
             null,
-            new Change.Submitted.Script(
-                statements.size(), packed, pins.byName().isEmpty() ? null : Blob.of(pins)),
+            new Change.Submitted.Script(statements.size(), packed),
             null);
     boolean atOnce = !script.output().isEmpty() && script.after().isEmpty() && !checked.writes();
     Optional<Prepared> bound =
         atOnce ? bind(whole, job, statements, session, terms) : Optional.empty();
-    Trail trail = checked.writes() ? calls.trails().begin(whole, traces.footprint()) : null;
-    return bound.orElse(new Prepared.Job(List.of(whole.with(trail))));
+    return bound.orElse(new Prepared.Job(List.of(whole)));
   }
 
   /** Empty if it takes more than one query. */

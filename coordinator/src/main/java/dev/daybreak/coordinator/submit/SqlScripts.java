@@ -8,7 +8,6 @@ import dev.daybreak.coordinator.leader.Planning;
 import dev.daybreak.coordinator.leader.ScriptCalls;
 import dev.daybreak.coordinator.leader.ScriptPlanning;
 import dev.daybreak.coordinator.log.Stored;
-import dev.daybreak.coordinator.log.Trail;
 import dev.daybreak.coordinator.results.Results;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
@@ -23,7 +22,7 @@ import dev.daybreak.script.Bound;
 import dev.daybreak.script.CatalogChanges;
 import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.script.Inserts;
-import dev.daybreak.script.ScriptTraces;
+import dev.daybreak.script.ScriptTargets;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.script.StatementBinder;
 import dev.daybreak.script.ViewQueries;
@@ -143,30 +142,9 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
         use);
   }
 
-  @Override
-  public int lastShown(
-      Job job,
-      String script,
-      SessionState start,
-      int done,
-      ScriptTraces.Pins pins,
-      @Nullable Trail clear) {
-    ScriptTraces traces = tracesOf(job, statements(job), start);
-    if (clear != null) {
-      traces.trust(clear.vouchesForCatalog(), clear.imagedWithState(), clear::vouchesFor);
-    }
-    return traces.lastShown(script, done, job.begun() == null ? 0 : job.begun().done(), pins);
-  }
-
-  @Override
-  public Optional<ScriptTraces> traces(
-      Job job, List<StatementText> statements, SessionState start) {
-    return Optional.of(tracesOf(job, statements, start));
-  }
-
-  ScriptTraces tracesOf(Job job, List<StatementText> statements, SessionState start) {
+  ScriptTargets targetsOf(Job job, List<StatementText> statements, SessionState start) {
     return planning.aside(
-        () -> new ScriptTraces(statements, start, environmentOf(job), resourcesOf(job, "")));
+        () -> new ScriptTargets(statements, start, environmentOf(job), resourcesOf(job, "")));
   }
 
   @Override

@@ -158,7 +158,10 @@ public final class Submitter {
             .token()
             .and(isNew)
             .and(CancelledKeys.lack(asked.team(), asked.request().key()))
-            .and(asked.caller().notRefused());
+            .and(asked.caller().notRefused())
+            .and(
+                ForgottenKeys.lack(
+                    asked.team(), asked.request().key(), asked.caller().incarnation()));
     while (true) {
       // An earlier verdict goes through the log too: it may not be witnessed yet.
       Taken taken =

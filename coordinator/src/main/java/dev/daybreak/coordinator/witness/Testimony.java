@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param position how far the job log has been witnessed
  * @param checkpoint the number of the last testimony that holds the whole job log
  * @param changes a {@link Snapshot} of what has changed since the testimony before
- * @param restoredUpTo the job log's version at the pool's last cold start, when it may have come
- *     from a backup; null if 0.3.0 or an earlier version was the last to lead
+ * @param incarnation null if a release up to 0.5.0 was the last to lead
  */
 public record Testimony(
     long number,
@@ -28,4 +27,4 @@ public record Testimony(
     Position position,
     long checkpoint,
     @Nullable Blob changes,
-    @Nullable Long restoredUpTo) {}
+    @Nullable Incarnation incarnation) {}

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.daybreak.api.Restore;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.Position;
@@ -23,12 +24,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
@@ -219,17 +222,28 @@ public final class Witness {
    * @param trusted whether the member's disk is good for the generation of a testimony
    */
   public Generation join(@Nullable List<Member> members, Predicate<Testimony> trusted) {
-    return join(members, trusted, 1);
+    return join(members, trusted, 1, old -> old);
   }
 
-  /** The same, where a generation that this begins has at least that number. */
+  /**
+   * The same, where a generation that this begins has at least that number.
+   *
+   * @param wanted what the state's incarnation is to be. A change of it begins a generation
+   */
   public Generation join(
-      @Nullable List<Member> members, Predicate<Testimony> trusted, int leastNumber) {
+      @Nullable List<Member> members,
+      Predicate<Testimony> trusted,
+      int leastNumber,
+      UnaryOperator<@Nullable Incarnation> wanted) {
     Testimony last = latest().orElse(null);
     UUID writer = UUID.randomUUID();
     int condemned = 0;
-    while (last == null
-        || !(last.writer().equals(writer) || (sameMembers(last, members) && trusted.test(last)))) {
+    Predicate<Testimony> stands =
+        found ->
+            Objects.equals(found.incarnation(), wanted.apply(found.incarnation()))
+                && sameMembers(found, members)
+                && trusted.test(found);
+    while (last == null || !(last.writer().equals(writer) || stands.test(last))) {
       if (last != null && last.generation().number() != condemned) {
         // A busy leader would win every race for the next number, so it is first told to stop.
         condemned = last.generation().number();
@@ -238,7 +252,8 @@ public final class Witness {
       if (last != null && !sameMembers(last, members)) {
         store.put(urlOf(last.generation().members()), new byte[0], Condition.ALWAYS);
       }
-      last = takeOver(founding(last, writer, members, leastNumber));
+      Incarnation incarnation = wanted.apply(last == null ? null : last.incarnation());
+      last = takeOver(founding(last, writer, members, leastNumber, incarnation));
     }
     return last.generation();
   }
@@ -248,11 +263,15 @@ public final class Witness {
   }
 
   private static Testimony founding(
-      @Nullable Testimony last, UUID writer, @Nullable List<Member> members, int leastNumber) {
+      @Nullable Testimony last,
+      UUID writer,
+      @Nullable List<Member> members,
+      int leastNumber,
+      @Nullable Incarnation incarnation) {
     if (last == null) {
       var first = new Generation(1, writer, 1, requireNonNull(members));
       return new Testimony(
-          1, first, writer, first.epoch(0), Map.of(), new Position(0, 0), 1, null, 0L);
+          1, first, writer, first.epoch(0), Map.of(), Position.START, 1, null, incarnation);
     }
     long number = last.number() + 1;
     Generation old = last.generation();
@@ -271,10 +290,10 @@ public final class Witness {
         last.position(),
         last.checkpoint(),
         null,
-        last.restoredUpTo());
+        incarnation);
   }
 
-  /** The job log that a generation starts from. */
+  /** The job log that a generation starts from, with the restore that has founded it if one has. */
   public Snapshot base(Generation generation) {
     String url = bases + nameOf(generation.number());
     Optional<ObjectContent> saved = store.get(url);
@@ -285,7 +304,8 @@ public final class Witness {
     long founded = generation.foundedAt();
     var offers = new Offers();
     // Together they can be many times the size of the log, since each repeats what it changes.
-    long checkpoint = read(founded, offers).checkpoint();
+    Testimony founding = read(founded, offers);
+    long checkpoint = founding.checkpoint();
     LongStream.range(checkpoint, founded)
         .boxed()
         .gather(Gatherers.mapConcurrent(READ_AT_ONCE, number -> read(number, offers)))
@@ -299,6 +319,10 @@ public final class Witness {
                 log.absorb(changes.decode(Snapshot.class));
               }
             });
+    if (founding.incarnation() instanceof Incarnation current
+        && current.restore() instanceof Restore restore) {
+      log.restore(restore, generation.epoch(0));
+    }
     Snapshot base = log.since(0);
     // Whoever else writes this has read the same testimonies.
     store.put(url, Stored.encode(base), Condition.ALWAYS);

@@ -4,20 +4,23 @@ import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.coordinator.leader.Moment;
 import dev.daybreak.coordinator.log.Blob;
+import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.log.Position;
 import dev.daybreak.coordinator.log.Snapshot;
+import dev.daybreak.coordinator.witness.RestoreRule.Finding;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One leader's use of the witness, for one term. Not thread-safe. */
 public final class WitnessSession {
   private static final int MIN_BETWEEN_CHECKPOINTS = 500;
+  private static final int MARKS_BETWEEN_PRUNINGS = 16;
 
   /** Raft's view of a leader's committed state, taken at one moment. */
   public interface Source {
@@ -33,7 +36,10 @@ public final class WitnessSession {
     LEADING,
     /** A later leader or generation has testified. */
     DEPOSED,
-    /** Raft has gone wrong, as it can with an old disk, and only a new generation is safe. */
+    /**
+     * Raft has gone wrong, as it can with an old disk, or a restore is due. Only a new generation
+     * is safe.
+     */
     UNSOUND
   }
 
@@ -41,7 +47,7 @@ public final class WitnessSession {
   private final Source source;
   private final Supplier<Moment> clocks;
   private final long epoch;
-  private final LongPredicate anyRanBefore;
+  private final Marking marking;
   private final UUID writer = UUID.randomUUID();
   private @Nullable Testimony last;
   private long offered;
@@ -52,14 +58,23 @@ public final class WitnessSession {
   private int jobsAtCheckpoint;
   private volatile boolean catchesUp;
 
-  /** Takes whether any running coordinator had started before the witness held a version. */
+  /** How this leader's log stood to the mark, before its first testimony. */
+  private Marking.@Nullable Look judged;
+
+  private @Nullable Incarnation incarnation;
+
+  /** What this leader has last raised the mark to. */
+  private @Nullable PoolMark marked;
+
+  /** Whether a change that the mark must cover may have been witnessed since then. */
+  private boolean owesMark = true;
+
+  private long marksRaised;
+  private long pruneAtMarks = 1;
+
   public WitnessSession(
-      Witness witness,
-      long epoch,
-      LongPredicate anyRanBefore,
-      Supplier<Moment> clocks,
-      Source source) {
-    this.anyRanBefore = anyRanBefore;
+      Witness witness, Marking marking, long epoch, Supplier<Moment> clocks, Source source) {
+    this.marking = marking;
     this.witness = witness;
     this.epoch = epoch;
     this.clocks = clocks;
@@ -68,7 +83,8 @@ public final class WitnessSession {
   }
 
   /**
-   * Records all that the leader has applied. It may be called again after a failure.
+   * Records all that the leader has applied, and then raises the pool's mark. It may be called
+   * again after a failure.
    *
    * <p>Invariant: a leader changes nothing before its first testimony. So if it lacks a change that
    * was witnessed it finds out here, before changes of its own can hide the gap.
@@ -95,6 +111,14 @@ public final class WitnessSession {
           || (last.epoch() == epoch && !last.writer().equals(writer))) {
         return Standing.UNSOUND;
       }
+      if (judged == null) {
+        judged = marking.judge(last, position);
+      }
+      boolean goesOn = judged.finding() == Finding.CURRENT || judged.finding() == Finding.UNMARKED;
+      if (goesOn && incarnation == null) {
+        incarnation = marking.incarnationOf(judged);
+      }
+      owesMark |= needsMark(evidence.changes());
       Map<String, Mark> marks = new TreeMap<>(last.marks());
       marks.putAll(evidence.marks());
       long number = last.number() + 1;
@@ -108,7 +132,7 @@ public final class WitnessSession {
               position,
               checkpoint ? number : last.checkpoint(),
               Blob.of(evidence.changes()),
-              restoredUpTo(last, position));
+              goesOn ? incarnation : last.incarnation());
       boolean firstTry = number > offered;
       offered = number;
       Moment began = clocks.get();
@@ -119,19 +143,49 @@ public final class WitnessSession {
       confirmed = began;
       if (last.equals(next)) {
         jobsAtCheckpoint = checkpoint ? evidence.changes().jobs().size() : jobsAtCheckpoint;
+        if (!goesOn) {
+          // The state now has the latest log that any folder had, and the restore starts from that.
+          marking.beginRestore(judged);
+          return Standing.UNSOUND;
+        }
+        raiseMark(position, evidence.marks());
         return Standing.LEADING;
       }
     }
   }
 
   /**
-   * A restore stops every coordinator, and images of their disks look just like a restart. So only
-   * a process that has seen the witness move on knows that the log has not just come from a backup.
+   * Nothing acts on figures, or on the end of a sweep, so a state that lacks only those is current.
+   * But each epoch's first change is marked, since a later pool could use that epoch again.
    */
-  private long restoredUpTo(Testimony before, Position own) {
-    boolean sawPoolRun =
-        before.writer().equals(writer) || anyRanBefore.test(before.position().version());
-    return sawPoolRun && before.restoredUpTo() instanceof Long earlier ? earlier : own.version();
+  private boolean needsMark(Snapshot changes) {
+    return marked == null
+        || marked.position().epoch() != changes.position().epoch()
+        || changes.settings() != null
+        || !changes.receipts().isEmpty()
+        || !changes.jobs().stream().allMatch(LoggedJob::cleaned);
+  }
+
+  private void raiseMark(Position position, Map<String, Mark> entries) {
+    if (owesMark) {
+      long index = entries.values().stream().mapToLong(Mark::index).max().orElse(0);
+      var mark = new PoolMark(requireNonNull(incarnation).number(), position, index);
+      marking.folderOf(incarnation).raise(mark);
+      marked = mark;
+      owesMark = false;
+      marksRaised++;
+    }
+  }
+
+  /** Now and then, the deletion of the mark's older names. Any thread may run it. */
+  public Optional<Runnable> markPruning() {
+    if (marksRaised < pruneAtMarks) {
+      return Optional.empty();
+    }
+    pruneAtMarks = marksRaised + MARKS_BETWEEN_PRUNINGS;
+    MarkFolder folder = marking.folderOf(requireNonNull(incarnation));
+    PoolMark kept = requireNonNull(marked);
+    return Optional.of(() -> folder.pruneBelow(kept));
   }
 
   /** Both clocks are asked, for the monotonic one stops while a machine is suspended. */

@@ -7,6 +7,7 @@ import dev.daybreak.coordinator.leader.Moment;
 import dev.daybreak.coordinator.log.Batch;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.JobLog;
+import dev.daybreak.coordinator.witness.Marking;
 import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.coordinator.witness.Testimony;
 import dev.daybreak.coordinator.witness.Witness;
@@ -84,8 +85,8 @@ class WitnessWriterTest implements WitnessWriter.Listener {
     var session =
         new WitnessSession(
             witness,
+            new Marking(bucket, witness, state, state + "/mark"),
             epoch,
-            _ -> true,
             () -> new Moment(0, Instant.EPOCH),
             version -> new WitnessSession.Evidence(log.since(version), Map.of()));
     writer = new WitnessWriter(witness, session, new StorePatience(), () -> nanos, this);

@@ -28,8 +28,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What one job does, or has done to it, costs no other job anything. */
 class OneJobsTroubleTest {
@@ -56,18 +54,17 @@ class OneJobsTroubleTest {
     submit(id, "a", null, List.of());
   }
 
-  @ParameterizedTest
-  @ValueSource(classes = {BlockingCall.Clean.class, BlockingCall.Recall.class})
-  void jobsThatFailTogetherTakeTurnsAtTheStore(Class<?> kind) {
+  @Test
+  void jobsThatFailTogetherTakeTurnsAtTheStore() {
     world.workerIsUp(false);
     submit("first");
     IntStream.range(0, 300).forEach(i -> submit("waits" + i, "a", null, List.of("first")));
     submit("other", "b", null, List.of("first"));
-    world.restore(world.backUp());
+    world.crash(true);
     Set<String> underWay = new HashSet<>();
     world.hangs =
         call -> {
-          boolean hangs = kind.isInstance(call) && call.job().startsWith("waits");
+          boolean hangs = call instanceof BlockingCall.Clean && call.job().startsWith("waits");
           if (hangs) {
             underWay.add(call.job());
           }

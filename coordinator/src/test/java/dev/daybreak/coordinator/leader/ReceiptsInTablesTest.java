@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.daybreak.api.Api;
 import dev.daybreak.api.JobState;
 import dev.daybreak.coordinator.FakeTable;
-import dev.daybreak.coordinator.log.Snapshot;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TableWrite.Mode;
@@ -22,7 +21,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** A table is rewritten, and its older snapshots expire, before a restored append looks at it. */
+/**
+ * A table is rewritten, and its older snapshots expire, before a new leader looks for an append.
+ */
 class ReceiptsInTablesTest {
   private final ObjectStore store = ObjectStores.fromEnvironment();
   @TempDir private Path root;
@@ -39,10 +40,10 @@ class ReceiptsInTablesTest {
     String table = IcebergUrl.of(root + "/table");
     FakeTable.append(store, table, "old");
     var world = new World(store, store, root.resolve("state"));
-    world.hangs = call -> !committed && call.job().equals("job");
+    world.hangs = call -> call instanceof BlockingCall.Publish && call.job().equals("job");
     world.submit("job", World.job(table).writing(new TableWrite(Mode.APPEND, List.of())), null);
-    Snapshot backup = world.backUp();
-    world.runUntil(() -> !committed || world.isSettled());
+    world.runUntil(() -> world.next() instanceof Effect.Run(BlockingCall.Publish _));
+    world.crash(false).stream().filter(_ -> committed).forEach(world::wake);
     FakeTable.append(store, table, "other");
     world.submit(
         "rewriter", World.job(table).writing(new TableWrite(Mode.OVERWRITE, List.of())), null);
@@ -50,8 +51,6 @@ class ReceiptsInTablesTest {
     expire(kept);
 
     world.hangs = _ -> false;
-    world.reported.clear();
-    world.putBack(backup);
     world.settle();
     assertThat(world.status("job").errorCode()).isEqualTo(code);
     assertThat(FakeTable.jobsIn(store, table)).containsExactly(files.split(" ", -1));

@@ -19,11 +19,9 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
 import dev.daybreak.script.CatalogIntent;
-import dev.daybreak.script.ScriptTraces;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.script.Variables;
 import dev.daybreak.sql.syntax.StatementText;
-import dev.daybreak.storage.iceberg.NameHistory;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -126,13 +124,6 @@ class StoredScriptsTest {
   }
 
   @Test
-  void soAreTheNamesThatItPinned() throws IOException {
-    var pins =
-        StoredPlansTest.readWhole(SAMPLE.resolveSibling("script-pins"), ScriptTraces.Pins.class);
-    assertThat(pins.byName()).containsValue(new NameHistory.Pin("uuid", "j0", 2));
-  }
-
-  @Test
   void aSessionKeepsWhichTextIsAParametersTime() {
     SessionState session = Variables.assign(SESSION, "at", Literal.of("1:30+02"), List.of(true));
     assertThat(ScriptCalls.unpack(ScriptCalls.pack(session), null).marks())
@@ -187,21 +178,8 @@ class StoredScriptsTest {
                 });
     var ofThree = (Change.Submitted) changes().getFirst();
     var call =
-        new BlockingCall.Bind(
-            ofThree,
-            Map.of(),
-            null,
-            null,
-            1,
-            1,
-            null,
-            null,
-            false,
-            false,
-            false,
-            false,
-            Instant.EPOCH);
-    assertThat(new ScriptCalls(planning, null, null, null).bind(call, _ -> null))
+        new BlockingCall.Bind(ofThree, Map.of(), null, null, 1, 1, null, null, Instant.EPOCH);
+    assertThat(new ScriptCalls(planning, null).bind(call, _ -> null))
         .isInstanceOfSatisfying(
             BlockingCall.Unbound.class,
             end -> assertThat(end.cause().message()).contains("other statements"));

@@ -47,7 +47,7 @@ class SweepTest {
   }
 
   private BlockingCall.Result sweep(String job) {
-    return calls.run(new BlockingCall.Clean(job, url, List.of(), null, true, null, false, false));
+    return calls.run(new BlockingCall.Clean(job, url, List.of(), null, true, null, false));
   }
 
   @Test
@@ -101,9 +101,7 @@ class SweepTest {
         });
     var leads = new AtomicBoolean(true);
     after.put("listUploads", () -> leads.set(false));
-    calls.run(
-        new BlockingCall.Clean("ended", url, List.of(), null, true, null, false, false),
-        leads::get);
+    calls.run(new BlockingCall.Clean("ended", url, List.of(), null, true, null, false), leads::get);
     successor.workerIsUp(true);
     successor.settle();
     assertThat(successor.status("next").errorCode()).isNull();

@@ -528,7 +528,7 @@ class TableCommitTest {
     assertThat(Path.of(version)).doesNotExist();
   }
 
-  /** Every coordinator stops and loses its disk, which cannot be told from a restore. */
+  /** Every coordinator stops and loses its disk. */
   @ParameterizedTest
   @CsvSource({
     "CREATE,true,OUTPUT_EXISTS",
@@ -563,7 +563,7 @@ class TableCommitTest {
     } else {
       FakeTable.append(store, table, "rival");
     }
-    world.restore(world.backUp());
+    world.crash(true);
     world.settle();
     assertThat(seen()).endsWith("rival").doesNotHaveDuplicates();
     assertThat(world.status(JOB).errorCode()).isEqualTo(code);
@@ -615,7 +615,7 @@ class TableCommitTest {
     if (otherFault.equals("failover")) {
       world.crash(false);
     } else if (otherFault.equals("cold start")) {
-      world.restore(world.backUp());
+      world.crash(true);
     }
     world.settle();
     assertThat(lost).isTrue();
@@ -724,7 +724,7 @@ class TableCommitTest {
   @CsvSource({
     "APPEND,false,OUTCOME_UNKNOWN",
     "APPEND,true,OUTCOME_UNKNOWN",
-    "CREATE,false,OUTPUT_EXISTS"
+    "CREATE,false,OUTCOME_UNKNOWN"
   })
   void evenIfAJobOfThePoolRebuildsItAfterTheRestore(Mode mode, boolean restarts, String code) {
     World world = withNoTable();
@@ -740,7 +740,7 @@ class TableCommitTest {
     world.runUntil(() -> world.reported.containsKey("rebuilder"));
     world.hangs = _ -> false;
     if (restarts) {
-      world.restore(world.backUp());
+      world.crash(true);
     }
     world.settle();
     assertThat(seen()).containsExactly("rebuilder");

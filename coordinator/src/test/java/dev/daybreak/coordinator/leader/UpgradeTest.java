@@ -8,7 +8,6 @@ import dev.daybreak.coordinator.FakeTable;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.LoggedJob;
-import dev.daybreak.coordinator.log.Snapshot;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableOutput;
@@ -112,26 +111,6 @@ class UpgradeTest {
 
     assertSucceeded(world, false);
     assertThat(after(oldTasks, world.worker.stagesRun())).isNotEmpty().doesNotContain(0, 1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aJobThatHasPublishedSinceTheBackupSucceedsAfterARestore(boolean table) {
-    for (int moves = 0; ; moves++) {
-      World world = start(table);
-      world.run(moves);
-      if (world.logged(JOB).ending() != null) {
-        break;
-      }
-      Snapshot backup = world.backUp();
-      if (backup.jobs().getFirst().query() == null) {
-        continue; // It would look at its output again, and find that taken.
-      }
-      world.runUntil(() -> world.logged(JOB).ending() != null);
-      world.restore(backup);
-      world.settle();
-      assertSucceeded(world, table);
-    }
   }
 
   @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.daybreak.coordinator.log.Snapshot;
 import dev.daybreak.coordinator.submit.RealScripts;
 import dev.daybreak.storage.store.ObjectStores;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
@@ -13,7 +12,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Scripts that 0.4.0 has left unfinished have no trail, and an upgrade may be a restore. */
+/**
+ * Scripts that wait for others go on after a cold start, as in an upgrade, but not after a restore.
+ */
 class UpgradedScriptTest {
   private static final String ALTER = "ALTER TABLE t ADD COLUMN m INT";
 
@@ -34,9 +35,11 @@ class UpgradedScriptTest {
     "CREATE SCHEMA b, DROP SCHEMA a CASCADE"
   })
   void oneThatOnlyWaitedGoesOn(String first, String then) {
-    world.restore(backUpWaiting(first, then));
-    String code = endOf("last");
-    KnownIssue.shows("upgrade-doubts-scripts", "OUTCOME_UNKNOWN", () -> assertThat(code).isNull());
+    world.hangs = _ -> true;
+    submitInRow(first, then);
+    world.hangs = _ -> false;
+    world.crash(true);
+    assertThat(endOf("last")).isNull();
   }
 
   @ParameterizedTest
@@ -56,21 +59,14 @@ class UpgradedScriptTest {
     assertThat(endOf("last")).isEqualTo("OUTCOME_UNKNOWN");
   }
 
-  private Snapshot backUpWaiting(String first, String then) {
-    world.hangs = _ -> true;
-    submitInRow(first, then);
-    world.hangs = _ -> false;
-    return world.backUp();
-  }
-
   private void submitInRow(String first, String then) {
-    world.propose(real.withoutTrail("first", first, null));
-    world.propose(real.withoutTrail("between", "SET x = 1", null, "first"));
-    world.propose(real.withoutTrail("last", then, null, "between"));
+    world.propose(real.submitted("first", first, null));
+    world.propose(real.submitted("between", "SET x = 1", null, "first"));
+    world.propose(real.submitted("last", then, null, "between"));
   }
 
   private void run(String id, String sql) {
-    world.propose(real.withoutTrail(id, sql, null));
+    world.propose(real.submitted(id, sql, null));
     assertThat(endOf(id)).isNull();
   }
 

@@ -6,6 +6,7 @@ import dev.daybreak.api.JobDetail;
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.JobStatus;
 import dev.daybreak.api.Rates;
+import dev.daybreak.api.Restore;
 import dev.daybreak.api.Submission;
 import dev.daybreak.coordinator.FakePlanning;
 import dev.daybreak.coordinator.FakeWorker;
@@ -17,12 +18,8 @@ import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.log.Snapshot;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.coordinator.log.Verdict;
-import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.scheduler.Event;
 import dev.daybreak.scheduler.Tuning;
-import dev.daybreak.script.Footprint;
-import dev.daybreak.storage.iceberg.Catalog;
-import dev.daybreak.storage.iceberg.Targets;
 import dev.daybreak.storage.store.ObjectStore;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -57,7 +54,7 @@ final class World {
   private Snapshot witnessed = committed.since(0);
   private LeaderCore leader;
   private long epoch;
-  private long restoredUpTo;
+
   private long micros;
   private long requests;
   private boolean workerIsUp = true;
@@ -72,9 +69,6 @@ final class World {
 
   /** Whether changes that nothing waits for are witnessed too before long, as by a real host. */
   boolean witnessesUnasked;
-
-  /** Whether the jobs that are submitted from now on get a trail, which those of 0.4.0 lack. */
-  boolean keepsTrails;
 
   Duration clockError = Duration.ZERO;
   long heapBytes = 4L << 30;
@@ -111,14 +105,7 @@ final class World {
 
   /** Returns once the leader has answered. */
   Verdict submit(String id, Submission submission, String replaces) {
-    // As for any job that is not pinned as it is submitted.
-    var table =
-        IcebergUrl.is(submission.output())
-            ? Targets.versionAt(workerStore, Catalog.NONE, submission.output(), _ -> {})
-            : null;
-    var job = new Change.Submitted(id, submission, "", replaces, START, false, table, null);
-    return propose(
-        keepsTrails ? job.with(calls.trails().begin(job, Footprint.of(submission.output()))) : job);
+    return propose(Change.Submitted.of(id, submission, replaces, START));
   }
 
   Verdict propose(Change change) {
@@ -177,7 +164,7 @@ final class World {
     pending.clear();
     hung.clear();
     committed = oldDisks ? JobLog.of(witnessed) : committed;
-    restoredUpTo = oldDisks ? witnessed.position().version() : restoredUpTo;
+
     elect();
     return left;
   }
@@ -197,15 +184,11 @@ final class World {
     return witnessed;
   }
 
+  /** As a pool does whose state is behind its mark. */
   void restore(Snapshot backup) {
-    witnessed = backup;
-    crash(true);
-  }
-
-  /** The disks are put back with the state, so no generation begins. */
-  void putBack(Snapshot backup) {
     committed = JobLog.of(backup);
-    restoredUpTo = backup.position().version();
+    committed.restore(new Restore("after " + epoch, START, List.of()), ++epoch);
+    reported.clear();
     crash(false);
   }
 
@@ -284,7 +267,6 @@ final class World {
             "leader",
             ++epoch,
             JobLog.of(witnessed),
-            restoredUpTo,
             Tuning.DEFAULT,
             Rates.UNKNOWN,
             planBytes,

@@ -395,7 +395,7 @@ class StoredTest {
                     new Position(2, 9),
                     1,
                     null,
-                    8L));
+                    null));
     for (var sample : samples.entrySet()) {
       Path saved = SAMPLES.resolveSibling("stored-v3").resolve(sample.getKey());
       assertThat(Stored.decode(Files.readAllBytes(saved), sample.getValue().getClass()))

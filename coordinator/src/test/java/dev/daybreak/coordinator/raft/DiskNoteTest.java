@@ -18,7 +18,8 @@ class DiskNoteTest {
 
   @Test
   void aSavedNoteStillMeansTheSameAndADamagedOneIsNone(@TempDir Path dir) throws IOException {
-    var note = new DiskNote("c", List.of(new Member("c", "host", 1, 2, 3)), new UUID(4, 5), 6);
+    var note =
+        new DiskNote("c", List.of(new Member("c", "host", 1, 2, 3)), new UUID(4, 5), 6, null);
     Path file = dir.resolve("raft/daybreak-note/note");
     try (var disk = new RaftDisk(dir, NodeCredentials.generate())) {
       disk.write(note);

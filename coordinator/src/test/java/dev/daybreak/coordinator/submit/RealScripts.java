@@ -5,12 +5,8 @@ import dev.daybreak.coordinator.disks.SharedDisks;
 import dev.daybreak.coordinator.disks.StateFolder;
 import dev.daybreak.coordinator.leader.BlockingCalls;
 import dev.daybreak.coordinator.leader.ScriptPlanning;
-import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.results.Results;
-import dev.daybreak.coordinator.trails.TrailPlaces;
-import dev.daybreak.coordinator.trails.Trails;
-import dev.daybreak.script.SessionState;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
@@ -39,13 +35,8 @@ public record RealScripts(SqlScripts scripts, BlockingCalls calls) {
             planning,
             new Places(guard, SharedDisks.none(store, state)),
             new Results(store, state));
-    var trails =
-        new Trails(
-            store,
-            new TrailPlaces(state.url(), planning.catalog(), url -> guard.checkWrite(url, null)));
     return new RealScripts(
-        scripts,
-        new BlockingCalls(store, state.url(), planning, _ -> {}).with(scripts).with(trails));
+        scripts, new BlockingCalls(store, state.url(), planning, _ -> {}).with(scripts));
   }
 
   /** A script in Spark's dialect, as it is logged now. */
@@ -53,15 +44,7 @@ public record RealScripts(SqlScripts scripts, BlockingCalls calls) {
     return submitted(id, sql, null);
   }
 
-  public Change.Submitted submitted(String id, String sql, String key) {
-    Change.Submitted script = withoutTrail(id, sql, key);
-    var job = new ScriptPlanning.Job(script.submission(), Instant.EPOCH, Map.of(), null);
-    var traces = scripts.tracesOf(job, scripts.statements(job), SessionState.INITIAL);
-    return script.with(calls.trails().begin(script, traces.footprint()));
-  }
-
-  /** As 0.4.0 logged it. */
-  public Change.Submitted withoutTrail(String id, String sql, String key, String... after) {
+  public Change.Submitted submitted(String id, String sql, String key, String... after) {
     var script =
         new Submission(
             sql,
@@ -78,7 +61,6 @@ public record RealScripts(SqlScripts scripts, BlockingCalls calls) {
             "spark");
     var job = new ScriptPlanning.Job(script, Instant.EPOCH, Map.of(), null);
     var statements = scripts.statements(job);
-    Blob pins = Blob.of(scripts.tracesOf(job, statements, SessionState.INITIAL).pin());
     return new Change.Submitted(
         id,
         script,
@@ -88,7 +70,7 @@ public record RealScripts(SqlScripts scripts, BlockingCalls calls) {
         false,
         null,
         null,
-        new Change.Submitted.Script(statements.size(), null, pins),
+        new Change.Submitted.Script(statements.size(), null),
         null);
   }
 }

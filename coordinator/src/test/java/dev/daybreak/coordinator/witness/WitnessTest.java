@@ -53,7 +53,7 @@ class WitnessTest {
   @TempDir private Path state;
   private Witness witness;
   private Generation generation;
-  private long versionAtStart;
+  @TempDir private Path mark;
   private Moment now = new Moment(0, Instant.EPOCH);
 
   /** A leader with its own copy of the log. */
@@ -68,8 +68,8 @@ class WitnessTest {
       witnessSession =
           new WitnessSession(
               through,
+              new Marking(store, through, state.toString(), mark.toString()),
               epoch,
-              version -> versionAtStart < version,
               () -> now,
               version -> new WitnessSession.Evidence(log.since(version), Map.of()));
     }
@@ -453,7 +453,7 @@ class WitnessTest {
             next.log.position(),
             before.checkpoint(),
             Blob.of(next.log.since(before.position().version())),
-            0L);
+            before.incarnation());
     store.put(contentOfRace("loser"), Stored.encode(loser), Condition.ALWAYS);
     witness.prune(old.witnessSession.last());
     return next;
@@ -541,22 +541,5 @@ class WitnessTest {
               return result;
             });
     return new Witness(faulty, state.toString());
-  }
-
-  @Test
-  void onlyAProcessThatHasSeenThePoolRunVouchesThatThereWasNoRestore() {
-    Leader first = elect(1, new JobLog());
-    first.weigh("a");
-    Leader follower = elect(2, first.log);
-    follower.weigh("b");
-    assertThat(follower.witnessSession.last().restoredUpTo()).isZero();
-
-    versionAtStart = 2;
-    Leader restarted = elect(3, follower.log);
-    restarted.weigh("c");
-    assertThat(restarted.witnessSession.last().restoredUpTo()).isEqualTo(2);
-
-    generation = witness.join(null, _ -> false);
-    assertThat(elect(1, restarted.log).witnessSession.last().restoredUpTo()).isEqualTo(2);
   }
 }

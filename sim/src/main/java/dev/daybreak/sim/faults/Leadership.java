@@ -14,6 +14,7 @@ import dev.daybreak.coordinator.leader.Reports;
 import dev.daybreak.coordinator.log.Batch;
 import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.Verdict;
+import dev.daybreak.coordinator.witness.Marking;
 import dev.daybreak.coordinator.witness.Witness;
 import dev.daybreak.coordinator.witness.WitnessSession;
 import dev.daybreak.protocol.ToWorker;
@@ -60,11 +61,12 @@ final class Leadership {
     ObjectStore store = world.store.from(host.name);
     calls = new BlockingCalls(store, Consensus.STATE_URL, new RecipePlanning(world), _ -> {});
     Optional.ofNullable(world.scripts).ifPresent(calls::with);
+    var witness = new Witness(store, Consensus.STATE_URL);
     witnessSession =
         new WitnessSession(
-            new Witness(store, Consensus.STATE_URL),
+            witness,
+            new Marking(store, witness, Consensus.STATE_URL, "s3://mark"),
             epoch,
-            _ -> true,
             this::moment,
             version -> new WitnessSession.Evidence(replica.since(version), Map.of()));
   }

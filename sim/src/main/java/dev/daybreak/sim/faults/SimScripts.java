@@ -6,7 +6,6 @@ import dev.daybreak.api.Grants;
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.JobStatus;
 import dev.daybreak.coordinator.leader.ScriptPlanning;
-import dev.daybreak.coordinator.log.Trail;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
@@ -15,7 +14,6 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.scheduler.lineage.Job;
 import dev.daybreak.script.Bound;
 import dev.daybreak.script.CatalogIntent;
-import dev.daybreak.script.ScriptTraces;
 import dev.daybreak.script.SessionState;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.storage.iceberg.Attempt;
@@ -173,18 +171,6 @@ final class SimScripts implements ScriptPlanning {
 
   boolean isWrong(String script) {
     return kindsOf(script).contains(Kind.WRONG);
-  }
-
-  /** The simulator restores no backup. */
-  @Override
-  public int lastShown(
-      Job job,
-      String script,
-      SessionState start,
-      int done,
-      ScriptTraces.Pins pins,
-      @Nullable Trail clear) {
-    return 0;
   }
 
   @Override

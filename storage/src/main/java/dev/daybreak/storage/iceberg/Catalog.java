@@ -68,18 +68,6 @@ public final class Catalog {
     return settings != null || warehouse != null;
   }
 
-  public boolean isWarehouse() {
-    return warehouse != null;
-  }
-
-  /** The folder that holds those of its schemas. Empty if the pool may not find that out. */
-  public Optional<String> rootFolder() {
-    if (warehouse != null) {
-      return Optional.of(StoreIo.plain(warehouse.url()));
-    }
-    return settings == null ? Optional.empty() : RestRoot.of(clientFor("A trail"));
-  }
-
   /** Takes the name that is to be looked up, and refuses one that no catalog could have. */
   Directory directory(String name) {
     var _ = IcebergUrl.bareName(IcebergUrl.inCatalog(name));

@@ -188,45 +188,15 @@ public final class CatalogLookup {
     return Stream.of(name.split("\\.", -1)).anyMatch(Transit::isName);
   }
 
-  public NameHistory historyOfTable(String name) {
-    Directory directory = catalog.directory(name);
-    Optional<TableInfo> table = table(name);
-    return NameHistory.ofTable(
-        table,
-        (table.isPresent() ? Stream.of(table.get().name()) : directory.spellings(name))
-            .mapToInt(directory::dropsOf)
-            .sum());
-  }
-
-  public NameHistory historyOf(StoredSql.Kind kind, String name) {
-    String spelt = stored(kind, name).map(Stored::name).orElse(catalog.speltForStored(name));
-    return NameHistory.of(
-        catalog.directory(name).stored(kind, spelt, new StoreIo(store, check)).look(),
-        ViewMetadata::uuid);
-  }
-
-  public NameHistory historyOfSchema(String name) {
+  /** Whether a schema is still the one that had this receipt. */
+  public boolean schemaHasReceipt(String name, String receipt) {
     String spelt = schema(name).map(Schema::name).orElse(name);
-    return NameHistory.of(
-        catalog.directory(name + ".any").schema(spelt, new StoreIo(store, _ -> {})).look(),
-        _ -> "");
-  }
-
-  /**
-   * The names of the metadata files in the folder that a free name would get. A REST catalog leaves
-   * those of what it drops, and Daybreak's begin with the id of their job.
-   */
-  public List<String> filesLeftUnder(String name) {
-    String spelt = catalog.spelt(name);
-    if (!catalog.directory(name).hasSchema(Directory.schemaOf(spelt))) {
-      return List.of();
-    }
-    return new StoreIo(store, _ -> {})
-        .metadataFiles(StoreIo.plain(catalog.folderFor(spelt))).stream()
-            .map(file -> file.url().substring(file.url().lastIndexOf('/') + 1))
-            // That list is begun before any commit, and so is no sign of one.
-            .filter(file -> !file.endsWith(SentCommits.NAME))
-            .toList();
+    return catalog
+        .directory(name + ".any")
+        .schema(spelt, new StoreIo(store, _ -> {}))
+        .look()
+        .receipts()
+        .has(receipt);
   }
 
   /** The live files that a table has now. */

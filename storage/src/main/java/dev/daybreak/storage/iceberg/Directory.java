@@ -67,9 +67,6 @@ sealed interface Directory permits Warehouse, RestDirectory {
   /** The folder that a new name would get, in a schema that must exist. */
   String newFolder(String name);
 
-  /** How many tables are known to have been dropped under this name. */
-  int dropsOf(String table);
-
   boolean hasSchema(String name);
 
   /** The names in a schema, without its own, that may be those of tables, views or functions. */

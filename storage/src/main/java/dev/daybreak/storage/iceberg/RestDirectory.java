@@ -44,11 +44,6 @@ record RestDirectory(Supplier<CatalogClient> client) implements Directory {
   }
 
   @Override
-  public int dropsOf(String table) {
-    return 0;
-  }
-
-  @Override
   public String newUrl(String table, @Nullable String location) {
     requireSchemaOf(table);
     if (Stream.of(table, Directory.viewOf(table)).distinct().anyMatch(this::isView)) {

@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Which effect of which script a job is for. Each try of it, and each restore, has another job. */
+/** Which effect of which script a job is for. Each try of it has another job. */
 public record StatementId(String script, int statement, int insert) {
   private static final Pattern JOB =
       Pattern.compile("([^-]+)-(\\d{1,9})(?:_[^-_]+)*?(?:_insert(\\d{1,9}))?");

@@ -62,15 +62,11 @@ public final class TableCommit {
   /** How a call ended. */
   public sealed interface Outcome {}
 
-  /** What a look for a forgotten commit has found. */
+  /** What a look for an earlier commit has found. */
   public sealed interface Recalled {}
 
-  /**
-   * The table shows that there was none.
-   *
-   * @param provisional whether it is missing or has no commit at all, and so may yet be rebuilt
-   */
-  public record Uncommitted(boolean provisional) implements Recalled {}
+  /** The table shows that there was none. */
+  public record Uncommitted() implements Recalled {}
 
   /** The table has, or has had, the job's files. */
   public record Committed() implements Outcome, Recalled {}
@@ -199,20 +195,12 @@ public final class TableCommit {
   }
 
   /**
-   * Only finds out whether a commit that has been forgotten was made, and fails if the table cannot
-   * be read. It is called once, in place of {@link #publish}.
+   * Only finds out whether a commit whose list of files is lost was made, and fails if the table
+   * cannot be read. It is called once, in place of {@link #publish}.
    *
    * @param base a version from before any such commit
    */
   public Recalled recall(Supplier<TargetTable.@Nullable Version> base) {
-    return recall(base, false);
-  }
-
-  /**
-   * The same. If a commit was announced by a job that had found no table, it may have gone to one
-   * that has come and gone since.
-   */
-  public Recalled recall(Supplier<TargetTable.@Nullable Version> base, boolean announced) {
     try {
       return io.<Recalled>briefly(
           root,
@@ -225,20 +213,20 @@ public final class TableCommit {
             TableMetadata table = current == null ? null : current.metadata();
             var evidence = new CommitEvidence(home, trace, base.get(), table);
             CommitEvidence.Finding finding = evidence.weigh(true, false, () -> true);
-            if (announced
-                && evidence.base() == null
+            // A job that had found no table may have committed to one that has come and gone since.
+            if (evidence.base() == null
                 && finding != CommitEvidence.Finding.COMMITTED
                 && !sentCommits.hasOnly(_ -> true, target -> isHarmless(target, table))) {
               return new Untraceable(null);
             }
             return switch (finding) {
               case COMMITTED -> new Committed();
-              case UNCOMMITTED -> new Uncommitted(false);
+              case UNCOMMITTED -> new Uncommitted();
               case NO_TABLE ->
-                  home.showsCreationBy(trace) ? new Untraceable(null) : new Uncommitted(true);
+                  home.showsCreationBy(trace) ? new Untraceable(null) : new Uncommitted();
               case GONE, LOST -> new Untraceable(null);
               case MAY_BE_REBUILT ->
-                  isRivals(table) ? new Uncommitted(false) : new Untraceable(firstWriterOf(table));
+                  isRivals(table) ? new Uncommitted() : new Untraceable(firstWriterOf(table));
             };
           });
     } catch (JobException e) {

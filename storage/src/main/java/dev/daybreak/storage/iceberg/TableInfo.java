@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  * @param guessed the columns that have {@link GuessedTypes}
  * @param properties without Daybreak's own
  * @param snapshots the oldest first
- * @param requests as {@link KeyedRequests#of} gives them
  */
 public record TableInfo(
     String name,
@@ -46,8 +45,7 @@ public record TableInfo(
     @Nullable Long currentSnapshot,
     List<SnapshotInfo> snapshots,
     List<Ref> refs,
-    DeclaredFormat declared,
-    Map<String, Long> requests) {
+    DeclaredFormat declared) {
   /**
    * One of its columns.
    *
@@ -138,8 +136,7 @@ public record TableInfo(
                             each.getValue().snapshotId(),
                             each.getValue().maxRefAgeMs()))
                 .toList(),
-        DeclaredFormat.of(table.properties()),
-        KeyedRequests.of(table));
+        DeclaredFormat.of(table.properties()));
   }
 
   private static Map<String, Type> writtenTypesOf(TableMetadata table) {

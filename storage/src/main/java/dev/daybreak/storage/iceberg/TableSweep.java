@@ -109,16 +109,6 @@ public final class TableSweep {
 
   /** For a job that has been found not to have committed: deletes all that it wrote. */
   public void discard() {
-    discard(false);
-  }
-
-  /**
-   * The same, for a pool's job.
-   *
-   * @param mayBeRestored whether that finding may have forgotten a commit, even one so old that its
-   *     manifests have expired, or that another table has taken the name
-   */
-  public void discard(boolean mayBeRestored) {
     dropStrays();
     List<String> data = dataFiles();
     List<String> written = ownAmong(io.metadataFiles(root));
@@ -126,8 +116,7 @@ public final class TableSweep {
     if (written.contains(trace.keepUrl())) {
       return;
     }
-    if ((!data.isEmpty() || !manifests.isEmpty())
-        && mayBeInUse(mayBeRestored || !manifests.isEmpty(), mayBeRestored)) {
+    if ((!data.isEmpty() || !manifests.isEmpty()) && mayBeInUse(!manifests.isEmpty())) {
       return;
     }
     data.forEach(io::deleteFile);
@@ -156,14 +145,14 @@ public final class TableSweep {
     }
   }
 
-  /** A leader that woke late may have committed, or the pool before a backup was restored. */
-  private boolean mayBeInUse(boolean mayHaveSent, boolean mayBeRestored) {
+  /** A leader that woke late may have committed. */
+  private boolean mayBeInUse(boolean mayHaveSent) {
     try {
       return io.briefly(
           root,
           () ->
               table() instanceof TableMetadata table
-                  ? mayBeTarget(table) || (mayBeRestored && isRenamed())
+                  ? mayBeTarget(table)
                   : mayHaveSent && isRenamed());
     } catch (JobException unreadable) {
       return mayHaveSent;

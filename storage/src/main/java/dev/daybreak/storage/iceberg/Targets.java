@@ -95,10 +95,7 @@ public final class Targets {
     }
   }
 
-  /**
-   * How far the table's history has got. Null only if there is no table: a restored job would
-   * otherwise add its rows again to one that was rebuilt from them.
-   */
+  /** How far the table's history has got. Null only if there is no table. */
   public static TargetTable.@Nullable Version versionAt(
       ObjectStore store, Catalog catalog, String url, Consumer<String> check) {
     String root = IcebergUrl.place(url);
@@ -110,17 +107,6 @@ public final class Targets {
     } catch (StoreException e) {
       throw e.asJobException();
     }
-  }
-
-  /** What the table at a URL shows of its past. */
-  public static NameHistory historyAt(
-      ObjectStore store, Catalog catalog, String url, Consumer<String> check) {
-    String root = IcebergUrl.place(url);
-    StoreIo io = StoreIo.below(root, store, check);
-    return NameHistory.ofTable(
-        io.briefly(root, catalog.homeOf(url, io)::current)
-            .map(found -> TableInfo.of(url, url, found.metadata())),
-        0);
   }
 
   /** A job that waited for others may find that its inputs of this name now mean another table. */

@@ -51,13 +51,6 @@ record Warehouse(ObjectStore store, String url) implements Directory {
   }
 
   @Override
-  public int dropsOf(String table) {
-    return DropMarks.among(unchecked().metadataFiles(StoreIo.plain(folderOf(table))))
-        .uuids()
-        .size();
-  }
-
-  @Override
   public String newUrl(String table, @Nullable String location) {
     String folder = newFolder(table);
     if (stored(StoredSql.Kind.VIEW, Directory.viewOf(table), unchecked()).get().isPresent()) {

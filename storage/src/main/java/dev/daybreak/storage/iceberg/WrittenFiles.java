@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * What a job commits to a table.
  *
  * @param splits each one's files, as {@link SplitFiles#pack} gives them
- * @param creationKey given if a restore may have forgotten a creation under the job's usual key
+ * @param creationKey in place of the job's usual key. Only releases up to 0.5.0 gave one
  * @param request a digest of the job's key and request, if it has a key and must not act twice
  * @param sentKey that of its {@link SentCommits}, if it has such a list
  */

@@ -61,7 +61,19 @@ final class LocalUpload {
   LocalUpload(HeldFile parent, Path named, String id) {
     this.named = named;
     this.target = parent.path().resolve(String.valueOf(named.getFileName()));
-    this.folder = target.resolveSibling(prefixOf(target) + UUID.fromString(id));
+    this.folder = target.resolveSibling(prefixOf(target) + uuidOf(id));
+  }
+
+  /**
+   * An id that a bucket gave, before the pool's state moved to a disk, names an upload that is
+   * gone.
+   */
+  private static UUID uuidOf(String id) {
+    try {
+      return UUID.fromString(id);
+    } catch (IllegalArgumentException _) {
+      return UUID.nameUUIDFromBytes(id.getBytes(UTF_8));
+    }
   }
 
   /**
@@ -123,7 +135,7 @@ final class LocalUpload {
 
   /** Whether the upload was opened in another folder, as when this one is a bare mount point. */
   static boolean isElsewhere(HeldFile parent, String id) throws IOException {
-    UUID parsed = UUID.fromString(id);
+    UUID parsed = uuidOf(id);
     return parsed.version() == SIGNED_VERSION && parsed.getMostSignificantBits() != signOf(parent);
   }
 

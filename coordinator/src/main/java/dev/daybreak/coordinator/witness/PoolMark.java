@@ -1,0 +1,41 @@
+package dev.daybreak.coordinator.witness;
+
+import static java.util.Comparator.comparingInt;
+
+import dev.daybreak.coordinator.log.Position;
+import java.util.Comparator;
+
+/**
+ * How far a pool is known to have got. It is kept outside the state, so no restore takes it back.
+ *
+ * @param incarnation the number of the pool's {@link Incarnation}
+ * @param position of a job log that the witness has held
+ * @param index of a Raft entry by which the job log had got there; 0 if none is known
+ */
+public record PoolMark(int incarnation, Position position, long index)
+    implements Comparable<PoolMark> {
+  private static final Comparator<PoolMark> ORDER =
+      comparingInt(PoolMark::incarnation)
+          .thenComparingLong(mark -> mark.position.epoch())
+          .thenComparingLong(mark -> mark.position.version())
+          .thenComparingLong(PoolMark::index);
+
+  /** The mark of an incarnation that has done nothing yet. */
+  static PoolMark startOf(int incarnation) {
+    return new PoolMark(incarnation, Position.START, 0);
+  }
+
+  /** Whether a Raft log of the testimony's generation, which ends so, has all that is marked. */
+  public boolean isHeldBy(Testimony last, Mark lastEntry) {
+    if (incarnation != Incarnation.numberOf(last.incarnation())) {
+      return false;
+    }
+    long epoch = last.generation().epoch(lastEntry.term());
+    return epoch != position.epoch() ? epoch > position.epoch() : lastEntry.index() >= index;
+  }
+
+  @Override
+  public int compareTo(PoolMark other) {
+    return ORDER.compare(this, other);
+  }
+}
