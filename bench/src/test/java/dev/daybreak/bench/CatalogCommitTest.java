@@ -19,7 +19,7 @@ import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TableWrite.Mode;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.CatalogSettings;
-import dev.daybreak.storage.iceberg.TableSweep;
+import dev.daybreak.storage.iceberg.commit.TableSweep;
 import dev.daybreak.storage.store.ObjectStores;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.storage.iceberg.Catalog;
-import dev.daybreak.storage.iceberg.Targets;
+import dev.daybreak.storage.iceberg.commit.Targets;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectStore;
 import java.lang.reflect.Proxy;

@@ -12,7 +12,7 @@ import dev.daybreak.script.CatalogIntent;
 import dev.daybreak.script.Resources;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.CatalogSettings;
-import dev.daybreak.storage.iceberg.LateRequests;
+import dev.daybreak.storage.iceberg.rest.LateRequests;
 import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.util.List;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.storage.iceberg.Attempt;
-import dev.daybreak.storage.iceberg.Expiry;
 import dev.daybreak.storage.iceberg.TableNeeds;
-import dev.daybreak.storage.iceberg.Targets;
+import dev.daybreak.storage.iceberg.commit.Targets;
+import dev.daybreak.storage.iceberg.expiry.Expiry;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

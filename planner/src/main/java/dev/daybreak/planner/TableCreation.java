@@ -10,7 +10,7 @@ import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.RowEdit;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TableWrite;
-import dev.daybreak.storage.iceberg.ReplacedTable;
+import dev.daybreak.storage.iceberg.commit.ReplacedTable;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -26,7 +26,7 @@ import dev.daybreak.script.ViewQueries;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.storage.iceberg.Catalog;
-import dev.daybreak.storage.iceberg.Targets;
+import dev.daybreak.storage.iceberg.commit.Targets;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;

@@ -9,7 +9,7 @@ import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.planner.stage.Sizing;
 import dev.daybreak.storage.iceberg.Catalog;
-import dev.daybreak.storage.iceberg.DeletionVectors;
+import dev.daybreak.storage.iceberg.read.DeletionVectors;
 import dev.daybreak.storage.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;

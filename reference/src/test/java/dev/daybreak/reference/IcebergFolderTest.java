@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.storage.iceberg.Catalog;
-import dev.daybreak.storage.iceberg.TableSweep;
+import dev.daybreak.storage.iceberg.commit.TableSweep;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.table.Tables;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.PinnedFile;
-import dev.daybreak.storage.iceberg.ListedFile;
+import dev.daybreak.storage.iceberg.read.ListedFile;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

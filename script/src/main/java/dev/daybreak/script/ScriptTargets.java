@@ -17,7 +17,7 @@ import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.sql.syntax.TableNames;
 import dev.daybreak.storage.iceberg.CatalogLookup;
 import dev.daybreak.storage.iceberg.StoredSql;
-import dev.daybreak.storage.iceberg.Targets;
+import dev.daybreak.storage.iceberg.commit.Targets;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;

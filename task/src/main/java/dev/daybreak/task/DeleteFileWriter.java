@@ -16,7 +16,7 @@ import dev.daybreak.plan.table.DeleteFormat;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TableWrite;
-import dev.daybreak.storage.iceberg.DeletionVectors;
+import dev.daybreak.storage.iceberg.read.DeletionVectors;
 import dev.daybreak.storage.output.ChunkWriter;
 import dev.daybreak.storage.output.OutputEncoder;
 import dev.daybreak.storage.parquet.FileReport;

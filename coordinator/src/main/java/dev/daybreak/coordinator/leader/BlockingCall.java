@@ -22,7 +22,7 @@ import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.script.Inserts;
-import dev.daybreak.storage.iceberg.WrittenFiles;
+import dev.daybreak.storage.iceberg.commit.WrittenFiles;
 import dev.daybreak.wire.Transport;
 import java.time.Instant;
 import java.util.List;

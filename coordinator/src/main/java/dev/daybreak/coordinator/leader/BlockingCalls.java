@@ -25,7 +25,7 @@ import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.script.ViewQueries;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.Language;
-import dev.daybreak.storage.iceberg.WrittenFiles;
+import dev.daybreak.storage.iceberg.commit.WrittenFiles;
 import dev.daybreak.storage.store.HeapBudget;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;

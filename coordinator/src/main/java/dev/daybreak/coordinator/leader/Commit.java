@@ -12,8 +12,8 @@ import dev.daybreak.plan.Query;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.protocol.ToWorker;
-import dev.daybreak.storage.iceberg.LateRequests;
-import dev.daybreak.storage.iceberg.WrittenFiles;
+import dev.daybreak.storage.iceberg.commit.WrittenFiles;
+import dev.daybreak.storage.iceberg.rest.LateRequests;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

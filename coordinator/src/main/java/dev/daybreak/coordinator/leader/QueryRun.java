@@ -20,7 +20,7 @@ import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.scheduler.Event;
 import dev.daybreak.scheduler.JobView;
-import dev.daybreak.storage.iceberg.WrittenFiles;
+import dev.daybreak.storage.iceberg.commit.WrittenFiles;
 import dev.daybreak.storage.store.ObjectStores;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -12,7 +12,7 @@ import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableWrite;
-import dev.daybreak.storage.iceberg.CommittedRows;
+import dev.daybreak.storage.iceberg.commit.CommittedRows;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import java.io.File;

@@ -31,7 +31,7 @@ import dev.daybreak.script.QueryPlans;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.storage.iceberg.Catalog;
-import dev.daybreak.storage.iceberg.Targets;
+import dev.daybreak.storage.iceberg.commit.Targets;
 import dev.daybreak.storage.store.HeapBudget;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;

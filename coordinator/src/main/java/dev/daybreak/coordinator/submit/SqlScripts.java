@@ -31,7 +31,7 @@ import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.storage.iceberg.Attempt;
 import dev.daybreak.storage.iceberg.TableNeeds;
-import dev.daybreak.storage.iceberg.Targets;
+import dev.daybreak.storage.iceberg.commit.Targets;
 import dev.daybreak.storage.store.HeapBudget;
 import dev.daybreak.storage.store.ObjectStore;
 import java.time.ZoneOffset;

@@ -7,7 +7,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.storage.iceberg.Catalog;
-import dev.daybreak.storage.iceberg.TableCommit;
+import dev.daybreak.storage.iceberg.commit.TableCommit;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import java.io.IOException;

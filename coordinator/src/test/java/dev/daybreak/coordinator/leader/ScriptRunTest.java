@@ -7,7 +7,7 @@ import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Snapshot;
 import dev.daybreak.coordinator.submit.RealScripts;
 import dev.daybreak.storage.iceberg.Catalog;
-import dev.daybreak.storage.iceberg.TableCommit;
+import dev.daybreak.storage.iceberg.commit.TableCommit;
 import dev.daybreak.storage.store.ObjectStores;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -16,7 +16,7 @@ import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
-import dev.daybreak.storage.iceberg.WrittenFiles;
+import dev.daybreak.storage.iceberg.commit.WrittenFiles;
 import dev.daybreak.storage.parquet.FileReport;
 import dev.daybreak.storage.table.Splits;
 import java.io.IOException;

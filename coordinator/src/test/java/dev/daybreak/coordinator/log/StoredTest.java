@@ -31,7 +31,7 @@ import dev.daybreak.protocol.RunId;
 import dev.daybreak.protocol.StageId;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.scheduler.LeaderHandoff;
-import dev.daybreak.storage.iceberg.WrittenFiles;
+import dev.daybreak.storage.iceberg.commit.WrittenFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -2,6 +2,7 @@ package dev.daybreak.storage.iceberg;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.storage.iceberg.commit.Receipts;
 import dev.daybreak.storage.store.StoreException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -50,14 +51,14 @@ public final class Attempt {
    * <p>Invariant: a write rests only on what was there before the next leader began. Otherwise a
    * leader that woke from a pause could drop a table long after its DROP had been reported to fail.
    */
-  void confirm() {
+  public void confirm() {
     if (!stillLeads.getAsBoolean()) {
       throw new StoreException(StoreException.Kind.TRY_AGAIN, "Another leader has taken over.");
     }
   }
 
   /** Notes a proof that no try has had an effect, or can have one. */
-  void hadNoEffect() {
+  public void hadNoEffect() {
     mayHaveActed = false;
   }
 
@@ -85,12 +86,12 @@ public final class Attempt {
     return needsSweep;
   }
 
-  void askForSweep() {
+  public void askForSweep() {
     needsSweep = true;
   }
 
   /** Notes a request that was not declined. */
-  void accepted() {
+  public void accepted() {
     mayHaveActed = true;
   }
 
@@ -99,13 +100,13 @@ public final class Attempt {
    *
    * @param base the newest receipt when the statement was bound
    */
-  void requireTraceable(Receipts receipts, @Nullable String base, String name) {
+  public void requireTraceable(Receipts receipts, @Nullable String base, String name) {
     if (mayHaveActed && !receipts.goBackTo(base)) {
       throw unknown(name);
     }
   }
 
-  static JobException unknown(String name) {
+  public static JobException unknown(String name) {
     return new JobException(
         ErrorCode.OUTCOME_UNKNOWN,
         "The statement may have changed %s, which no longer shows whether it did. Look at it before running the statement again."
@@ -117,7 +118,7 @@ public final class Attempt {
     return mayHaveActed ? unknown(name) : conflict(name);
   }
 
-  static JobException conflict(String name) {
+  public static JobException conflict(String name) {
     return new JobException(
         ErrorCode.WRITE_CONFLICT, "Another writer has dropped or replaced %s.".formatted(name));
   }

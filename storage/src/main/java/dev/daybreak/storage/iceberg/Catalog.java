@@ -5,6 +5,14 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.table.AsOf;
 import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.storage.iceberg.metadata.StoreIo;
+import dev.daybreak.storage.iceberg.rest.CatalogClient;
+import dev.daybreak.storage.iceberg.rest.CatalogEntry;
+import dev.daybreak.storage.iceberg.rest.LateRequests;
+import dev.daybreak.storage.iceberg.rest.LoadedTable;
+import dev.daybreak.storage.iceberg.rest.RestDirectory;
+import dev.daybreak.storage.iceberg.warehouse.TableFolder;
+import dev.daybreak.storage.iceberg.warehouse.Warehouse;
 import dev.daybreak.storage.store.HeapBudget;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
@@ -26,7 +34,7 @@ public final class Catalog {
       "none is set. Give up or reference --warehouse FOLDER, or add \"warehouse\" or \"catalog\" to pool.json.";
 
   /** A table, and its name as the catalog spells it. */
-  record Found(String name, LoadedTable table) {}
+  public record Found(String name, LoadedTable table) {}
 
   final NewSpellings newSchemas = new NewSpellings();
 
@@ -69,7 +77,7 @@ public final class Catalog {
   }
 
   /** Takes the name that is to be looked up, and refuses one that no catalog could have. */
-  Directory directory(String name) {
+  public Directory directory(String name) {
     var _ = IcebergUrl.bareName(IcebergUrl.inCatalog(name));
     if (!exists()) {
       throw new JobException(
@@ -171,11 +179,11 @@ public final class Catalog {
   }
 
   /** SQL ignores case and a catalog may not. */
-  Optional<Found> find(String name) {
+  public Optional<Found> find(String name) {
     return find(name, CatalogEntry::loaded);
   }
 
-  Optional<Found> find(String name, Function<CatalogEntry, Optional<LoadedTable>> load) {
+  public Optional<Found> find(String name, Function<CatalogEntry, Optional<LoadedTable>> load) {
     return new RestDirectory(() -> clientFor(name))
         .spellings(name)
         .flatMap(spelt -> load.apply(entry(spelt)).map(table -> new Found(spelt, table)).stream())
@@ -203,7 +211,7 @@ public final class Catalog {
     }
   }
 
-  TableHome homeOf(String url, StoreIo io) {
+  public TableHome homeOf(String url, StoreIo io) {
     return IcebergUrl.catalogName(url) instanceof String name
         ? entry(name)
         : new TableFolder(io, IcebergUrl.place(url), warehouse);

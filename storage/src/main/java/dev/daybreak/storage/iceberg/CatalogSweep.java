@@ -1,6 +1,17 @@
 package dev.daybreak.storage.iceberg;
 
 import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.storage.iceberg.commit.JobTrace;
+import dev.daybreak.storage.iceberg.commit.TableSweep;
+import dev.daybreak.storage.iceberg.metadata.StoreIo;
+import dev.daybreak.storage.iceberg.rest.CatalogEntry;
+import dev.daybreak.storage.iceberg.rest.NameChange;
+import dev.daybreak.storage.iceberg.rest.NewEntry;
+import dev.daybreak.storage.iceberg.rest.RestDirectory;
+import dev.daybreak.storage.iceberg.rest.RestDrop;
+import dev.daybreak.storage.iceberg.rest.RestNames;
+import dev.daybreak.storage.iceberg.rest.SchemaSpelling;
+import dev.daybreak.storage.iceberg.warehouse.FolderDrop;
 import dev.daybreak.storage.store.ObjectStore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;

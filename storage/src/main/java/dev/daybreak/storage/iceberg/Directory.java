@@ -3,6 +3,8 @@ package dev.daybreak.storage.iceberg;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
+import dev.daybreak.storage.iceberg.metadata.StoreIo;
+import dev.daybreak.storage.iceberg.rest.RestNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each {@code StoreIo} stands for the caller's grants.
  */
-sealed interface Directory permits Warehouse, RestDirectory {
+public interface Directory {
   /** The spellings that a name may have here, the best first. Only the later ones take listings. */
   default Stream<String> spellings(String name) {
     String schema = schemaOf(name);

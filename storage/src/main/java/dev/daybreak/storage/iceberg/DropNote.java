@@ -2,6 +2,10 @@ package dev.daybreak.storage.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.daybreak.storage.iceberg.commit.Receipts;
+import dev.daybreak.storage.iceberg.metadata.StoreIo;
+import dev.daybreak.storage.iceberg.rest.RestNames;
+import dev.daybreak.storage.iceberg.warehouse.DropMarks;
 import dev.daybreak.storage.store.Condition;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param receipts null if an older release wrote the note
  */
-record DropNote(String job, @Nullable Receipts receipts) {
-  static Optional<DropNote> at(StoreIo io, String url) {
+public record DropNote(String job, @Nullable Receipts receipts) {
+  public static Optional<DropNote> at(StoreIo io, String url) {
     return io.files()
         .get(io.urlOf(url))
         .map(file -> new String(file.bytes(), UTF_8).split("\n", 2))
@@ -21,11 +25,11 @@ record DropNote(String job, @Nullable Receipts receipts) {
   }
 
   /** Where it lies for a catalog's table or view. A warehouse's is one of the {@link DropMarks}. */
-  static String urlInCatalog(String folder, String uuid) {
+  public static String urlInCatalog(String folder, String uuid) {
     return "%s/metadata/%s.dropped".formatted(folder, RestNames.digitsOf(uuid));
   }
 
-  void write(StoreIo io, String url) {
+  public void write(StoreIo io, String url) {
     String text = receipts == null ? job : job + "\n" + receipts.text();
     io.files().put(io.urlOf(url), text.getBytes(UTF_8), Condition.ALWAYS);
   }

@@ -9,11 +9,11 @@ import java.util.List;
  * Keeps one process from creating two spellings of a name at once, where no store's condition can.
  * So the later one sees the first. Thread-safe.
  */
-final class NewSpellings {
+public final class NewSpellings {
   private final List<String> underWay = new ArrayList<>();
 
   /** Runs a creation, which must first look for other spellings. */
-  void creating(String name, Runnable creation) {
+  public void creating(String name, Runnable creation) {
     synchronized (this) {
       if (underWay.stream().anyMatch(other -> NameCase.same(name, other) && !name.equals(other))) {
         throw new StoreException(

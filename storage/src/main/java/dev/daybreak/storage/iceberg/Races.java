@@ -12,14 +12,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Repeats a look and a conditional write while other writers get there first. */
-final class Races {
+public final class Races {
   /** After so many, the caller pauses. */
   private static final int MAX = 10;
 
   private Races() {}
 
   /** Takes a step that says whether its look has found the work done. */
-  static void until(String name, BooleanSupplier isDone) {
+  public static void until(String name, BooleanSupplier isDone) {
     repeat(name, _ -> isDone.getAsBoolean());
   }
 
@@ -27,7 +27,7 @@ final class Races {
    * The same for a step that runs a check between its look and its write. The last round ends
    * there, so that no write of the attempt is left unseen.
    */
-  static void until(String name, Attempt attempt, Predicate<Runnable> isDone) {
+  public static void until(String name, Attempt attempt, Predicate<Runnable> isDone) {
     repeat(
         name,
         races ->
@@ -67,20 +67,20 @@ final class Races {
   }
 
   /** The same for a look alone. */
-  static <T> T steady(String name, Supplier<T> look) {
+  public static <T> T steady(String name, Supplier<T> look) {
     List<T> seen = new ArrayList<>();
     until(name, () -> seen.add(look.get()));
     return seen.getFirst();
   }
 
   /** Whether the other side itself has answered that it would not. */
-  static boolean isDeclined(StoreException failure) {
+  public static boolean isDeclined(StoreException failure) {
     return failure.kind() == StoreException.Kind.REFUSED
         || failure.kind() == StoreException.Kind.CONDITION_FAILED;
   }
 
   /** Sends a request. Null unless that is declined. */
-  static @Nullable StoreException refusalOf(Runnable request) {
+  public static @Nullable StoreException refusalOf(Runnable request) {
     try {
       request.run();
       return null;

@@ -1,12 +1,13 @@
 package dev.daybreak.storage.iceberg;
 
+import dev.daybreak.storage.iceberg.commit.Receipts;
 import dev.daybreak.storage.store.StoreException;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A place in a {@link Directory} for one view, function or schema. */
-interface Slot<T> {
+public interface Slot<T> {
   /** What a look finds. A value that has been removed may leave its receipts. */
   record Content<T>(Optional<T> value, Receipts receipts) {}
 

@@ -3,6 +3,9 @@ package dev.daybreak.storage.iceberg;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
+import dev.daybreak.storage.iceberg.commit.NextVersion;
+import dev.daybreak.storage.iceberg.commit.Receipts;
+import dev.daybreak.storage.iceberg.definition.TableEdits;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -149,7 +152,7 @@ public record StoredSql(
     return next.setProperties(all).setCurrentVersion(version.build(), schema()).build();
   }
 
-  /** Those that Daybreak has created do, unless they ask for more. See {@link RestView}. */
+  /** Those that Daybreak has created do, unless they ask for more. See {@code RestView}. */
   static boolean keepsOneVersion(ViewMetadata view) {
     return ONE_VERSION.equals(view.properties().get(ViewProperties.VERSION_HISTORY_SIZE));
   }

@@ -2,6 +2,8 @@ package dev.daybreak.storage.iceberg;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.storage.iceberg.commit.JobTrace;
+import dev.daybreak.storage.iceberg.metadata.StoreIo;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -13,7 +15,7 @@ import org.apache.iceberg.TableMetadataParser;
 import org.jspecify.annotations.Nullable;
 
 /** What says which version of a table is current: its own folder, or a catalog. */
-sealed interface TableHome permits TableFolder, CatalogEntry {
+public interface TableHome {
   /**
    * One version of a table.
    *

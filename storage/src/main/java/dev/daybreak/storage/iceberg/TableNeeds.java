@@ -44,7 +44,7 @@ public record TableNeeds(Set<String> files, List<TargetTable.Version> bases, boo
     return new TableNeeds(files, bases, true);
   }
 
-  Set<String> among(Set<String> urls) {
+  public Set<String> among(Set<String> urls) {
     return urls.stream().filter(files::contains).collect(Collectors.toSet());
   }
 }

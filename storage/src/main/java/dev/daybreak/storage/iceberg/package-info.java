@@ -1,4 +1,7 @@
-/** Iceberg's metadata. No other package uses its library, so other jobs never load that. */
+/**
+ * The catalog of Iceberg tables, views and schemas. The packages below read, commit and keep them.
+ * No other uses Iceberg's library, so other jobs never load that.
+ */
 @NullMarked
 package dev.daybreak.storage.iceberg;
 

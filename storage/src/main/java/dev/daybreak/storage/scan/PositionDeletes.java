@@ -19,7 +19,7 @@ import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.SnapshotEntry;
 import dev.daybreak.plan.table.TableSchema;
-import dev.daybreak.storage.iceberg.DeletionVectors;
+import dev.daybreak.storage.iceberg.read.DeletionVectors;
 import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.store.ObjectStore;
 import java.util.BitSet;

@@ -9,7 +9,7 @@ import dev.daybreak.plan.Query;
 import dev.daybreak.plan.table.ColumnStats;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
-import dev.daybreak.storage.iceberg.FilePins;
+import dev.daybreak.storage.iceberg.read.FilePins;
 import dev.daybreak.storage.parquet.Footer;
 import dev.daybreak.storage.source.Bounds;
 import dev.daybreak.storage.store.ObjectStore;

@@ -1,0 +1,5 @@
+/** Expires snapshots, and deletes the files that no snapshot or job needs. */
+@NullMarked
+package dev.daybreak.storage.iceberg.expiry;
+
+import org.jspecify.annotations.NullMarked;

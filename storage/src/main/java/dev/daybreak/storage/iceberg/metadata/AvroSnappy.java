@@ -1,0 +1,70 @@
+package dev.daybreak.storage.iceberg.metadata;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32;
+import org.apache.avro.file.Codec;
+import org.apache.avro.file.CodecFactory;
+import org.apache.avro.file.DataFileConstants;
+import org.apache.commons.compress.compressors.snappy.SnappyCompressorInputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads Avro's snappy blocks. Avro's own codec unpacks native code into the temporary folder, and
+ * is gone until a restart if that fails.
+ */
+final class AvroSnappy extends Codec {
+  private static final int WINDOW_BYTES = 1 << 16;
+
+  static void register() {
+    CodecFactory.addCodec(
+        DataFileConstants.SNAPPY_CODEC,
+        new CodecFactory() {
+          @Override
+          protected Codec createInstance() {
+            return new AvroSnappy();
+          }
+        });
+  }
+
+  static InputStream unpacking(InputStream block) throws IOException {
+    return new SnappyCompressorInputStream(block, WINDOW_BYTES);
+  }
+
+  @Override
+  public String getName() {
+    return DataFileConstants.SNAPPY_CODEC;
+  }
+
+  @Override
+  public ByteBuffer compress(ByteBuffer plain) {
+    throw new UnsupportedOperationException("Manifests are written with another codec");
+  }
+
+  /** A block ends with the checksum of what it unpacks to. */
+  @Override
+  public ByteBuffer decompress(ByteBuffer block) throws IOException {
+    var packed = new ByteArrayInputStream(block.array(), computeOffset(block), block.remaining());
+    try (InputStream unpacked = unpacking(packed)) {
+      byte[] plain = unpacked.readAllBytes();
+      var checksum = new CRC32();
+      checksum.update(plain);
+      if ((int) checksum.getValue() != block.getInt(block.limit() - Integer.BYTES)) {
+        throw new IOException("A block's checksum is wrong");
+      }
+      return ByteBuffer.wrap(plain);
+    }
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof AvroSnappy;
+  }
+
+  @Override
+  public int hashCode() {
+    return getName().hashCode();
+  }
+}

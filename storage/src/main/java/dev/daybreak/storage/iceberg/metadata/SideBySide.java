@@ -1,0 +1,49 @@
+package dev.daybreak.storage.iceberg.metadata;
+
+import dev.daybreak.storage.store.HeapBudget;
+import dev.daybreak.storage.store.StoreException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+
+/** Makes many small calls to a store or a catalog at once. */
+public final class SideBySide {
+  private static final int AT_ONCE = 32;
+
+  private SideBySide() {}
+
+  /**
+   * The results in order, or else the first failure. Each call gives back the room that it takes.
+   */
+  public static <T, R> List<R> map(Collection<T> items, Function<T, R> call) {
+    HeapBudget.Share room = HeapBudget.current();
+    ExecutorService threads = Executors.newFixedThreadPool(AT_ONCE, Thread.ofVirtual().factory());
+    try {
+      List<Future<R>> calls = new ArrayList<>();
+      for (T item : items) {
+        calls.add(
+            threads.submit(
+                () ->
+                    HeapBudget.within(
+                        room, () -> HeapBudget.OF_PROCESS.briefly("", () -> call.apply(item)))));
+      }
+      List<R> results = new ArrayList<>();
+      for (Future<R> result : calls) {
+        results.add(result.get());
+      }
+      return results;
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new StoreException(StoreException.Kind.TRY_AGAIN, "The work was interrupted.", e);
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+}
