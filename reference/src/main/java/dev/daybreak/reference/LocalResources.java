@@ -43,6 +43,11 @@ public record LocalResources(ObjectStore store, Catalog catalog, Map<String, Tab
   }
 
   @Override
+  public PinnedTable pinFiles(String name, TableSpec spec) {
+    return new Tables(store, catalog).pin(spec);
+  }
+
+  @Override
   public void checkRead(String url) {}
 
   @Override

@@ -30,7 +30,8 @@ class QuotedEmptyTest extends TextTableTests {
   @CsvSource({"NULL,1", "TEXT,2"})
   void anOptionOverrulesIt(TextOptions.QuotedEmpty meaning, int hubs) throws IOException {
     options =
-        new TextOptions(null, null, null, null, List.of(), null, null, null, null, null, meaning);
+        new TextOptions(
+            null, null, null, null, List.of(), null, null, null, null, null, meaning, null);
     for (Language dialect : Language.values()) {
       assertThat(run(dialect, COUNTS)).isEqualTo(hubs + ",2,3");
     }

@@ -14,6 +14,7 @@ import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.planner.QueryTarget;
 import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.FileTables;
 import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.sql.bind.TableColumn;
 import dev.daybreak.sql.bind.ValuelessColumns;
@@ -177,6 +178,11 @@ public final class Binding {
     Map<String, PinnedTable> tables =
         pin(TableNames.usedBy(script, resources.tableNames(), resources.catalog().exists()));
     tables.putAll(recordedFiles.readingsOf(script, tables));
+    FileTables.of(script)
+        .forEach(
+            (name, spec) ->
+                tables.put(
+                    name, pinned.computeIfAbsent(name, _ -> resources.pinFiles(name, spec))));
     tables.putAll(CachedRows.pin(script, this));
     return tables;
   }

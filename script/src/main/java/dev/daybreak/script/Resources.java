@@ -43,6 +43,9 @@ public interface Resources {
   /** The files of one of {@link #tableNames} that have been pinned, read in another way. */
   PinnedTable reread(String name, PinnedTable pinned, TableSpec spec);
 
+  /** As {@link #pin}, for files that a statement names by their paths. */
+  PinnedTable pinFiles(String name, TableSpec spec);
+
   /** Throws for a place in the store that may not be read. */
   void checkRead(String url);
 

@@ -11,6 +11,7 @@ import dev.daybreak.sql.bind.BuiltIns;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Origin;
 import dev.daybreak.sql.syntax.Script;
+import dev.daybreak.sql.syntax.Source;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.sql.syntax.Syntax;
 import dev.daybreak.sql.syntax.SyntaxTrees;
@@ -25,9 +26,16 @@ import java.util.stream.Stream;
 public final class ViewQueries {
   private ViewQueries() {}
 
-  /** Whether a job may have failed to be planned only for want of stored definitions. */
+  /**
+   * Whether a job may have failed to be planned only for want of stored definitions, or of the
+   * files that it names.
+   */
   public static boolean mayExplain(
       JobException failure, Stream<String> tableUrls, boolean hasCatalog, Supplier<Script> parsed) {
+    if (failure instanceof SqlException
+        && SyntaxTrees.find(parsed.get(), Source.Files.class).findAny().isPresent()) {
+      return true;
+    }
     return failure.code() == ErrorCode.TABLE_NOT_FOUND
         ? tableUrls.anyMatch(IcebergUrl::isInCatalog)
         : failure instanceof SqlException && hasCatalog && callsIntoCatalog(parsed.get());

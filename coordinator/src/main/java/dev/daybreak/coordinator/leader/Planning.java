@@ -36,10 +36,10 @@ public interface Planning {
     return Map.of();
   }
 
-  /** The same files as a table has, read in another way. */
-  default PinnedTable reread(
-      String team, PinnedTable table, TableSpec spec, @Nullable Grants grants) {
-    return table;
+  /** Lists one table. With an earlier pin, it has that one's files. */
+  default PinnedTable pin(
+      String team, TableSpec spec, @Nullable PinnedTable earlier, @Nullable Grants grants) {
+    throw new UnsupportedOperationException("This planning reads no files");
   }
 
   /** Pins the files that a statement's filters keep. */

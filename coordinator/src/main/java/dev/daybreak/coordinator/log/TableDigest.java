@@ -7,6 +7,7 @@ import dev.daybreak.api.Api;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableRead;
+import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.storage.iceberg.CatalogLookup;
 import dev.daybreak.storage.iceberg.StoredSql;
 import java.util.Optional;
@@ -22,13 +23,15 @@ import org.jspecify.annotations.Nullable;
  * @param needs the right that the team must keep, if it has named the table and the job is an
  *     operator's
  * @param read null unless it is an Iceberg table
+ * @param files null unless the statement has defined it by its path
  */
 public record TableDigest(
     String name,
     String url,
     String digest,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Right needs,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TableRead read) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TableRead read,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TableSpec files) {
   /** A table that is written has an entry of its own, with no digest. */
   public enum Right {
     READ,
@@ -40,12 +43,12 @@ public record TableDigest(
   }
 
   public TableDigest(String name, String url, String digest, @Nullable Right needs) {
-    this(name, url, digest, needs, null);
+    this(name, url, digest, needs, null, null);
   }
 
   /** Another snapshot may have the same files. */
   public boolean isListedAs(TableDigest other) {
-    return equals(new TableDigest(other.name, other.url, other.digest, other.needs, read));
+    return equals(new TableDigest(other.name, other.url, other.digest, other.needs, read, files));
   }
 
   /** A stored view or function, which has its kind in place of a URL. */
@@ -69,6 +72,17 @@ public record TableDigest(
         url,
         InputDigest.ofTable(definition, table),
         definition.grants() == null ? null : Right.READ,
-        table.read());
+        table.read(),
+        null);
+  }
+
+  public static TableDigest of(String name, TableSpec files, PinnedTable table) {
+    return new TableDigest(
+        name,
+        files.url(),
+        InputDigest.ofTable(TableDefinition.of(files.url()), table),
+        null,
+        null,
+        files);
   }
 }

@@ -79,9 +79,10 @@ final class Pinning {
     return pinned;
   }
 
-  PinnedTable reread(String team, PinnedTable table, TableSpec spec, @Nullable Grants grants) {
+  PinnedTable pin(
+      String team, TableSpec spec, @Nullable PinnedTable earlier, @Nullable Grants grants) {
     return pin(
-        spec, table, grants, turnsOf(team), new AtomicLong(), new Held(HeapBudget.current()));
+        spec, earlier, grants, turnsOf(team), new AtomicLong(), new Held(HeapBudget.current()));
   }
 
   private Turns turnsOf(String team) {

@@ -199,6 +199,11 @@ record ScriptComparisons(SqlScripts scripts, Comparisons queries) {
 
   private boolean isAsListed(TableDigest table, ScriptPlanning.Job job) {
     TeamResources resources = scripts.resourcesOf(job, "");
+    if (table.files() instanceof TableSpec files) {
+      var _ =
+          HeapBudget.OF_PROCESS.keeping(job.team(), () -> resources.pinFiles(table.name(), files));
+      return job.listed().get(table.name()) instanceof TableDigest now && table.isListedAs(now);
+    }
     // A name that the job is given hides the catalog's, also if it is new.
     String given = AsOf.without(table.name());
     TableSpec spec =

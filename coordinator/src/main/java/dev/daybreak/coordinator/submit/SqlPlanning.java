@@ -144,9 +144,9 @@ public final class SqlPlanning implements Planning {
   }
 
   @Override
-  public PinnedTable reread(
-      String team, PinnedTable table, TableSpec spec, @Nullable Grants grants) {
-    return pinning.reread(team, table, spec, grants);
+  public PinnedTable pin(
+      String team, TableSpec spec, @Nullable PinnedTable earlier, @Nullable Grants grants) {
+    return pinning.pin(team, spec, earlier, grants);
   }
 
   @Override

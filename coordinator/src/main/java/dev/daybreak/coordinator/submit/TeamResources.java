@@ -78,7 +78,21 @@ record TeamResources(
 
   @Override
   public PinnedTable reread(String name, PinnedTable pinned, TableSpec spec) {
-    return planning.reread(team, pinned, spec, requireNonNull(tables.get(name)).grantsIn(grants));
+    return planning.pin(team, spec, pinned, requireNonNull(tables.get(name)).grantsIn(grants));
+  }
+
+  @Override
+  public PinnedTable pinFiles(String name, TableSpec spec) {
+    for (String path : spec.paths()) {
+      places.check(TableDefinition.of(path), grants);
+      if (!spec.columns().isEmpty()) {
+        places.disks().requireMarkedIfMountPoint(path);
+      }
+    }
+    PinnedTable table =
+        places.disks().reading(spec.paths(), grants, () -> planning.pin(team, spec, null, grants));
+    listed.put(name, TableDigest.of(name, spec, table));
+    return table;
   }
 
   private @Nullable Grants ownGrantsOf(String name) {

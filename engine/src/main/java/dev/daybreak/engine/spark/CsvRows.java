@@ -18,13 +18,15 @@ import dev.daybreak.plan.ValueTooLargeException;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Spark's from_csv and to_csv, on the library that Spark uses, since that decides what a stray
  * quote means. Each takes its value, the zone and the options, which are the same in every row.
  */
-final class CsvRows {
+public final class CsvRows {
   private static final int BUFFER_CHARS = 128;
   private static final String SEPARATOR = "(?:[^\\\\]|\\\\[trbf\"'\\\\])++";
   private static final int MAX_FIELDS = 20_480;
@@ -36,6 +38,13 @@ final class CsvRows {
   static void define(SparkKernels kernels) {
     kernels.defineWithState("from_csv", () -> new CsvRows()::read);
     kernels.defineWithState("to_csv", () -> new CsvRows()::write);
+  }
+
+  /** The fields of a line, under options whose names are in lower case. */
+  public static List<String> fieldsOf(String line, Map<String, String> options) {
+    return Arrays.stream(fields(parserFor(new DocumentOptions(options, Map.of())), line))
+        .map(field -> requireNonNullElse(field, ""))
+        .toList();
   }
 
   private Object read(Args args) {

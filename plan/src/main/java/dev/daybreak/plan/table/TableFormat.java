@@ -4,5 +4,7 @@ package dev.daybreak.plan.table;
 public enum TableFormat {
   PARQUET,
   CSV,
-  JSONL
+  JSONL,
+  /** Each line is a row of one column. */
+  TEXT
 }

@@ -2,6 +2,7 @@ package dev.daybreak.plan.table;
 
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,20 @@ public record TableSpec(
     return IcebergUrl.is(url)
         ? this
         : new TableSpec(url, format, columns, partitionColumns, options.forSpark(), recorded);
+  }
+
+  public TableSpec at(String other) {
+    return new TableSpec(other, format, columns, partitionColumns, options, recorded);
+  }
+
+  public TableSpec withColumns(List<Field> others) {
+    return new TableSpec(url, format, others, partitionColumns, options, recorded);
+  }
+
+  /** Its URL, and any further ones. */
+  public List<String> paths() {
+    SparkReader reader = options.reader();
+    return Nodes.concat(List.of(url), reader == null ? List.of() : reader.morePaths());
   }
 
   public @Nullable Type recordedType(String column) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param emptyRows what a CSV record of only delimiters is
  * @param mayBeEmpty whether a path with nothing at it is a table of no rows, in any format
  * @param quotedEmpty what a CSV field of two quotes is. If it is not declared, the dialect decides
+ * @param reader null unless a statement defines the table
  * @param spark set by a job in Spark's dialect, whose files are read as Spark reads them
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -34,7 +35,8 @@ public record TextOptions(
     @Nullable EmptyRows emptyRows,
     @Nullable Boolean mayBeEmpty,
     @Nullable Boolean spark,
-    @Nullable QuotedEmpty quotedEmpty) {
+    @Nullable QuotedEmpty quotedEmpty,
+    @Nullable SparkReader reader) {
   public static final TextOptions NONE =
       new TextOptions(null, null, null, null, List.of(), null, null, null);
 
@@ -82,6 +84,7 @@ public record TextOptions(
         emptyRows,
         null,
         null,
+        null,
         null);
   }
 
@@ -97,7 +100,8 @@ public record TextOptions(
         emptyRows,
         mayBeEmpty,
         spark,
-        quotedEmpty);
+        quotedEmpty,
+        reader);
   }
 
   public TextOptions forSpark() {
@@ -116,7 +120,12 @@ public record TextOptions(
         emptyRows,
         mayBeEmpty,
         isSpark ? true : null,
-        quotedEmpty);
+        quotedEmpty,
+        reader);
+  }
+
+  public boolean byLines() {
+    return reader != null && reader.byLines();
   }
 
   public boolean readBySpark() {
@@ -129,6 +138,7 @@ public record TextOptions(
 
   /** Refuses options by which no file could be read. */
   public TextOptions checked() {
+    require(reader == null, "reader is for SQL to set");
     require(isCharacter(delimiter), "delimiter must be one ASCII character, and no line end");
     require("".equals(quote) || isCharacter(quote), "quote must be one ASCII character, or empty");
     require(isCharacter(escape), "escape must be one ASCII character");

@@ -17,6 +17,7 @@ import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.sql.FileTables;
 import dev.daybreak.sql.scalar.Dialect;
 import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.spark.SparkTypes;
@@ -179,6 +180,13 @@ final class FromBinder {
       case Source.Renamed(var _, var source, var alias, var columns) ->
           aliased(item(source, scope), alias.last(), columns, context);
       case Source.Join join -> bind(join, scope);
+      case Source.Files files -> {
+        String table = FileTables.nameOf(files);
+        if (!context.tables.containsKey(table)) {
+          throw text.unsupported(files, "A path in this place");
+        }
+        yield aliased(inDialectsTypes(scan(table)), "", List.of(), context);
+      }
       case Source.Bound step -> FrameBinder.read(step);
       case Source.Pivot pivot ->
           text.at(item, () -> new Pivots(context).pivot(item(pivot.source(), scope), pivot, scope));
@@ -230,6 +238,7 @@ final class FromBinder {
 
   /** Takes the name that a plan gives the table. */
   Table scan(String table) {
+
     TableSchema schema = Objects.requireNonNull(context.tables.get(table));
     List<Field> fields = schema.columns();
     context.count(fields.size());

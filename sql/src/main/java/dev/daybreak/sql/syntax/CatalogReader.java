@@ -92,6 +92,30 @@ record CatalogReader(Terminals terminals, QueryReader queries) {
         rule.CREATE() == null);
   }
 
+  /** A temporary view that is USING a format. */
+  Statement viewOfFiles(CreateViewContext rule, String name) {
+    Position at = Position.of(rule);
+    if (rule.tableOption().stream()
+            .anyMatch(clause -> clause.USING() == null && clause.OPTIONS() == null)
+        || rule.viewColumn().stream().anyMatch(column -> column.type() == null)) {
+      throw terminals
+          .text()
+          .malformed(at, "A view of files takes columns with their types, USING and OPTIONS.");
+    }
+    var types = new TypeReader(terminals);
+    var schema =
+        new TypeName.StructOf(
+            rule.viewColumn().stream().map(column -> terminals.name(column.name()).last()).toList(),
+            rule.viewColumn().stream().map(column -> types.type(column.type())).toList());
+    return new Statement.View(
+        at,
+        name,
+        rule.REPLACE() != null,
+        List.of(),
+        QueryReader.allOf(
+            new FileClauses(terminals, queries).files(at, rule.tableOption(), schema)));
+  }
+
   Statement createView(CreateViewContext rule) {
     Position at = Position.of(rule);
     TableOptions options = options(rule.tableOption());

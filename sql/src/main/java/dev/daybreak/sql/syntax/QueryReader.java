@@ -218,7 +218,7 @@ final class QueryReader {
       throw text.malformed(Position.of(rule.insert(0)), "INSERT cannot stand inside a query.");
     }
     if (rule.TABLE() != null) {
-      return allOf(new Source.Named(at, terminals.path(rule.path())));
+      return allOf(Source.Files.named(at, terminals.path(rule.path())));
     }
     if (rule.VALUES() != null) {
       Query.Values values = values(at, rule.row());
@@ -270,7 +270,7 @@ final class QueryReader {
         exprs.optional(clauses.qualify));
   }
 
-  private static Query allOf(Source source) {
+  static Query allOf(Source source) {
     return Query.selecting(
         source.at(), List.of(new Star(source.at(), null, List.of(), List.of())), source);
   }

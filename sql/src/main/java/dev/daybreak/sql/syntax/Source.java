@@ -2,12 +2,36 @@ package dev.daybreak.sql.syntax;
 
 import dev.daybreak.sql.syntax.Expression.Name;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What stands in FROM. */
 public sealed interface Source extends Syntax {
   record Named(Position at, Name name) implements Source {}
+
+  /**
+   * Files that a statement names by their paths, as Spark's reader takes them.
+   *
+   * @param options Spark's, in any case
+   * @param schema null if the columns are to be found
+   * @param partitionBy those of the schema's columns whose values are the names of folders
+   */
+  record Files(
+      Position at,
+      String format,
+      List<String> paths,
+      Map<String, String> options,
+      TypeName.@Nullable StructOf schema,
+      List<String> partitionBy)
+      implements Source {
+    /** A name such as parquet.`/lake/scans` means files, and any other a table or a view. */
+    static Source named(Position at, Name name) {
+      return name.parts().size() == 2 && name.last().contains("/")
+          ? new Files(at, name.parts().getFirst(), List.of(name.last()), Map.of(), null, List.of())
+          : new Named(at, name);
+    }
+  }
 
   record Derived(Position at, Query query) implements Source {}
 

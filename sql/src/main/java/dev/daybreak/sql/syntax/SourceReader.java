@@ -211,7 +211,7 @@ final class SourceReader {
           at, call.with(Names.fold(terminals.word(rule.name())) + "." + call.name(), call.args()));
     }
     if (rule.path() != null) {
-      return new Source.Named(at, terminals.path(rule.path()));
+      return Source.Files.named(at, terminals.path(rule.path()));
     }
     if (rule.call() != null) {
       return generated(rule.call());

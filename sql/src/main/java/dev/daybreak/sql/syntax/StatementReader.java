@@ -92,6 +92,13 @@ final class StatementReader {
               view.REPLACE() != null,
               view.viewColumn().stream().map(column -> terminals.name(column.name())).toList(),
               queries.query(view.query()));
+      case CreateViewContext view
+          when (view.TEMP() != null || view.TEMPORARY() != null)
+              && view.ifNotExists() == null
+              && view.query() == null
+              && view.tableOption().stream().anyMatch(clause -> clause.USING() != null) ->
+          catalog.viewOfFiles(
+              view, (view.GLOBAL() == null ? "" : "global_temp.") + name(view.target()));
       case CacheContext cache when cache.query() != null -> cached(cache);
       case RefreshContext refresh
           when refresh.getText().matches("(?is)REFRESH(MATERIALIZEDVIEW|STREAMINGTABLE).*") ->

@@ -106,6 +106,7 @@ public final class SyntaxTrees {
           case Query.With n -> parts.add(n.definitions()).add(n.body());
           case Query.Definition n -> parts.add(n.columns()).add(n.query());
           case Source.Named n -> parts.add(n.name());
+          case Source.Files _ -> parts;
           case Source.Derived n -> parts.add(n.query());
           case Source.Generated n -> parts.add(n.call());
           case Source.Renamed n -> parts.add(n.source()).add(n.alias()).add(n.columns());

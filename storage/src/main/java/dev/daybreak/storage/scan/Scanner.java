@@ -73,7 +73,7 @@ public final class Scanner {
         format ->
             format == TableFormat.PARQUET
                 ? undeleted(new ParquetSource(stored, readAhead, task), job, request, pieces, task)
-                : new TextSource(store, request, piecesIn(format, schema, pieces), task));
+                : TextSource.of(store, request, piecesIn(format, schema, pieces), task));
   }
 
   private RowSource undeleted(

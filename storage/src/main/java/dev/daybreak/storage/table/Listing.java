@@ -3,6 +3,7 @@ package dev.daybreak.storage.table;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.plan.table.SparkReader;
 import dev.daybreak.plan.table.TableFormat;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.storage.source.Partitions;
@@ -31,10 +32,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The files that a table's URL names, sorted, without those that are hidden or have no bytes.
  *
- * @param root what every file's URL starts with; only folders after it give partition columns
+ * @param roots what the files' URLs start with, for each of the table's paths
+ * @param bases only the folders after one of these give partition columns
  * @param missing whether nothing shows that the table was delivered, not even without rows
  */
-record Listing(String root, List<PinnedFile> files, boolean missing) {
+record Listing(List<String> roots, Set<String> bases, List<PinnedFile> files, boolean missing) {
   static final int MAX_FILES = 1_000_000;
 
   /** Parts in formats that always have some bytes. Hive and Trino give theirs no extension. */
@@ -44,6 +46,33 @@ record Listing(String root, List<PinnedFile> files, boolean missing) {
   private static final Pattern BARE_PART = Pattern.compile("(part|\\d)[^.=$]*");
 
   static Listing of(
+      ObjectStore store,
+      TableLogs logs,
+      TableSpec spec,
+      Predicate<String> allowed,
+      Runnable beforeLongListing) {
+    List<Listing> each =
+        spec.paths().stream()
+            .map(path -> ofOne(store, logs, spec.at(path), allowed, beforeLongListing))
+            .toList();
+    return each.size() == 1 ? each.getFirst() : SparkListing.joined(spec, each);
+  }
+
+  Listing with(List<PinnedFile> others) {
+    return new Listing(roots, bases, others, missing && others.isEmpty());
+  }
+
+  /** The part of a folder's path that may give partition columns. */
+  String belowBase(String folder) {
+    for (int end = folder.length(); end > 0; end = folder.lastIndexOf('/', end - 2) + 1) {
+      if (bases.contains(folder.substring(0, end))) {
+        return folder.substring(end);
+      }
+    }
+    return "";
+  }
+
+  private static Listing ofOne(
       ObjectStore store,
       TableLogs logs,
       TableSpec spec,
@@ -104,13 +133,18 @@ record Listing(String root, List<PinnedFile> files, boolean missing) {
           store, List.of(root), beside(store, root, beforeLongListing));
     }
     refuseEmptyParts(named, all, spec.format());
-    return new Listing(
-        root,
-        named.stream()
-            .filter(file -> file.size() > 0)
-            .map(file -> new PinnedFile(file.url(), file.size(), file.etag()))
-            .toList(),
-        named.isEmpty() && !(root.equals(folder) && isDeliveredEmpty(folder, all)));
+    var found =
+        new Listing(
+            List.of(root),
+            Set.of(root),
+            named.stream()
+                .filter(file -> file.size() > 0)
+                .map(file -> new PinnedFile(file.url(), file.size(), file.etag()))
+                .toList(),
+            named.isEmpty() && !(root.equals(folder) && isDeliveredEmpty(folder, all)));
+    return spec.options().reader() instanceof SparkReader reader
+        ? SparkListing.narrowed(found, url, reader)
+        : found;
   }
 
   /** Other hidden files than a writer's mark of success may be of a write that has not ended. */
@@ -227,9 +261,7 @@ record Listing(String root, List<PinnedFile> files, boolean missing) {
    * each. The result refuses the files if there is one. Local folders have been looked at already.
    */
   Runnable lookForLogsAbove(TableLogs logs) {
-    if (!ObjectStores.isLocal(root)) {
-      logs.lookAbove(root);
-    }
+    roots.stream().filter(root -> !ObjectStores.isLocal(root)).forEach(logs::lookAbove);
     return () -> logs.refuseFilesOfTables(files.stream().map(PinnedFile::url).toList(), List.of());
   }
 
@@ -279,7 +311,7 @@ record Listing(String root, List<PinnedFile> files, boolean missing) {
     return found.size() <= Tables.SHORT_LISTING_FILES ? found : null;
   }
 
-  private static String absolute(String path) {
+  static String absolute(String path) {
     ObjectStores.requireNoMistakenUrl(path);
     try {
       return ObjectStores.spell(Path.of(path).toAbsolutePath(), path);

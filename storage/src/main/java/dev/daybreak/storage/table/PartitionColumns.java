@@ -220,7 +220,7 @@ final class PartitionColumns {
     Set<String> folders = new LinkedHashSet<>();
     listing.files().forEach(file -> folders.add(Partitions.folderOf(file.url())));
     for (String folder : folders) {
-      String belowRoot = folder.substring(Math.min(folder.length(), listing.root().length()));
+      String belowRoot = listing.belowBase(folder);
       Partitions.in(belowRoot).keySet().forEach(this::column);
       findRepeats(belowRoot, folder);
     }

@@ -8,6 +8,7 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.CountUnit;
 import dev.daybreak.plan.table.Doubt;
 import dev.daybreak.plan.table.FolderCheck;
+import dev.daybreak.plan.table.SparkReader;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.plan.table.TableSchema.Origin;
 import dev.daybreak.plan.table.TableSpec;
@@ -69,6 +70,10 @@ final class SchemaBuilder {
     }
     columns.forEach(column -> addUnit(column.name()));
     TextSchema text = survey.text(columns);
+    if (spec.options().reader() instanceof SparkReader reader
+        && reader.option("timezone") instanceof String zone) {
+      text = text.inZone(zone);
+    }
     doubts.putAll(text.doubts());
     partitions.all().forEach(this::addPartition);
     check();
@@ -108,7 +113,7 @@ final class SchemaBuilder {
   private void addDeclared(Field column) {
     columns.add(column);
     unusable.compute(column.name(), (_, _) -> survey.objectionTo(column));
-    if (!survey.sawAnyColumn() || survey.has(column.name())) {
+    if (!survey.sawAnyColumn() || survey.has(column.name()) || spec.options().reader() != null) {
       return;
     }
     LevenshteinDistance typos = new LevenshteinDistance(Math.min(2, column.name().length() / 3));

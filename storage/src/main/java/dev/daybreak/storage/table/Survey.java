@@ -265,8 +265,10 @@ final class Survey {
   /** How to read the text files of a table with these columns. */
   TextSchema text(List<Field> columns) {
     firstLines.requireAgreement();
-    kinship.requireNoStranger(
-        spec.columns().stream().map(column -> ScanRequest.keyOf(column.name())).toList());
+    if (spec.options().reader() == null) {
+      kinship.requireNoStranger(
+          spec.columns().stream().map(column -> ScanRequest.keyOf(column.name())).toList());
+    }
     Map<Field, TextValues> values = new HashMap<>();
     Map<String, WrittenForm> written = new TreeMap<>();
     for (Field column : columns) {

@@ -1,10 +1,13 @@
 package dev.daybreak.storage.table;
 
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.SparkReader;
 import dev.daybreak.plan.table.TableFormat;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.storage.iceberg.Catalog;
@@ -18,6 +21,7 @@ import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.storage.store.Versions;
+import dev.daybreak.storage.text.SparkHeader;
 import dev.daybreak.storage.text.TextDeclaration;
 import dev.daybreak.storage.text.TextSample;
 import java.io.File;
@@ -164,25 +168,25 @@ public final class Tables {
     } catch (StoreException e) {
       throw e.asJobException();
     }
-    Listing listing =
-        earlier == null
-            ? found
-            : new Listing(
-                found.root(), earlier.files(), found.missing() && earlier.files().isEmpty());
+    Listing listing = earlier == null ? found : found.with(earlier.files());
     listing.files().forEach(Tables::requireSpellable);
     listing.files().forEach(beforeReading);
     Versions.awaitSettled(listing.files());
     if ((listing.missing() && !Boolean.TRUE.equals(spec.options().mayBeEmpty()))
         || (listing.files().isEmpty() && spec.columns().isEmpty())) {
-      throw new JobException(
-          ErrorCode.TABLE_NOT_FOUND,
-          """
-          There is no file with data at %s. Check the path; or, if the table may be empty, \
-          declare its columns and the option may_be_empty=true.%s"""
-              .formatted(spec.url(), catalogHint(spec.url())));
+      throw notFound(spec.url());
     }
     return BackgroundReads.await(
         recent.get(new Listed(spec, listing), () -> describe(spec, listing)), null);
+  }
+
+  static JobException notFound(String url) {
+    return new JobException(
+        ErrorCode.TABLE_NOT_FOUND,
+        """
+        There is no file with data at %s. Check the path; or, if the table may be empty, \
+        declare its columns and the option may_be_empty=true.%s"""
+            .formatted(url, catalogHint(url)));
   }
 
   /** Bytes of a local name that are not UTF-8 are listed as U+FFFD, which opens no file. */
@@ -203,7 +207,20 @@ public final class Tables {
         : "";
   }
 
-  private PinnedTable describe(TableSpec spec, Listing listing) {
+  private PinnedTable describe(TableSpec given, Listing listing) {
+    SparkReader reader = given.options().reader();
+    List<String> names =
+        !given.columns().isEmpty()
+            ? List.of()
+            : given.format() == TableFormat.TEXT
+                ? List.of("value")
+                : given.format() == TableFormat.CSV && reader != null
+                    ? SparkHeader.namesOf(store, listing.files(), given.options())
+                    : List.of();
+    TableSpec spec =
+        names.isEmpty() || (reader != null && reader.flag("inferschema"))
+            ? given
+            : given.withColumns(names.stream().map(name -> new Field(name, Type.VARCHAR)).toList());
     Runnable refuseLogged =
         listing.lookForLogsAbove(new TableLogs(store, looks, spec.format() != null));
     try (var fetched = new FetchedFooters(footers, fetcher, littleBytes)) {
@@ -211,7 +228,11 @@ public final class Tables {
       var examiner = new Examiner(i -> fetched.of(listing.files().get(i)), littleBytes);
       return BackgroundReads.asSeries(
           () -> {
-            Survey survey = examine(listing.files(), partitions, spec, examiner, fetched);
+            TextDeclaration declared =
+                names.isEmpty()
+                    ? TextDeclaration.of(spec, partitions.keys(), listing.files().size())
+                    : new TextDeclaration(spec.options(), names, 1);
+            Survey survey = examine(listing.files(), partitions, spec, declared, examiner, fetched);
             return survey.pin(SchemaBuilder.build(spec, survey, partitions), examiner);
           });
     } finally {
@@ -227,12 +248,13 @@ public final class Tables {
       List<PinnedFile> files,
       PartitionColumns partitions,
       TableSpec spec,
+      TextDeclaration declared,
       Examiner examiner,
       FetchedFooters fetched) {
     List<FileKind> kinds =
-        files.stream().map(file -> FileKind.of(file.url(), spec.format())).toList();
+        files.stream().map(file -> FileKind.of(file.url(), examinedAs(spec))).toList();
     Survey survey = new Survey(files, spec, partitions.keys());
-    TextDeclaration declared = TextDeclaration.of(spec, partitions.keys(), files.size());
+
     int count = Math.min(files.size(), MAX_EXAMINED);
     int sampleBytes = Math.min(MAX_SAMPLE_BYTES, SAMPLED_TEXT_BYTES / Math.max(1, count));
     BitSet chosen = lackingAFolder(files, partitions.keys());
@@ -258,7 +280,7 @@ public final class Tables {
         });
     // A declared column may be in few files or records, and is refused if it is in none.
     Predicate<Survey> lacksOne = known -> !declared.columns().stream().allMatch(known::has);
-    if (lacksOne.test(survey) && !survey.sawEveryColumn()) {
+    if (spec.options().reader() == null && lacksOne.test(survey) && !survey.sawEveryColumn()) {
       boolean whole = textBytes(files, kinds) <= MAX_SEARCHED_TEXT_BYTES;
       int bytes = whole ? MAX_SEARCHED_TEXT_BYTES : sampleBytes;
       int[] rest =
@@ -277,6 +299,14 @@ public final class Tables {
       }
     }
     return survey;
+  }
+
+  /** Where a statement has declared the columns of text, only its lines are counted. */
+  private static @Nullable TableFormat examinedAs(TableSpec spec) {
+    boolean text = spec.format() == TableFormat.CSV || spec.format() == TableFormat.JSONL;
+    return text && spec.options().reader() != null && !spec.columns().isEmpty()
+        ? TableFormat.TEXT
+        : spec.format();
   }
 
   /** An estimate, for compressed files. */

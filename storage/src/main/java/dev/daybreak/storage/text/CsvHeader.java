@@ -33,6 +33,8 @@ record CsvHeader(
   enum Basis {
     /** The file has no header, so they go by position. */
     POSITION,
+    /** As in Spark, they go by position, and a blank line is never a row. */
+    SPARKS,
     /** It has only blank lines. */
     NO_RECORD,
     /** The table says that there is a header, or declares a column that this one names. */
@@ -53,6 +55,9 @@ record CsvHeader(
   static CsvHeader read(TextFile file, TextWindow text) {
     text.begin();
     Boolean declared = file.options().header();
+    if (file.options().reader() != null) {
+      return asSparkDoes(file, text);
+    }
     if (Boolean.FALSE.equals(declared)) {
       return byPosition(file, text);
     }
@@ -80,6 +85,20 @@ record CsvHeader(
         quoted,
         start,
         text.offset());
+  }
+
+  /** The columns go by position, whatever a header calls them. */
+  private static CsvHeader asSparkDoes(TextFile file, TextWindow text) {
+    CsvDialect dialect = CsvDialect.of(CsvDelimiter.of(file, text), file.options());
+    if (Boolean.TRUE.equals(file.options().header()) && skipToFirstLine(text)) {
+      CsvTokenizer tokens = new CsvTokenizer(dialect);
+      int end;
+      while ((end = tokens.read(text, text.position(), false)) == INCOMPLETE) {
+        text.fill(MAX_RECORD_BYTES);
+      }
+      text.moveTo(end);
+    }
+    return new CsvHeader(dialect, file.declared().columns(), Basis.SPARKS, false, 0, text.offset());
   }
 
   private static Basis basisOf(
@@ -144,11 +163,16 @@ record CsvHeader(
 
   /** Whether the record holds a row. In a file of one column, an empty line is a null. */
   boolean isRow(CsvTokenizer record) {
-    if (record.blank() && names.size() > 1) {
+    if (record.blank() && (names.size() > 1 || basis == Basis.SPARKS)) {
       return false;
     }
     if (record.fields() == names.size()) {
       return true;
+    }
+    if (basis == Basis.SPARKS) {
+      throw new MalformedException(
+          "it has %d fields, but the table has %d columns. %s"
+              .formatted(record.fields(), names.size(), SparkRecords.ADVICE));
     }
     if (basis == Basis.POSITION) {
       throw new MalformedException(

@@ -110,7 +110,7 @@ final class CsvRecords implements Records {
     // A single word may well be a value too, and so may single letters.
     checksRepeats =
         switch (header.basis()) {
-          case POSITION, NO_RECORD -> false;
+          case POSITION, SPARKS, NO_RECORD -> false;
           case EVIDENT -> true;
           case DECLARED, LIKELY, GUESSED -> names.length > 1 && names[0].length > 1;
         };

@@ -5,7 +5,7 @@ import dev.daybreak.plan.table.TableFormat;
 import org.jspecify.annotations.Nullable;
 
 /** The records that begin in one piece of a text file. */
-sealed interface Records permits CsvRecords, JsonRecords {
+sealed interface Records permits CsvRecords, JsonRecords, Lines {
   /** Says where each field of a file goes. */
   interface Columns {
     /** The column of the cells for this name, or -1 if it is not wanted. */
@@ -66,6 +66,9 @@ sealed interface Records permits CsvRecords, JsonRecords {
   static Records open(TextFile file, FilePiece piece, TextWindow window, Columns columns) {
     long end = piece.offset() + piece.length();
     long last = end >= file.file().size() ? Long.MAX_VALUE : end;
+    if (file.kind().format() == TableFormat.TEXT || file.options().byLines()) {
+      return new Lines(file, piece.offset(), last, window, columns.sampling());
+    }
     return file.kind().format() == TableFormat.CSV
         ? new CsvRecords(file, piece.offset(), last, window, columns)
         : new JsonRecords(file, piece.offset(), last, window, columns);

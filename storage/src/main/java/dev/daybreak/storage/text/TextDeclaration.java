@@ -1,6 +1,7 @@
 package dev.daybreak.storage.text;
 
 import dev.daybreak.plan.Field;
+import dev.daybreak.plan.table.TableFormat;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TextOptions;
@@ -26,7 +27,9 @@ public record TextDeclaration(TextOptions options, List<String> columns, int fil
   }
 
   static TextDeclaration of(TableSchema schema) {
-    boolean declared = schema.origin() == TableSchema.Origin.DECLARED;
+    boolean declared =
+        schema.origin() == TableSchema.Origin.DECLARED
+            || (schema.text().options().reader() != null && schema.format() == TableFormat.CSV);
     int count = declared ? schema.columns().size() - schema.partitionColumnCount() : 0;
     return new TextDeclaration(
         schema.text().options(),

@@ -124,7 +124,7 @@ public record TextSample(
     return new TextSample(
         columns,
         sampled.unlikeFolders,
-        whole || file.kind().format() == TableFormat.CSV,
+        whole || file.kind().format() != TableFormat.JSONL,
         whole,
         Math.round(rows / share),
         sampled.plainQuoting ? file.options().withEscape("\"") : file.options(),

@@ -4,6 +4,7 @@ import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.Field;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.table.Assumptions;
 import dev.daybreak.plan.table.FilePiece;
@@ -66,6 +67,14 @@ public final class TextSource implements RowSource {
   private @Nullable TextFile file;
   private @Nullable TextWindow window;
   private @Nullable Records records;
+
+  /** The source that the table's options ask for. */
+  public static RowSource of(
+      ObjectStore store, ScanRequest request, List<FilePiece> pieces, TaskContext task) {
+    return request.schema().text().options().byLines()
+        ? new SparkRecords(store, request, pieces, task)
+        : new TextSource(store, request, pieces, task);
+  }
 
   public TextSource(
       ObjectStore store, ScanRequest request, List<FilePiece> pieces, TaskContext task) {
@@ -208,6 +217,7 @@ public final class TextSource implements RowSource {
       } else if (header.basis().isAssumed()) {
         requireAllKnown(header);
       } else if (header.basis() != CsvHeader.Basis.NO_RECORD
+          && header.basis() != CsvHeader.Basis.SPARKS
           && (request.inferred() || !declared.columns().isEmpty())) {
         MalformedException.require(
             header.names().stream().map(ScanRequest::keyOf).anyMatch(knownKeys::contains),
@@ -245,6 +255,11 @@ public final class TextSource implements RowSource {
     int rows = Objects.requireNonNull(records).read(cells);
     folders.forEach((column, folder) -> folder.check(cells, column, rows));
     return rows;
+  }
+
+  /** The error for a problem in one of the current rows. */
+  JobException located(MalformedException problem, int row) {
+    return Objects.requireNonNull(file).located(problem, cells.offsets[row], "");
   }
 
   @Override

@@ -43,7 +43,8 @@ class ListingTest {
         null,
         List.of(new Field("n", Type.BIGINT)),
         List.of(),
-        new TextOptions(null, null, null, null, List.of(), null, null, null, true, null, null));
+        new TextOptions(
+            null, null, null, null, List.of(), null, null, null, true, null, null, null));
   }
 
   private List<String> files(String url) {

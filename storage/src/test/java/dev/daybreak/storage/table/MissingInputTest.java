@@ -38,7 +38,7 @@ class MissingInputTest {
   private PinnedTable pin(String name, Boolean mayBeEmpty) {
     var options =
         new TextOptions(
-            null, null, null, null, List.of(), null, null, null, mayBeEmpty, null, null);
+            null, null, null, null, List.of(), null, null, null, mayBeEmpty, null, null, null);
     var columns = List.of(new Field("id", Type.BIGINT));
     return new Tables(ObjectStores.fromEnvironment())
         .pin(new TableSpec(feed + "/" + name, null, columns, List.of(), options));

@@ -1,0 +1,126 @@
+package dev.daybreak.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.sql.syntax.Language;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tables that a statement defines by their paths. The rows are those of Spark 4.1. */
+class PathTablesTest extends TextTableTests {
+  private String spark(String sql) throws IOException {
+    return run(Language.SPARK, sql.replace("$D", table.toString()));
+  }
+
+  private String view(String definition, String items) throws IOException {
+    return spark("CREATE TEMPORARY VIEW v %s; SELECT %s FROM v".formatted(definition, items));
+  }
+
+  @Test
+  void csvHasOnlyStringsAndNoHeaderUnlessItIsTold() throws IOException {
+    write("a.csv", "id, hub,,ID\n01, Oslo,\"\",2\n\n");
+    assertThat(spark("SELECT _c0, length(_c1), _c2 FROM csv.`$D`")).isEqualTo("01,5, id,4,");
+    assertThat(
+            view(
+                "USING csv OPTIONS (path '$D', header true)",
+                "id0, length(` hub`), _c2, typeof(ID3)"))
+        .isEqualTo("01,5,,string");
+    assertThat(view("USING csv OPTIONS (path '$D', header true, inferSchema true)", "ID3 / 4"))
+        .isEqualTo("0.5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", mode 'PERMISSIVE'"})
+  void declaredColumnsGoByPosition(String more) throws IOException {
+    write("day=01/a.csv", "b|a\r\n1|\"x\\\"|y\"\r\nNA|\"\"\r\n");
+    assertThat(
+            view(
+                "(a INT, b STRING) USING csv OPTIONS (path '$D', header true, sep '|', nullValue 'NA'%s)"
+                    .formatted(more),
+                "a, length(b), day"))
+        .isEqualTo("1,4,1 ,0,1");
+    assertThat(
+            view(
+                "(a INT, b STRING) USING csv OPTIONS (path '$D', header true, sep '|'%s)"
+                    .formatted(more),
+                "count(*)"))
+        .isEqualTo("2");
+  }
+
+  @Test
+  void aBadRecordFailsTheJobUnlessItIsSetAside() throws IOException {
+    write("a.csv", "1,31.01.2026\n# note\n2\nx,01.02.2026\n4,02.02.2026,more\n");
+    String csv =
+        "(id INT, d DATE%s) USING csv OPTIONS (path '$D', comment '#', dateFormat 'dd.MM.yyyy'%s)";
+    assertThatThrownBy(() -> view(csv.formatted("", ""), "*"))
+        .hasMessageContainingAll("a.csv, line 3", "DROPMALFORMED");
+    assertThat(view(csv.formatted("", ", mode 'dropMalformed'"), "*")).isEqualTo("1,2026-01-31");
+    assertThat(
+            view(csv.formatted(", _corrupt_record STRING", ""), "id, d, length(_corrupt_record)"))
+        .isEqualTo("1,2026-01-31, 2,,1 4,2026-02-02,17 ,2026-02-01,12");
+  }
+
+  @Test
+  void aKeyThatNoFileHasIsNull() throws IOException {
+    write("a.json", "{\"id\": 1, \"p\": {\"a\": 1, \"b\": \"x\"}}\n");
+    String json =
+        "(id INT, p STRUCT<a INT, b STRING>, carrier STRING) USING json OPTIONS (path '$D'%s)";
+    assertThat(view(json.formatted(""), "id, p.b, carrier")).isEqualTo("1,x,");
+    write("b.json", "{\"id\": \"two\", \"carrier\": \"c\"}\n{\"id\": 3, \"p\n");
+    assertThatThrownBy(() -> view(json.formatted(""), "id")).hasMessageContaining("b.json");
+    assertThat(view(json.formatted(", mode 'DROPMALFORMED'"), "id, p.b, carrier"))
+        .isEqualTo("1,x,");
+    assertThat(view(json.formatted(", mode 'PERMISSIVE'"), "count(*), max(carrier)"))
+        .isEqualTo("3,c");
+  }
+
+  @Test
+  void textHasEachLine() throws IOException {
+    write("app.log", "one\r\n\r\n \"two\", 2\rthree");
+    assertThat(spark("SELECT length(value) FROM text.`$D`")).isEqualTo("0 3 5 9");
+    assertThat(spark("SELECT count(*) FROM text.`$D/app.log`")).isEqualTo("4");
+  }
+
+  @Test
+  void foldersCountAsInSpark() throws IOException {
+    write("p/day=1/hub=a/x.csv", "1\n");
+    write("p/day=2/hub=b/x.csv", "2\n");
+    write("q/x.csv", "3\n");
+    write("q/y.txt", "4\n");
+    write("q/old/x.csv", "5\n");
+    assertThat(spark("SELECT * FROM csv.`$D/p/day=*`")).isEqualTo("1,a 2,b");
+    assertThat(view("USING csv OPTIONS (path '$D/p/day=2', basePath '$D/p')", "*"))
+        .isEqualTo("2,2,b");
+    assertThat(spark("SELECT * FROM csv.`file://$D/q/`")).isEqualTo("3 4");
+    assertThat(
+            view(
+                "USING csv OPTIONS (path '$D', recursiveFileLookup true, pathGlobFilter '*.csv')",
+                "*"))
+        .isEqualTo("1 2 3 5");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      USING csv OPTIONS (path '$D', hedaer true) | hedaer
+      USING json OPTIONS (path '$D', header true) | header
+      USING json OPTIONS (path '$D', multiLine true) | multiLine
+      USING csv OPTIONS (path '$D', encoding 'UTF-16') | UTF-16
+      USING csv OPTIONS (path '$D', inferSchema true, mode 'PERMISSIVE') | Declare the columns
+      USING jdbc OPTIONS (path '$D') | jdbc
+      USING csv OPTIONS (header true) | one path
+      (a ARRAY<INT>) USING csv OPTIONS (path '$D') | array<int>
+      USING csv OPTIONS (path '$D/none') | There is no file
+      """)
+  void whatIsNotObeyedIsRefusedByName(String definition, String name) throws IOException {
+    write("a.csv", "1\n");
+    assertThatThrownBy(() -> view(definition, "*")).hasMessageContaining(name);
+  }
+}

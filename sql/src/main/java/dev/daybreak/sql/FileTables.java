@@ -1,0 +1,320 @@
+package dev.daybreak.sql;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import dev.daybreak.engine.spark.DatePatterns;
+import dev.daybreak.engine.spark.SparkTimes;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.SparkReader;
+import dev.daybreak.plan.table.TableFormat;
+import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.plan.table.TextOptions;
+import dev.daybreak.sql.scalar.spark.SparkDialect;
+import dev.daybreak.sql.scalar.spark.SparkTypes;
+import dev.daybreak.sql.syntax.Names;
+import dev.daybreak.sql.syntax.Origin;
+import dev.daybreak.sql.syntax.Script;
+import dev.daybreak.sql.syntax.Source;
+import dev.daybreak.sql.syntax.SqlText;
+import dev.daybreak.sql.syntax.Syntax;
+import dev.daybreak.sql.syntax.SyntaxTrees;
+import java.nio.charset.Charset;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Turns the files that a statement names into tables that can be pinned.
+ *
+ * <p>Invariant: each option is obeyed, or is known to change no row, or is refused by name.
+ */
+public final class FileTables {
+  private static final Map<String, TableFormat> FORMATS =
+      Map.of(
+          "parquet",
+          TableFormat.PARQUET,
+          "csv",
+          TableFormat.CSV,
+          "json",
+          TableFormat.JSONL,
+          "text",
+          TableFormat.TEXT);
+
+  private static final String FLAG = "(?i)true|false";
+  private static final String OFF = "(?i)false";
+  private static final String ANY = "(?s)[^\\x00]*";
+  private static final String ONE_CHARACTER = "[\\p{ASCII}&&[^\\r\\n\\x00]]";
+
+  /**
+   * @param formats those that take it, or none for all
+   * @param values a pattern of those that are supported
+   * @param byLines whether only from_csv and from_json obey it
+   */
+  private record Option(Set<TableFormat> formats, String values, boolean byLines) {}
+
+  private static final Map<String, Option> OPTIONS = new HashMap<>();
+
+  static {
+    TableFormat csv = TableFormat.CSV;
+    TableFormat json = TableFormat.JSONL;
+    define("basepath pathglobfilter timezone", ANY, false);
+    define("recursivefilelookup may_be_empty", FLAG, false);
+    define("ignorecorruptfiles ignoremissingfiles", OFF, false);
+    // These are for writing, or ask for what is always done.
+    define("compression codec mergeschema", ANY, false);
+    define("samplingratio", ANY, false, csv, json);
+    define("quoteall escapequotes", FLAG, false, csv);
+    define("enforceschema", "(?i)true", false, csv);
+
+    define("header inferschema", FLAG, false, csv);
+    define("multiline", FLAG, false, csv, json);
+    define("sep", "[^\\r\\n\\x00]+", false, csv);
+    define("quote escape", ONE_CHARACTER + "?|\\x00", false, csv);
+    define("nullvalue", ANY, false, csv);
+    define("mode", "(?i)failfast|permissive|dropmalformed", false, csv, json);
+    define(SparkReader.CORRUPT_COLUMN, ANY, false, csv, json);
+    define(
+        "encoding",
+        "(?i)utf-?8|us-ascii|iso-8859-\\d+|latin1|(windows-|cp)125\\d",
+        true,
+        csv,
+        json);
+    define("dateformat timestampformat timestampntzformat", ANY, true, csv, json);
+    define("comment", ONE_CHARACTER, true, csv);
+    define("ignoreleadingwhitespace ignoretrailingwhitespace", FLAG, true, csv);
+    define(
+        "allowcomments allowunquotedfieldnames allowsinglequotes allownumericleadingzeros allowbackslashescapinganycharacter allowunquotedcontrolchars",
+        FLAG,
+        true,
+        json);
+    define("wholetext", OFF, false, TableFormat.TEXT);
+  }
+
+  private static void define(String names, String values, boolean byLines, TableFormat... formats) {
+    Splitter.on(' ')
+        .split(names)
+        .forEach(name -> OPTIONS.put(name, new Option(Set.of(formats), values, byLines)));
+  }
+
+  private FileTables() {}
+
+  /** All that a query and its definitions name, by their names in its plan. */
+  public static Map<String, TableSpec> of(Script script) {
+    Map<String, TableSpec> tables = new TreeMap<>();
+    BiConsumer<Syntax, Origin> add =
+        (user, origin) ->
+            SyntaxTrees.find(user, Source.Files.class)
+                .forEach(files -> tables.put(nameOf(files), specOf(files, origin.text())));
+    script.defined().forEach(each -> add.accept(each.statement(), each.origin()));
+    add.accept(script.query(), script.origin());
+    return tables;
+  }
+
+  /** Files that are read alike have one name, and so one listing. */
+  public static String nameOf(Source.Files files) {
+    String name =
+        "%s.`%s`"
+            .formatted(
+                Names.fold(files.format()),
+                files.paths().isEmpty() ? "" : files.paths().getFirst());
+    if (files.paths().size() == 1 && files.options().isEmpty() && files.schema() == null) {
+      return name;
+    }
+    Hasher digest = Hashing.sha256().newHasher();
+    Consumer<Object> add = part -> digest.putUnencodedChars(part.toString()).putChar('\0');
+    files.paths().forEach(add);
+    new TreeMap<>(files.options()).entrySet().forEach(add);
+    add.accept(files.schema() + " " + files.partitionBy());
+    return name + "#" + digest.hash().toString().substring(0, 16);
+  }
+
+  public static TableSpec specOf(Source.Files files, SqlText text) {
+    return text.at(files, () -> specOf(files));
+  }
+
+  private static TableSpec specOf(Source.Files files) {
+    TableFormat format = FORMATS.get(Names.fold(files.format()));
+    if (format == null) {
+      throw refusal(
+          "The format %s is not supported for a path. There are %s. Name an Iceberg table in the catalog, or with --table."
+              .formatted(files.format(), new TreeSet<>(FORMATS.keySet())));
+    }
+    if (files.paths().isEmpty()
+        || files.paths().stream().anyMatch(path -> path.isEmpty() || IcebergUrl.is(path))) {
+      throw new JobException(ErrorCode.INVALID_ARGUMENT, "This needs the path of files.");
+    }
+    List<String> paths = files.paths().stream().map(FileTables::located).toList();
+    Map<String, String> options = checked(files, format);
+    List<Field> all =
+        files.schema() == null
+            ? List.of()
+            : new SparkDialect(true, ZoneOffset.UTC).type(files.schema()).children();
+    List<Field> partitions =
+        files.partitionBy().stream()
+            .map(
+                name ->
+                    all.stream()
+                        .filter(column -> NameCase.same(column.name(), name))
+                        .findFirst()
+                        .orElseThrow(
+                            () ->
+                                new JobException(
+                                    ErrorCode.UNKNOWN_NAME,
+                                    "The partition column \"%s\" is not declared."
+                                        .formatted(name))))
+            .toList();
+    List<Field> columns = all.stream().filter(column -> !partitions.contains(column)).toList();
+    requireFit(columns, format);
+
+    var corrupt =
+        new Field(new SparkReader(options, List.of(), false).corruptColumn(), Type.VARCHAR);
+    if (columns.contains(corrupt) && (format == TableFormat.CSV || format == TableFormat.JSONL)) {
+      options.putIfAbsent("mode", SparkReader.Mode.PERMISSIVE.name());
+      options.put(SparkReader.CORRUPT_COLUMN, corrupt.name());
+    }
+    var reader =
+        new SparkReader(
+            options, paths.subList(1, paths.size()), needsLines(options, format, columns, corrupt));
+    return new TableSpec(
+        paths.getFirst(), format, columns, partitions, textOptions(reader, format));
+  }
+
+  private static String located(String path) {
+    return path.replaceFirst("^file:(//)?/", "/");
+  }
+
+  private static Map<String, String> checked(Source.Files files, TableFormat format) {
+    Map<String, String> options = new TreeMap<>();
+    files
+        .options()
+        .forEach(
+            (written, value) -> {
+              String name =
+                  Names.fold(written)
+                      .replaceFirst("^delimiter$", "sep")
+                      .replaceFirst("^charset$", "encoding");
+              Option option = OPTIONS.get(name);
+              if (option == null
+                  || !(option.formats.isEmpty() || option.formats.contains(format))) {
+                throw refusal(
+                    "The option %s is not supported for reading %s."
+                        .formatted(written, files.format()));
+              }
+              if (!value.matches(option.values)
+                  || (name.equals("multiline")
+                      && format == TableFormat.JSONL
+                      && !value.matches(OFF))
+                  || (name.equals("encoding") && !Charset.isSupported(value))) {
+                throw refusal(
+                    "The option %s is not supported with the value '%s'."
+                        .formatted(written, value));
+              }
+              String meant =
+                  switch (name) {
+                    case "mode" -> value.toUpperCase(Locale.ROOT);
+                    case "timezone" -> SparkTimes.zone(value).getId();
+                    case "basepath" -> located(value);
+                    case "encoding" -> Charset.forName(value).name();
+                    case "quote", "escape" -> value.replace("\0", "");
+                    default -> value;
+                  };
+              if (name.endsWith("format")) {
+                var _ = DatePatterns.compile(value, true);
+              }
+              if (options.put(name, meant) instanceof String other && !other.equals(meant)) {
+                throw new JobException(
+                    ErrorCode.INVALID_ARGUMENT, "The option %s is given twice.".formatted(written));
+              }
+            });
+    options.remove("encoding", "UTF-8");
+    options.remove("ignoreleadingwhitespace", "false");
+    options.remove("ignoretrailingwhitespace", "false");
+    return options;
+  }
+
+  private static void requireFit(List<Field> columns, TableFormat format) {
+    for (Field column : columns) {
+      boolean fits =
+          switch (format) {
+            case CSV -> !column.type().nested() && !column.type().interval();
+            case JSONL -> !SparkTypes.holds(column.type(), Type::interval);
+            case TEXT -> columns.size() == 1 && column.type().equals(Type.VARCHAR);
+            default -> true;
+          };
+      if (!fits) {
+        throw refusal(
+            "This format cannot hold the column \"%s\", of the type %s."
+                .formatted(column.name(), SparkTypes.name(column.type())));
+      }
+    }
+  }
+
+  private static boolean needsLines(
+      Map<String, String> options, TableFormat format, List<Field> columns, Field corrupt) {
+    List<String> needing =
+        options.keySet().stream()
+            .filter(
+                name ->
+                    requireNonNull(OPTIONS.get(name)).byLines
+                        || (name.equals("mode")
+                            && (!"FAILFAST".equals(options.get(name)) || columns.contains(corrupt)))
+                        || (name.equals("sep") && !separatorOf(options).matches(ONE_CHARACTER)))
+            .toList();
+    boolean infers =
+        columns.isEmpty()
+            && (format != TableFormat.CSV || Boolean.parseBoolean(options.get("inferschema")));
+    if (!needing.isEmpty() && (infers || Boolean.parseBoolean(options.get("multiline")))) {
+      throw refusal(
+          "The option %s is not supported %s."
+              .formatted(
+                  needing.getFirst(),
+                  infers ? "while types are inferred. Declare the columns" : "with multiLine"));
+    }
+    return !needing.isEmpty();
+  }
+
+  private static String separatorOf(Map<String, String> options) {
+    return options.getOrDefault("sep", ",").replace("\\t", "\t").replace("\\\\", "\\");
+  }
+
+  private static TextOptions textOptions(SparkReader reader, TableFormat format) {
+    Map<String, String> options = reader.options();
+    boolean csv = format == TableFormat.CSV;
+    String nullText = options.getOrDefault("nullvalue", "");
+    return new TextOptions(
+        csv ? reader.flag("header") : null,
+        csv ? separatorOf(options) : null,
+        csv ? options.getOrDefault("quote", "\"") : null,
+        csv && !"".equals(options.get("quote"))
+            ? Strings.emptyToNull(options.getOrDefault("escape", "\\"))
+            : null,
+        List.of(nullText),
+        null,
+        null,
+        TextOptions.EmptyRows.KEEP,
+        reader.flag("may_be_empty"),
+        true,
+        nullText.isEmpty() ? TextOptions.QuotedEmpty.NULL : TextOptions.QuotedEmpty.TEXT,
+        reader);
+  }
+
+  private static JobException refusal(String message) {
+    return new JobException(ErrorCode.NOT_SUPPORTED, message);
+  }
+}

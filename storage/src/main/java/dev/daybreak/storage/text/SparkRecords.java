@@ -1,0 +1,144 @@
+package dev.daybreak.storage.text;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.Columns;
+import dev.daybreak.engine.column.Gatherer;
+import dev.daybreak.engine.expr.Evaluator;
+import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.engine.spark.DocumentOptions;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.NestedExprs;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.FilePiece;
+import dev.daybreak.plan.table.SparkReader;
+import dev.daybreak.plan.table.TableFormat;
+import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.storage.source.MalformedException;
+import dev.daybreak.storage.source.RowSource;
+import dev.daybreak.storage.source.ScanRequest;
+import dev.daybreak.storage.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads CSV or JSON a line at a time, through from_csv or from_json.
+ *
+ * <p>Invariant: a record is judged by all declared columns, so every query sees the same rows.
+ * Spark judges only those that its plan happens to read.
+ */
+final class SparkRecords implements RowSource {
+  static final String ADVICE =
+      "To set such records aside, declare the columns, and give the option mode as PERMISSIVE or DROPMALFORMED";
+
+  private static final Symbol LINE = new Symbol(0, "line", Type.VARCHAR);
+
+  private final TextSource lines;
+  private final SparkReader.Mode mode;
+  private final Evaluator parser;
+  private final Evaluator corrupt;
+  private final List<Evaluator> fields;
+  private final List<Gatherer> gatherers;
+  private final Gatherer dropping = new Gatherer();
+  private final int[] kept = new int[Batch.MAX_ROWS];
+  private Column records = Columns.nulls(Type.VARCHAR);
+
+  SparkRecords(ObjectStore store, ScanRequest request, List<FilePiece> pieces, TaskContext task) {
+    TableSchema schema = request.schema();
+    SparkReader reader = requireNonNull(schema.text().options().reader());
+    mode = reader.mode();
+    List<Field> all =
+        new ArrayList<>(
+            schema.columns().subList(0, schema.columns().size() - schema.partitionColumnCount()));
+
+    var marker = new Field(reader.corruptColumn(), Type.VARCHAR);
+    if (!all.contains(marker)) {
+      all.add(marker);
+    }
+    Map<String, String> options = new TreeMap<>(reader.options());
+    options.remove("mode");
+    var record = new Symbol(1, "record", Type.struct(all));
+    parser =
+        Evaluator.of(
+            Call.of(
+                Function.SPARK,
+                record.type(),
+                Literal.of(schema.format() == TableFormat.CSV ? "from_csv" : "from_json"),
+                LINE,
+                Literal.of(Objects.requireNonNullElse(schema.text().zone(), "UTC")),
+                Literal.of(DocumentOptions.pack(options))),
+            List.of(LINE));
+    List<String> names = all.stream().map(Field::name).toList();
+    corrupt = Evaluator.of(NestedExprs.field(record, all.indexOf(marker)), List.of(record));
+    fields =
+        request.columns().stream()
+            .map(
+                column ->
+                    Evaluator.of(
+                        NestedExprs.field(record, names.indexOf(column.name())), List.of(record)))
+            .toList();
+    gatherers = fields.stream().map(_ -> new Gatherer()).toList();
+    lines =
+        new TextSource(
+            store,
+            new ScanRequest(schema, List.of(LINE), List.of(), List.of(), List.of(LINE)),
+            pieces,
+            task);
+  }
+
+  @Override
+  public void open(FilePiece piece) {
+    lines.open(piece);
+  }
+
+  @Override
+  public int advance() {
+    for (int rows; (rows = lines.advance()) > 0; ) {
+      records = parser.evaluate(new Batch(rows, new Column[] {lines.read(0, null, rows)}));
+      if (mode == SparkReader.Mode.PERMISSIVE) {
+        return rows;
+      }
+      Column bad = corrupt.evaluate(new Batch(rows, new Column[] {records}));
+      int count = 0;
+      for (int row = 0; row < rows; row++) {
+        if (bad.isNull(row)) {
+          kept[count++] = row;
+        } else if (mode == SparkReader.Mode.FAILFAST) {
+          throw lines.located(
+              new MalformedException("it does not fit the table's columns. " + ADVICE), row);
+        }
+      }
+      if (count > 0) {
+        records = count < rows ? dropping.gather(records, kept, count) : records;
+        return count;
+      }
+    }
+    return 0;
+  }
+
+  @Override
+  public boolean allPass() {
+    return false;
+  }
+
+  @Override
+  public Column read(int column, int @Nullable [] rows, int count) {
+    Column wanted = rows == null ? records : gatherers.get(column).gather(records, rows, count);
+    return fields.get(column).evaluate(new Batch(count, new Column[] {wanted}));
+  }
+
+  @Override
+  public void close() {
+    lines.close();
+  }
+}
