@@ -13,4 +13,4 @@ A repair could also be refused for the later stages that lay beside it, which we
 
 ## Fix
 Every verdict needs the pool's disks to be as large as they were in the last ten minutes. A finished task clears its worker's refusals.
-Before a verdict on a repair, the job drops its later stages, and so is where it has been before.
+A repair that finds no room anywhere evicts the later stages of its job, which is then where it has been before.

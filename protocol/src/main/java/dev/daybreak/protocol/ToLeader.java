@@ -189,6 +189,28 @@ public sealed interface ToLeader {
   /** Follows a {@link Heartbeat}, if a busy store has turned a call away since the last. */
   record Throttled() implements ToLeader {}
 
+  /**
+   * Follows a {@link Heartbeat}, if tasks have waited for peers since the one before.
+   *
+   * @param tasks how many have, up to the worker's slots
+   * @param holders all that the oldest of them still waits for, or none if they are over {@link
+   *     #MOST_HOLDERS}
+   */
+  record Awaiting(int tasks, List<String> holders) implements ToLeader {
+    public static final int MOST_HOLDERS = 3;
+  }
+
+  /**
+   * Follows a {@link Heartbeat}, if anything has passed between the worker and its peers in the
+   * last {@code micros}.
+   *
+   * @param diskBytes the part of what was sent that its disk had to read
+   * @param diskMicros for how long any such read was under way
+   */
+  record Transferred(
+      long micros, long sentBytes, long receivedBytes, long diskBytes, long diskMicros)
+      implements ToLeader {}
+
   /** Its disk is slow, but it is getting on with the summaries that it was asked for. */
   record Summarizing() implements ToLeader {}
 

@@ -7,6 +7,7 @@ import dev.daybreak.scheduler.blame.Blame;
 import dev.daybreak.scheduler.blame.Crashes;
 import dev.daybreak.scheduler.blame.LoneLeases;
 import dev.daybreak.scheduler.blame.Quarantine;
+import dev.daybreak.scheduler.blame.SlowTasks;
 import dev.daybreak.scheduler.blame.StoreBlame;
 import dev.daybreak.scheduler.core.Micros;
 import dev.daybreak.scheduler.core.Pacer;
@@ -14,12 +15,14 @@ import dev.daybreak.scheduler.core.State;
 import dev.daybreak.scheduler.disks.DiskPressure;
 import dev.daybreak.scheduler.disks.DiskTurns;
 import dev.daybreak.scheduler.forecast.Forecast;
+import dev.daybreak.scheduler.lineage.AbandonedRuns;
 import dev.daybreak.scheduler.lineage.Attempt;
 import dev.daybreak.scheduler.lineage.Attempts;
 import dev.daybreak.scheduler.lineage.Job;
 import dev.daybreak.scheduler.lineage.LateParts;
 import dev.daybreak.scheduler.lineage.Lineage;
 import dev.daybreak.scheduler.lineage.MissingInputs;
+import dev.daybreak.scheduler.lineage.PeerWaits;
 import dev.daybreak.scheduler.lineage.Run;
 import dev.daybreak.scheduler.lineage.Runs;
 import dev.daybreak.scheduler.lineage.StageState;
@@ -78,7 +81,10 @@ public final class Scheduler {
   private final Blame blame;
   private final Crashes crashes;
   private final LoneLeases loneLeases;
+  private final AbandonedRuns abandonedRuns;
   private final MissingInputs missingInputs;
+  private final PeerWaits peerWaits;
+  private final SlowTasks slowTasks;
   private final Ranking ranking;
   private final Hogging hogging;
   private final Placement placement;
@@ -116,7 +122,10 @@ public final class Scheduler {
     loneLeases = new LoneLeases(state, attempts);
     lateParts = new LateParts(state);
     summaries = new Summaries(state, runs, quarantine, lateParts);
-    missingInputs = new MissingInputs(state, runs, attempts, quarantine);
+    abandonedRuns = new AbandonedRuns(state, runs, attempts);
+    missingInputs = new MissingInputs(state, runs, attempts, quarantine, abandonedRuns);
+    peerWaits = new PeerWaits(state, quarantine, abandonedRuns);
+    slowTasks = new SlowTasks(state, quarantine);
     ranking = new Ranking(state);
     hogging = new Hogging(state, attempts, ranking);
     placement = new Placement(state, attempts, new TaskSize(state, ranking));
@@ -384,6 +393,8 @@ public final class Scheduler {
         state.vacancies.update(worker);
       }
       case ToLeader.Throttled() -> worker.member.throttledAt = state.now;
+      case ToLeader.Awaiting sample -> peerWaits.sampled(worker, sample);
+      case ToLeader.Transferred report -> worker.peerSpeed.record(report);
       case ToLeader.Crossing() -> worker.heardAtPing = state.ping;
       case ToLeader.Metered measured -> {
         accounts.poolTime.metered(worker, measured);
@@ -436,6 +447,7 @@ public final class Scheduler {
 
   private void finished(Attempt attempt, ToLeader.TaskFinished report) {
     StageState stage = attempt.stage;
+    slowTasks.finished(attempt, report);
     accounts.finished(attempt, report);
     Run run = runs.add(attempt.worker, stage, attempt.range, report.bytes());
     attempts.remove(attempt);
@@ -486,6 +498,8 @@ public final class Scheduler {
       }
     }
     quarantine.releaseDue();
+    abandonedRuns.review();
+    peerWaits.review();
     if (!adoption.waiting()) {
       introductions.advance();
     }

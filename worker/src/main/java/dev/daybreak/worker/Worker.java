@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -236,8 +237,13 @@ public final class Worker implements AutoCloseable {
     switch (command) {
       case Command.Send send -> {
         leader.send(send);
-        if (send.message() instanceof ToLeader.Heartbeat && computation.takeThrottled()) {
-          leader.send(new Command.Send(send.link(), new ToLeader.Throttled()));
+        if (send.message() instanceof ToLeader.Heartbeat) {
+          Consumer<ToLeader> follow =
+              message -> leader.send(new Command.Send(send.link(), message));
+          store.ledger().peers.take().ifPresent(follow);
+          if (computation.takeThrottled()) {
+            follow.accept(new ToLeader.Throttled());
+          }
         }
       }
       case Command.ListRuns list -> peers.list(list);

@@ -11,6 +11,7 @@ import dev.daybreak.scheduler.lineage.Run;
 import dev.daybreak.scheduler.lineage.Runs;
 import dev.daybreak.scheduler.lineage.StageState;
 import dev.daybreak.scheduler.membership.Worker;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -118,7 +119,7 @@ public final class DiskPressure {
     }
     measurePool();
     job.disk.failed(state.now);
-    if (tryMakeLastRoom(attempt, run -> isSpare(run, worker))) {
+    if (tryGiveUpCheckpoint(attempt)) {
       return true;
     }
     worker.gauge.fullAt = state.now;
@@ -192,6 +193,27 @@ public final class DiskPressure {
         state.pool.usable.stream().anyMatch(other -> other != refused.worker && !isTight(other));
     return (roomElsewhere && !refused.job().disk.isStuck(state.now))
         || tryDrop(refused.worker, doomed);
+  }
+
+  /** The one that is least whole goes first, and is not copied again. */
+  private boolean tryGiveUpCheckpoint(Attempt refused) {
+    Worker worker = refused.worker;
+    StageState weakest =
+        worker.runs.stream()
+            .filter(run -> isSpare(run, worker))
+            .map(run -> run.stage)
+            .min(Comparator.comparingDouble(stage -> (double) stage.copiedRuns / stage.runs.size()))
+            .orElse(null);
+    if (weakest == null) {
+      return false;
+    }
+    int version = weakest.version;
+    boolean relieved =
+        tryMakeLastRoom(refused, run -> run.stage == weakest && isSpare(run, worker));
+    if (weakest.version != version) {
+      weakest.copies.checkpoint = null;
+    }
+    return relieved;
   }
 
   /** A repair's stage did fit once, before the stages after it were there. */

@@ -69,6 +69,7 @@ public final class MissingInputs {
   private final Runs runs;
   private final Attempts attempts;
   private final Quarantine quarantine;
+  private final AbandonedRuns abandoned;
 
   /** The one worker that partings have left in use, until any worker reaches another. */
   private @Nullable Worker survivor;
@@ -76,7 +77,9 @@ public final class MissingInputs {
   /** Those in a parting since a worker last reached another. */
   private final Set<Member> parted = new LinkedHashSet<>();
 
-  public MissingInputs(State state, Runs runs, Attempts attempts, Quarantine quarantine) {
+  public MissingInputs(
+      State state, Runs runs, Attempts attempts, Quarantine quarantine, AbandonedRuns abandoned) {
+    this.abandoned = abandoned;
     this.state = state;
     this.runs = runs;
     this.attempts = attempts;
@@ -265,6 +268,8 @@ public final class MissingInputs {
     Worker consumer = attempt.worker;
     parted.add(consumer.member);
     parted.add(holder.member);
+    // A peer that drops packets takes seconds to find out, which each return would cost again.
+    long term = (long) Tuning.VERY_LATE * consumer.peerSpeed.lateWaitMicros(state.ping);
     if (holder != consumer && (prevails(consumer) || isOnlyWayToStore(attempt))) {
       quarantine.impose(holder, "other workers cannot fetch from it", Tuning.RETURN_MICROS);
       runs.drop(holder, holder.runs.stream().filter(run -> run.stage == stage).toList());
@@ -279,13 +284,16 @@ public final class MissingInputs {
       int strikes = stage.complaints.strikes.getOrDefault(holder, 0) + 1;
       stage.complaints.strikes.put(holder, strikes);
       if (again || strikes >= Tuning.STRIKES) {
-        quarantine.impose(holder, "other workers cannot fetch from it");
+        quarantine.impose(holder, "other workers cannot fetch from it", term);
       }
       if (!holder.usable() || holder == consumer) {
         dropFrom(holder, lacked);
+        if (!holder.usable()) {
+          abandoned.abandon(holder);
+        }
         return;
       }
-      quarantine.impose(consumer, "it cannot fetch from " + holder.name());
+      quarantine.impose(consumer, "it cannot fetch from " + holder.name(), term);
     }
     attempts.cancel(attempt);
   }

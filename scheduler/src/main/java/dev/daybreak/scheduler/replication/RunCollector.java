@@ -88,7 +88,7 @@ final class RunCollector {
   }
 
   /**
-   * Whether going back to the last checkpoint would be a small part of the job, and is unlikely.
+   * Whether going back to the last checkpoint would be the lesser part of the job, and is unlikely.
    */
   private boolean isCheapToRemake(StageState stage) {
     if (stage.copies.checkpoint != null || stage.holders.isEmpty()) {
@@ -96,7 +96,7 @@ final class RunCollector {
     }
     double micros = StageCopies.exposed(stage).stream().mapToDouble(StageState::totalMicros).sum();
     double lossesPerMicro = stage.holders.keySet().stream().mapToDouble(rates::perMicro).sum();
-    return micros <= Tuning.SIGNIFICANT * stage.job.sizeMicros()
+    return micros <= Tuning.SIGNIFICANT * Tuning.MARGIN * stage.job.sizeMicros()
         && lossesPerMicro * micros / state.pool.slots() <= Tuning.NEGLIGIBLE;
   }
 

@@ -39,7 +39,7 @@ public final class StageCopies {
   }
 
   /** The work that a loss of its runs repeats, over their own; 0 until it is worked out. */
-  double timesOwnWork;
+  public double timesOwnWork;
 
   /** When its runs may next be searched for those that lack a copy. */
   long nextSearchMicros = Long.MIN_VALUE;

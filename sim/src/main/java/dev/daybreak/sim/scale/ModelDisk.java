@@ -38,6 +38,7 @@ final class ModelDisk {
   private final Hardware hardware;
   private final Tally tally;
   private final Timeline time;
+  private final ModelTraffic traffic;
   private final ModelQueue reads;
 
   /** Those with runs in memory, in the order in which they are written. */
@@ -48,7 +49,8 @@ final class ModelDisk {
   private double writtenAt;
   private double usedBytes;
 
-  ModelDisk(ModelPool pool) {
+  ModelDisk(ModelPool pool, ModelTraffic traffic) {
+    this.traffic = traffic;
     hardware = pool.scenario.hardware();
     tally = pool.tally;
     time = pool.time;
@@ -146,18 +148,18 @@ final class ModelDisk {
       bookWrite(micros(2 * holding.onDisk, holding.files));
       holding.files = 1;
     }
-    return bookRead(micros(part * holding.onDisk, holding.files), urgent);
+    return bookRead(part * holding.onDisk, holding.files, urgent);
   }
 
   /** Reads one run, to copy it, and returns how long that takes. */
   long readRun(Holding holding, double bytes) {
-    return holding.onDisk == 0
-        ? 0
-        : bookRead(micros(bytes * holding.onDisk / holding.bytes, 1), false);
+    return holding.onDisk == 0 ? 0 : bookRead(bytes * holding.onDisk / holding.bytes, 1, false);
   }
 
-  private long bookRead(double micros, boolean urgent) {
+  private long bookRead(double bytes, int places, boolean urgent) {
+    double micros = micros(bytes, places);
     double shared = Math.min(micros, writeBacklog());
+    traffic.readDisk(bytes, micros + shared);
     writtenAt += shared;
     return reads.book(micros + shared, urgent);
   }

@@ -3,11 +3,14 @@ package dev.daybreak.sim.scale;
 import static dev.daybreak.sim.Timeline.SECOND;
 
 import dev.daybreak.protocol.Range;
+import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.sim.scale.ModelDisk.Holding;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +37,9 @@ final class ModelTransfer {
     }
   }
 
+  /** When a holder will have sent what is booked on it. */
+  private record Due(ModelWorker holder, long atMicros) {}
+
   /** When it began. */
   final long since;
 
@@ -42,6 +48,9 @@ final class ModelTransfer {
 
   /** The fetches that were given up. */
   final List<Fetch> failed = new ArrayList<>();
+
+  /** The last holders to be done, latest first: one more than a worker would name. */
+  private final List<Due> last = new ArrayList<>();
 
   private final ModelPool pool;
   private final Hardware hardware;
@@ -97,16 +106,24 @@ final class ModelTransfer {
   }
 
   void copy(ModelStage stage, Holding holding, double runBytes) {
+    int legsBefore = legs.size();
     if (reaches(stage, holding, runBytes)) {
-      await(holding.worker.disk.readRun(holding, runBytes));
-      send(holding.worker, runBytes);
+      send(
+          holding.worker,
+          runBytes,
+          holding.worker.disk.readRun(holding, runBytes),
+          legs.size() > legsBefore);
     }
   }
 
   private void from(ModelStage stage, Holding holding, double bytes) {
+    int legsBefore = legs.size();
     if (reaches(stage, holding, bytes)) {
-      await(holding.worker.disk.read(holding, bytes / holding.bytes, urgent));
-      send(holding.worker, bytes);
+      send(
+          holding.worker,
+          bytes,
+          holding.worker.disk.read(holding, bytes / holding.bytes, urgent),
+          legs.size() > legsBefore);
     }
   }
 
@@ -130,15 +147,44 @@ final class ModelTransfer {
     return true;
   }
 
-  private void send(ModelWorker holder, double bytes) {
+  /** The bytes of a leg are metered when it ends. */
+  private void send(ModelWorker holder, double bytes, long diskMicros, boolean isLeg) {
+    await(diskMicros);
     if (holder != worker) {
-      await(holder.sending.book(hardware.linkMicros(bytes), urgent));
-      await(worker.receiving.book(hardware.linkMicros(bytes), urgent));
+      long micros =
+          Math.max(
+              diskMicros,
+              Math.max(
+                  holder.sending.book(hardware.linkMicros(bytes), urgent),
+                  worker.receiving.book(hardware.linkMicros(bytes), urgent)));
+      await(micros);
+      expect(holder, pool.time.now() + micros);
+      holder.traffic.send(worker.traffic, isLeg ? 0 : bytes, micros);
       coreMicros +=
           2 * (bytes * hardware.cpu().peerMicrosPerByte() + hardware.cpu().requestMicros());
       peerBytes += bytes;
       pool.tally.networkBytes += (long) bytes;
     }
+  }
+
+  private void expect(ModelWorker holder, long atMicros) {
+    int most = ToLeader.Awaiting.MOST_HOLDERS + 1;
+    if (last.size() < most || atMicros > last.getLast().atMicros) {
+      last.removeIf(due -> due.holder == holder && due.atMicros <= atMicros);
+      last.add(new Due(holder, atMicros));
+      last.sort(Comparator.comparingLong(due -> -due.atMicros));
+      last.subList(Math.min(most, last.size()), last.size()).clear();
+    }
+  }
+
+  /** Those that it still waits for, or enough of them to show that they are many. */
+  List<String> awaitedHolders() {
+    return Stream.concat(
+            legs.stream().flatMap(leg -> Stream.ofNullable(leg.fetch)).map(Fetch::holder),
+            last.stream().filter(due -> due.atMicros > pool.time.now()).map(Due::holder))
+        .map(holder -> holder.peer.name())
+        .distinct()
+        .toList();
   }
 
   /** Reads back the blocks that a task has fetched. */
@@ -180,6 +226,9 @@ final class ModelTransfer {
               urgent,
               () -> {
                 if (--leg.unpassed == 0) {
+                  if (leg.fetch instanceof Fetch fetch) {
+                    fetch.holder.traffic.send(worker.traffic, fetch.bytes, 0);
+                  }
                   end(other -> other == leg, _ -> {});
                 }
               }));

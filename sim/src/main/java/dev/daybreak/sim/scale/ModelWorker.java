@@ -12,6 +12,7 @@ import dev.daybreak.protocol.RunId;
 import dev.daybreak.protocol.StageId;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
+import dev.daybreak.scheduler.Tuning;
 import dev.daybreak.sim.Timeline;
 import dev.daybreak.sim.scale.JobSpec.Input;
 import java.util.ArrayList;
@@ -87,6 +88,7 @@ final class ModelWorker {
   final ModelQueue receiving;
   final ModelQueue sending;
   final ModelDisk disk;
+  final ModelTraffic traffic;
   boolean alive = true;
   private final ModelPool pool;
   private final Timeline time;
@@ -117,7 +119,8 @@ final class ModelWorker {
     cores = new ModelCores(time, hardware.cpu());
     receiving = new ModelQueue(time);
     sending = new ModelQueue(time);
-    disk = new ModelDisk(pool);
+    traffic = new ModelTraffic(time);
+    disk = new ModelDisk(pool, traffic);
     peer = new Peer(name, name, 1, "r" + place / Scenario.RACK_SIZE);
     this.place = place;
     mayAil = scenario.greyFaults().stream().anyMatch(fault -> fault.strikesWorker(place));
@@ -138,6 +141,8 @@ final class ModelWorker {
       case ToWorker.Ping ping -> {
         poolSize = ping.poolSize();
         tell(new ToLeader.Heartbeat(ping.number(), disk.report()));
+        traffic.take().ifPresent(this::tell);
+        tellWhomTasksAwait();
       }
       case ToWorker.RunTask order -> accept(order);
       case ToWorker.Holders told -> {
@@ -159,6 +164,21 @@ final class ModelWorker {
       case ToWorker.DropRuns(List<RunId> dropped) -> dropped.forEach(this::drop);
       case ToWorker.DropJob(String job) -> dropJob(job);
       case ToWorker.DefineStage _, ToWorker.MayStop _ -> {}
+    }
+  }
+
+  private void tellWhomTasksAwait() {
+    List<List<String>> waits =
+        tasks.values().stream()
+            .filter(task -> !task.started && time.now() - task.transfer.since >= Tuning.PING_MICROS)
+            .map(task -> task.transfer.awaitedHolders())
+            .filter(holders -> !holders.isEmpty())
+            .toList();
+    if (!waits.isEmpty()) {
+      boolean many = waits.getFirst().size() > ToLeader.Awaiting.MOST_HOLDERS;
+      tell(
+          new ToLeader.Awaiting(
+              Math.min(scenario.slots(), waits.size()), many ? List.of() : waits.getFirst()));
     }
   }
 

@@ -70,6 +70,16 @@ class FaultContestsTest {
   }
 
   @Test
+  void aCrawlingDiskOrAThinLinkIsNamedAndCostsLittleMoreThanItsLoss() {
+    for (var faults : List.of(FaultContests.CRAWLING_DISK, FaultContests.THIN_LINK)) {
+      Ordeal ordeal = Ordeal.run(FaultContests.shortNight(1), faults);
+
+      assertThat(ordeal.secondsUntilNamed()).isLessThan(30);
+      assertThat(ordeal.overIdeal()).isLessThan(1.5);
+    }
+  }
+
+  @Test
   void aOneWayCutIsNamedAndWorkedAround() {
     Ordeal cut = Ordeal.run(threeStages(), FaultContests.ONE_WAY_CUT);
 

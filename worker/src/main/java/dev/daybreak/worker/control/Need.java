@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +84,19 @@ final class Need {
 
   boolean awaits(Blob blob) {
     return awaited.contains(blob);
+  }
+
+  /** Those that owe it blocks or a list. A broadcast has none, since it may come through others. */
+  Stream<Holder> awaitedHolders() {
+    if (purpose == Command.Purpose.BROADCAST) {
+      return Stream.empty();
+    }
+    Stream<Holder> listing =
+        isHungry()
+            ? stage.holders.values().stream()
+                .filter(holder -> holder.state == Holder.State.ASKED || asking.contains(holder))
+            : Stream.empty();
+    return Stream.concat(awaited.stream().flatMap(blob -> Stream.ofNullable(blob.source)), listing);
   }
 
   /** Whether a run lies wholly in a gap. */

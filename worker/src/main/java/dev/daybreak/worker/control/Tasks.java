@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The tasks that the leader has handed over, from arrival to their last message.
@@ -41,6 +42,7 @@ final class Tasks {
     final Map<StageState, Long> told = new HashMap<>();
     int priority;
     boolean prefetched;
+    boolean waitedAtLastPing;
 
     Waiting(ToWorker.RunTask order, Command.Work work, StageState stage, List<Needs.Input> inputs) {
       this.order = order;
@@ -49,6 +51,10 @@ final class Tasks {
       this.stage = stage;
       this.inputs = inputs;
       this.needs = inputs.stream().map(Needs.Input::need).toList();
+    }
+
+    Stream<String> awaitedPeers() {
+      return needs.stream().flatMap(Need::awaitedHolders).map(holder -> holder.peer.name());
     }
 
     boolean hasInput() {
@@ -152,6 +158,20 @@ final class Tasks {
     if (running.get(id) instanceof Running run) {
       run.paused = paused;
       out.tell(new ToLeader.TaskPaused(id, paused));
+    }
+  }
+
+  /** Call at each ping, so that the leader has a sample of what the pool waits for. */
+  void tellWhomTheyAwait() {
+    List<Waiting> held =
+        select(task -> task.waitedAtLastPing && task.awaitedPeers().findAny().isPresent());
+    waiting.values().forEach(task -> task.waitedAtLastPing = !task.hasInput());
+    if (!held.isEmpty()) {
+      int most = ToLeader.Awaiting.MOST_HOLDERS;
+      List<String> holders = held.getFirst().awaitedPeers().distinct().sorted().toList();
+      out.tell(
+          new ToLeader.Awaiting(
+              Math.min(slots, held.size()), holders.size() > most ? List.of() : holders));
     }
   }
 

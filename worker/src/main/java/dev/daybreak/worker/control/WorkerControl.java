@@ -182,6 +182,7 @@ public final class WorkerControl {
         holdings.stages().forEach(needs::age);
         out.tell(new ToLeader.Heartbeat(ping.number(), blobs.disk(), movedBytes));
         movedBytes = 0;
+        tasks.tellWhomTheyAwait();
       }
       case ToWorker.DefineStage define -> holdings.stage(define.stage()).definition = define;
       case ToWorker.Holders(StageId stage, List<Peer> holders) ->

@@ -20,6 +20,8 @@ public final class Ledger {
     }
   }
 
+  public final PeerTraffic peers = new PeerTraffic();
+
   private final Map<Key, Use> untold = new ConcurrentHashMap<>();
 
   /** Pays for a stage's tasks, and for keeping its runs. */

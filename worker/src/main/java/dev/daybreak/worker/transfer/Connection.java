@@ -222,6 +222,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return;
     }
     quietTicks = 0;
+    store.ledger().peers.received(bytes.readableBytes());
     unread = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), unread, bytes);
     readAll(context.channel());
   }

@@ -220,6 +220,7 @@ public final class PeerServer extends ByteToMessageDecoder {
     ChannelFuture written = lastWrite == null ? channel.newSucceededFuture() : lastWrite;
     channel.flush();
     sizes.sending(unflushedBytes, written);
+    store.ledger().peers.sent(unflushedBytes);
     unflushedBytes = 0;
     lastWrite = null;
     return written;
@@ -227,6 +228,7 @@ public final class PeerServer extends ByteToMessageDecoder {
 
   private void sendFromDisk(Supplier<List<ByteBuf>> step) {
     atDisk = true;
+    store.ledger().peers.diskReadBegan();
     int[] pings = {0};
     Runnable ping =
         () -> {
@@ -241,6 +243,11 @@ public final class PeerServer extends ByteToMessageDecoder {
         (buffers, failure) -> {
           atDisk = false;
           pinging.cancel(false);
+          store
+              .ledger()
+              .peers
+              .diskReadEnded(
+                  failure == null ? buffers.stream().mapToLong(ByteBuf::readableBytes).sum() : 0);
           if (failure != null) {
             Transport.closeAfter(channel, failure);
           } else {

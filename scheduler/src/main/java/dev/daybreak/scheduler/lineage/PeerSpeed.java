@@ -1,0 +1,71 @@
+package dev.daybreak.scheduler.lineage;
+
+import static dev.daybreak.scheduler.core.Micros.SECOND;
+
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.scheduler.Tuning;
+
+/** How fast one worker moves bytes to and from its peers. Speeds are in bytes a second. */
+public final class PeerSpeed {
+  // In the period that {@link PeerWaits} is watching.
+  long sentBytes;
+  long receivedBytes;
+  long diskBytes;
+  long diskMicros;
+
+  /** The most that its link has carried either way. */
+  double peak;
+
+  /** That of its disk, when last it was busy for long enough to tell. */
+  double disk = Double.POSITIVE_INFINITY;
+
+  /** The periods in which it held others up, less those since in which it did not. */
+  int strikes;
+
+  /** For how long its disk has been reading for peers, in all. */
+  public long allDiskMicros;
+
+  /** A bit for each of the latest pings up to this one, set if its tasks were waiting for peers. */
+  private long waitedAtPing;
+
+  private int waits;
+
+  void waited(long ping) {
+    waits = shiftedTo(ping) | 1;
+    waitedAtPing = ping;
+  }
+
+  /** How much of the last four seconds its tasks have spent waiting for peers. */
+  long lateWaitMicros(long ping) {
+    return Integer.bitCount(shiftedTo(ping) & 0xff) * Tuning.PING_MICROS;
+  }
+
+  private int shiftedTo(long ping) {
+    return ping - waitedAtPing >= Integer.SIZE ? 0 : waits << (ping - waitedAtPing);
+  }
+
+  public void record(ToLeader.Transferred report) {
+    sentBytes += report.sentBytes();
+    receivedBytes += report.receivedBytes();
+    diskBytes += report.diskBytes();
+    diskMicros += report.diskMicros();
+    allDiskMicros += report.diskMicros();
+    double bytes = (double) Math.max(report.sentBytes(), report.receivedBytes());
+    peak = Math.max(peak, bytes * SECOND / (double) Math.max(Tuning.PING_MICROS, report.micros()));
+    if (diskMicros >= Tuning.TICK_MICROS) {
+      disk = (double) diskBytes * SECOND / (double) diskMicros;
+    }
+  }
+
+  /** What it has shown that it can do. */
+  double ability() {
+    return Math.min(peak, disk);
+  }
+
+  void startPeriod() {
+    sentBytes = 0;
+    receivedBytes = 0;
+    diskBytes = 0;
+    diskMicros = 0;
+  }
+}

@@ -1,0 +1,204 @@
+package dev.daybreak.scheduler.lineage;
+
+import static dev.daybreak.scheduler.core.Micros.SECOND;
+
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.scheduler.Tuning;
+import dev.daybreak.scheduler.blame.Quarantine;
+import dev.daybreak.scheduler.core.State;
+import dev.daybreak.scheduler.membership.Worker;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the workers that tasks wait for and that move far less than the others can, whether by
+ * their disk, link or processor. Such a worker gets no work, and its runs are made elsewhere if
+ * that is sooner than waiting for them.
+ *
+ * <p>Invariant: load is not failure. A holder that is awaited because it has much to send is not
+ * slow, and neither are many workers at once.
+ */
+public final class PeerWaits {
+  /**
+   * One ping's sample of a reader's wait.
+   *
+   * @param holder null if it waited for many
+   * @param tasks shared among the holders that they waited for
+   */
+  private record Wait(Worker reader, @Nullable Worker holder, double tasks, long ping) {
+    boolean involves(Worker worker) {
+      return reader == worker || holder == worker;
+    }
+  }
+
+  /** A worker and the waits that are put down to it. */
+  private record Cause(Worker worker, List<Wait> waits) {
+    double awaitingTasks() {
+      return waits.stream().filter(wait -> wait.holder == worker).mapToDouble(Wait::tasks).sum();
+    }
+
+    boolean isHolder() {
+      return 2 * awaitingTasks() >= tasks();
+    }
+
+    /**
+     * A wait between just two workers may be the fault of either, until a duplicate of the task or
+     * a busy disk shows which.
+     */
+    boolean isAmbiguous() {
+      Map<Worker, Double> byPeer = new HashMap<>();
+      waits.stream()
+          .filter(wait -> wait.holder != null)
+          .forEach(
+              wait ->
+                  byPeer.merge(
+                      wait.reader == worker ? wait.holder : wait.reader, wait.tasks, Double::sum));
+      return !isAtDisk()
+          && byPeer.values().stream().anyMatch(tasks -> tasks > (1 - Tuning.SIGNIFICANT) * tasks());
+    }
+
+    boolean isAtDisk() {
+      return isHolder() && 2 * worker.peerSpeed.diskMicros >= micros();
+    }
+
+    double tasks() {
+      return waits.stream().mapToDouble(Wait::tasks).sum();
+    }
+
+    long micros() {
+      return waits.stream().mapToLong(Wait::ping).distinct().count() * Tuning.PING_MICROS;
+    }
+
+    /** In bytes a second, while it was awaited. */
+    double speed() {
+      PeerSpeed speed = worker.peerSpeed;
+      return (double)
+              (isHolder() ? Math.max(speed.sentBytes, speed.diskBytes) : speed.receivedBytes)
+          * SECOND
+          / (double) micros();
+    }
+  }
+
+  private static final long PERIOD_PINGS = Tuning.HITCH_MICROS / Tuning.PING_MICROS;
+
+  private final State state;
+  private final Quarantine quarantine;
+  private final AbandonedRuns abandoned;
+  private final List<Wait> waits = new ArrayList<>();
+  private long periodEndsAtPing = PERIOD_PINGS;
+
+  public PeerWaits(State state, Quarantine quarantine, AbandonedRuns abandoned) {
+    this.state = state;
+    this.quarantine = quarantine;
+    this.abandoned = abandoned;
+  }
+
+  public void sampled(Worker reader, ToLeader.Awaiting sample) {
+    reader.peerSpeed.waited(state.ping);
+    if (sample.holders().isEmpty()) {
+      waits.add(new Wait(reader, null, sample.tasks(), state.ping));
+    }
+    for (String name : sample.holders()) {
+      if (state.pool.live(name) instanceof Worker holder) {
+        waits.add(
+            new Wait(
+                reader, holder, (double) sample.tasks() / sample.holders().size(), state.ping));
+      }
+    }
+  }
+
+  /** Call at each tick. */
+  public void review() {
+    if (state.ping < periodEndsAtPing) {
+      return;
+    }
+    periodEndsAtPing = state.ping + PERIOD_PINGS;
+    List<Cause> slow = slowCauses();
+    slow.forEach(cause -> cause.worker.peerSpeed.strikes += 2);
+    for (Worker worker : state.pool.live) {
+      worker.peerSpeed.strikes = Math.clamp(worker.peerSpeed.strikes - 1L, 0, Tuning.STRIKES);
+    }
+    slow.stream()
+        .filter(cause -> cause.worker.peerSpeed.strikes == Tuning.STRIKES)
+        .forEach(this::standAside);
+    state.pool.live.forEach(worker -> worker.peerSpeed.startPeriod());
+    waits.clear();
+  }
+
+  private List<Cause> slowCauses() {
+    waits.removeIf(wait -> !wait.reader.live || (wait.holder != null && !wait.holder.live));
+    List<Cause> slow = new ArrayList<>();
+    for (int looked = 0; looked < Tuning.FAR * Tuning.SAMPLES && !waits.isEmpty(); looked++) {
+      Worker worker = mostInvolved();
+      Cause cause =
+          new Cause(worker, waits.stream().filter(wait -> wait.involves(worker)).toList());
+      waits.removeIf(wait -> wait.involves(worker));
+      if (2 * cause.micros() >= Tuning.HITCH_MICROS
+          && !cause.isAmbiguous()
+          && cause.speed() < leastSpeedBeside(worker)) {
+        slow.add(cause);
+      }
+    }
+    // More than a few have a cause in common.
+    return slow.size() > Tuning.SAMPLES ? List.of() : slow;
+  }
+
+  /** A holder comes before a reader that is as much involved. */
+  private Worker mostInvolved() {
+    Map<Worker, Double> tasks = new LinkedHashMap<>();
+    waits.stream()
+        .filter(wait -> wait.holder != null)
+        .forEach(wait -> tasks.merge(wait.holder, wait.tasks, Double::sum));
+    waits.forEach(wait -> tasks.merge(wait.reader, wait.tasks, Double::sum));
+    return tasks.entrySet().stream()
+        .max(Comparator.comparingDouble(Map.Entry::getValue))
+        .orElseThrow()
+        .getKey();
+  }
+
+  /** Far below what the median of the others can do, and below what any sound machine does. */
+  private double leastSpeedBeside(Worker worker) {
+    double[] abilities =
+        state.pool.live.stream()
+            .filter(other -> other != worker)
+            .mapToDouble(other -> other.peerSpeed.ability())
+            .sorted()
+            .toArray();
+    double usual = abilities.length == 0 ? 0 : abilities[abilities.length / 2];
+    return Math.min(usual / Tuning.FAR, Tuning.MINOR * state.tuning.networkBytesPerSecond());
+  }
+
+  private void standAside(Cause cause) {
+    Worker worker = cause.worker;
+    quarantine.impose(worker, symptom(cause), Tuning.RETURN_MICROS);
+    if (!worker.usable() && cause.isHolder()) {
+      double neededBytes =
+          worker.runs.stream().filter(Run::needed).mapToDouble(run -> (double) run.bytes).sum();
+      double waitingTasks = cause.awaitingTasks() * Tuning.PING_MICROS / (double) cause.micros();
+      double waitMicros = waitingTasks * SECOND * neededBytes / Math.max(1, cause.speed());
+      if (waitMicros >= AbandonedRuns.remakeMicros(worker)) {
+        abandoned.abandon(worker);
+      }
+    }
+  }
+
+  private static String symptom(Cause cause) {
+    PeerSpeed speed = cause.worker.peerSpeed;
+    if (!cause.isHolder()) {
+      return "it receives only %s from its peers".formatted(rate(cause.speed()));
+    }
+    return cause.isAtDisk()
+        ? "its disk reads only " + rate(speed.disk)
+        : "it sends only %s to peers that wait for it".formatted(rate(cause.speed()));
+  }
+
+  private static String rate(double bytesPerSecond) {
+    return String.format(Locale.ROOT, "%.1f MB/s", bytesPerSecond / 1e6);
+  }
+}
