@@ -25,6 +25,9 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -167,6 +170,23 @@ class DeleteFilesTest {
     set("write.merge.mode", "lazy");
     assertThatThrownBy(() -> run(MERGE.formatted(0)))
         .hasMessageContaining("write.merge.mode is 'lazy'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aDataFileIsNamedAsItsTableSpellsIt(int version) {
+    tables.create(
+        new Schema(Types.NestedField.optional(1, "id", Types.LongType.get())),
+        PartitionSpec.unpartitioned(),
+        version);
+    set("write.delete.mode", "merge-on-read");
+    run("INSERT INTO t VALUES (1), (2), (3); DELETE FROM t WHERE id = 2");
+    assertThat(deletes())
+        .singleElement()
+        .extracting(DeleteFile::referencedDataFile)
+        .asString()
+        .startsWith("file:");
+    assertThat(tables.query("FROM t")).containsExactly("1", "3");
   }
 
   @Test
