@@ -160,6 +160,7 @@ public final class Failures {
           IN,
           LEAST,
           GREATEST,
+          PER_ROW,
           ONE_ZERO ->
           false;
       // Arithmetic, which can only overflow.

@@ -58,6 +58,12 @@ public enum Function {
   /** (Real or nested) the same, with 0.0 for each -0.0, so that equal values have equal bits. */
   ONE_ZERO,
 
+  /**
+   * (constants, any...) any: a value that only an operator can give a row, such as a random draw.
+   * The binder replaces each by a column, so no plan has one.
+   */
+  PER_ROW,
+
   // Casts.
 
   /**

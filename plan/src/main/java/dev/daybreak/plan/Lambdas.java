@@ -103,7 +103,7 @@ public final class Lambdas {
     if (!(expr instanceof Call call)) {
       return expr instanceof Literal;
     }
-    if (call.function() == Function.VARIABLE) {
+    if (call.function() == Function.VARIABLE || call.function() == Function.PER_ROW) {
       return bound.contains(call);
     }
     List<Expr> within = isLambda(call) ? Nodes.concat(bound, variables(call)) : bound;

@@ -170,8 +170,7 @@ public final class CachedRows {
     Script all = CatalogNames.allOf(name, binding);
     var query =
         binding.plan(
-            new Script(all.origin(), all.defined(), all.variables(), all.query(), true),
-            new QueryTarget(OutputFormat.FILE_LIST, null, null));
+            all.ofWholeView(view.name()), new QueryTarget(OutputFormat.FILE_LIST, null, null));
     Select select = query.select();
     return new Bound.Fill(
         new Filling(

@@ -15,6 +15,9 @@ import java.util.Map;
  */
 public record Environment(
     Instant now, ZoneId zone, Map<String, String> parameters, Language language) {
+  /** The parameter from which random values follow. A pool gives it the job's id. */
+  public static final String SEED = "daybreak_seed";
+
   /** In DuckDB's dialect. */
   public Environment(Instant now, ZoneId zone, Map<String, String> parameters) {
     this(now, zone, parameters, Language.DUCKDB);
@@ -28,6 +31,10 @@ public record Environment(
 
   public static Environment at(Instant now) {
     return new Environment(now, ZoneOffset.UTC, Map.of());
+  }
+
+  public String seed() {
+    return parameters.getOrDefault(SEED, now.toString());
   }
 
   /** Reads the text of a job that has an output. */

@@ -67,7 +67,10 @@ public final class SqlCompiler {
     try {
       Select select =
           new ValuelessColumns(
-                  script, tables, environment.now().atZone(environment.zone()), misfits)
+                  script.seededBy(environment.seed()),
+                  tables,
+                  environment.now().atZone(environment.zone()),
+                  misfits)
               .bind();
       DoubtfulHeaders.check(script, tables);
       MixedUnits.check(select, tables);

@@ -83,7 +83,7 @@ class SparkTextTest {
       after a view => CREATE TEMP VIEW v AS SELECT 1; SET TIME ZONE 'Asia/Tokyo'; SELECT 1
       after the job's query => SELECT 1; SELECT 2
       no plain literal => SELECT * FROM t VERSION AS OF 1 + 2
-      Sampling => SELECT * FROM t TABLESAMPLE (10 PERCENT)
+      Sampling => SELECT * FROM t a TABLESAMPLE (10 PERCENT)
       pipe => FROM t |> WHERE true
       no parameter "q" => SELECT '${q}'
       """

@@ -85,7 +85,7 @@ class SqlCompilerTest {
       SELECT upper(charge) FROM scans | TYPE_MISMATCH | 8 | must be a string
       SELECT (SELECT 1, 2) | TYPE_MISMATCH | 8 | 1 column
       SELECT 1 FROM shipments WHERE date > 'soon' | BAD_CAST | 31 | soon
-      SELECT random() | NOT_SUPPORTED | 8 | same answer
+      SELECT random(1) | TYPE_MISMATCH | 8 | takes 0
       SELECT INTERVAL 1 MONTH | NOT_SUPPORTED | 8 | Add it to a date
       SELECT 1 /* a /* b */ + 1 | SYNTAX_ERROR | 10 | left open
       SELECT sum(charge) BY shipment_id FROM scans | SYNTAX_ERROR | 23 | near "shipment_id"

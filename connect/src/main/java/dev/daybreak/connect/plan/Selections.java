@@ -6,6 +6,7 @@ import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.OrderItem;
 import dev.daybreak.sql.syntax.Query;
+import dev.daybreak.sql.syntax.Sampling;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -139,7 +140,7 @@ record Selections(Steps steps, Frame input, Set<String> wanted) {
   }
 
   private Expression draw(long seed) {
-    return steps.tree().call("rand", steps.tree().number(seed));
+    return steps.tree().call(Sampling.DRAW, steps.tree().number(seed));
   }
 
   private Expressions values() {

@@ -264,7 +264,7 @@ public final class BlockingCalls {
         () -> {
           Query earlier =
               pin.earlier() instanceof Blob blob ? plans.read(pin.job(), blob, Query.class) : null;
-          Query query = compile(job, pin.at(), pin.grants(), earlier);
+          Query query = compile(Seeds.seeded(job, pin.job()), pin.at(), pin.grants(), earlier);
           return new BlockingCall.Pinned(
               plans.keep(pin.job(), query), InputDigest.of(job, job.output(), query));
         });

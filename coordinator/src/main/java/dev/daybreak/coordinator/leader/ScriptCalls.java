@@ -188,7 +188,11 @@ public final class ScriptCalls {
       BlockingCall.Bind call, Function<JobException, BlockingCall.Failed> judge) {
     var job =
         new ScriptPlanning.Job(
-            call.script().submission(), call.now(), call.tables(), call.grants(), call.begun());
+            Seeds.seeded(call.script().submission(), call.job()),
+            call.now(),
+            call.tables(),
+            call.grants(),
+            call.begun());
     List<StatementText> statements = planning.statements(job);
     if (statements.size() != requireNonNull(call.script().script()).statements()) {
       return new BlockingCall.Unbound(

@@ -7,6 +7,7 @@ import dev.daybreak.api.Submission;
 import dev.daybreak.coordinator.host.Leadership;
 import dev.daybreak.coordinator.leader.BlockingCalls;
 import dev.daybreak.coordinator.leader.Planning;
+import dev.daybreak.coordinator.leader.Seeds;
 import dev.daybreak.coordinator.log.InputDigest;
 import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.plan.Query;
@@ -30,7 +31,8 @@ record Comparisons(
           !first.after().equals(request.after()), !first.tables().equals(again.tables()), false);
     }
     // The job's own clock, since a filter on the time may leave files out.
-    Query query = calls.compile(again, job.submitted().at(), sender.grants());
+    Query query =
+        calls.compile(Seeds.seeded(again, job.id()), job.submitted().at(), sender.grants());
     InputDigest now = InputDigest.of(again, job.output(), query);
     CommittedRows published = published(job, sender.grants());
     boolean sameInput =

@@ -7,6 +7,7 @@ import dev.daybreak.api.TableDefinition;
 import dev.daybreak.coordinator.host.Leadership;
 import dev.daybreak.coordinator.leader.BlockingCalls;
 import dev.daybreak.coordinator.leader.Planning;
+import dev.daybreak.coordinator.leader.Seeds;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.InputDigest;
 import dev.daybreak.coordinator.log.Stored;
@@ -59,7 +60,7 @@ record QueryIntake(
     calls.disks().requireMounted(output);
     CompletableFuture<Query> planned =
         request.after().isEmpty()
-            ? Async.start(() -> calls.compile(submission, now, sender.grants()))
+            ? Async.start(() -> calls.compile(Seeds.seeded(submission, job), now, sender.grants()))
             : null;
     if (!table) {
       Outputs.requireRoomFor(store, output);

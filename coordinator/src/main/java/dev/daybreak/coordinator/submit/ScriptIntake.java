@@ -9,6 +9,7 @@ import dev.daybreak.coordinator.leader.BlockingCalls;
 import dev.daybreak.coordinator.leader.Returned;
 import dev.daybreak.coordinator.leader.ScriptCalls;
 import dev.daybreak.coordinator.leader.ScriptPlanning;
+import dev.daybreak.coordinator.leader.Seeds;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.InputDigest;
@@ -60,7 +61,7 @@ record ScriptIntake(SqlScripts scripts, BlockingCalls calls, Sessions sessions) 
         Requests.settled(request, sender.team(), request.tables(), request.output());
     var job =
         new ScriptPlanning.Job(
-            script,
+            Seeds.seeded(script, id),
             now,
             leader.ask(reports -> reports.log().settings().tablesOf(sender.team())),
             sender.grants());

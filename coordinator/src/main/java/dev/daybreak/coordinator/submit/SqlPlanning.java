@@ -8,6 +8,7 @@ import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.coordinator.leader.PlanSize;
 import dev.daybreak.coordinator.leader.Planning;
+import dev.daybreak.coordinator.leader.Seeds;
 import dev.daybreak.coordinator.leader.UnloggedPlans;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.plan.JobException;
@@ -121,7 +122,7 @@ public final class SqlPlanning implements Planning {
     Query query =
         withinBudget(
             team,
-            Stored.digest(team + " " + job.sql() + new TreeMap<>(job.parameters())),
+            Stored.digest(team + " " + job.sql() + Seeds.parametersOf(job)),
             pinned.values(),
             () -> plan(job.sql(), pinned, target, environment));
     return finish(query, grants);

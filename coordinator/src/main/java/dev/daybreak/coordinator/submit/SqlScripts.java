@@ -7,6 +7,7 @@ import dev.daybreak.api.TableDefinition;
 import dev.daybreak.coordinator.leader.Planning;
 import dev.daybreak.coordinator.leader.ScriptCalls;
 import dev.daybreak.coordinator.leader.ScriptPlanning;
+import dev.daybreak.coordinator.leader.Seeds;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.coordinator.results.Results;
 import dev.daybreak.plan.JobException;
@@ -190,7 +191,7 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
         job.grants(),
         SqlPlanning.asReadBy(
             script, Requests.visible(script.tables(), job.namedTables(), job.grants())),
-        Stored.digest(job.team() + " " + sql + new TreeMap<>(script.parameters())),
+        Stored.digest(job.team() + " " + sql + Seeds.parametersOf(script)),
         job.listed());
   }
 

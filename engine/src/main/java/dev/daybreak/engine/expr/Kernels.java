@@ -29,6 +29,9 @@ final class Kernels {
           LAMBDA,
           VARIABLE ->
           throw new IllegalArgumentException(call.function() + " chooses what it evaluates");
+      case PER_ROW ->
+          throw new JobException(
+              ErrorCode.NOT_SUPPORTED, "A random value or a Python function is no constant.");
       case NOT -> new LongResult().unary(value -> value ^ 1);
       case IS_NULL -> nullTest(1);
       case IS_NOT_NULL -> nullTest(0);

@@ -195,8 +195,10 @@ relation : VALUES row (',' row)* tableAlias?? reshaping* | table ;
 // The alias is reluctant, so that t SEMI JOIN u has none.
 table
   : LATERAL? (call | name '.' call | path asOf? | '(' (bareQuery | table joinStep* queryRest) ')')
-    tableAlias?? reshaping*
+    sample? tableAlias?? reshaping*
   ;
+sample : TABLESAMPLE '(' sampleSize ')' (WORD '(' seed=NUMBER ')')? ;
+sampleSize : (NUMBER | word)+ ;
 asOf : FOR? WORD AS OF value | AT '(' WORD '=>' value ')' ;
 tableAlias : (AS anyName | word) names? ;
 reshaping

@@ -151,6 +151,12 @@ final class CallBinder {
     if (WindowBinder.FUNCTIONS.contains(name)) {
       throw text.error(ErrorCode.SYNTAX_ERROR, call, name + " needs an OVER clause.");
     }
+    if (RandomFunctions.names(context.spark).contains(name)) {
+      if (nested.isInLambda()) {
+        throw RowValues.unsupported("in a lambda");
+      }
+      return context.random.call(call, exprs.bindAll(call.requirePlain().args()), exprs.rowOrder);
+    }
     Optional<Expr> clock = context.clock(name).filter(_ -> args.isEmpty());
     if (clock.isEmpty()
         && !context.dialect.functions().contains(name)
@@ -238,6 +244,7 @@ final class CallBinder {
             context.dialect.functions(),
             context.dialect.aggregates(),
             WindowBinder.FUNCTIONS,
+            RandomFunctions.names(context.spark),
             SPECIAL_FUNCTIONS)
         .flatMap(Set::stream)
         .filter(name -> name.matches("\\w+"))

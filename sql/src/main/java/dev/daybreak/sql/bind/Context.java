@@ -66,6 +66,8 @@ final class Context {
 
   final Ids ids = new Ids(0);
   final Subqueries subqueries = new Subqueries(this);
+  final RowValues rowValues = new RowValues(this);
+  final RandomFunctions random;
   final SparkLists sparkLists = new SparkLists();
   final FlagBarriers flags = new FlagBarriers();
 
@@ -129,6 +131,7 @@ final class Context {
     this.now = now;
     this.lastKeyWins = script.origin().spark() instanceof SparkSettings own && own.lastKeyWins();
     this.reader = script.origin();
+    this.random = new RandomFunctions(script, this);
     enter(script.origin());
   }
 

@@ -66,6 +66,10 @@ final class NestedBinder {
             : SyntaxTrees.children(node).stream().anyMatch(this::usesParameter));
   }
 
+  boolean isInLambda() {
+    return !parameters.isEmpty();
+  }
+
   /** Aggregates, windows and subqueries are computed once for a row, and not for each element. */
   void requireNoParameter(Syntax node) {
     if (usesParameter(node)) {

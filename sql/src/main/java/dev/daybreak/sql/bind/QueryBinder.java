@@ -53,6 +53,7 @@ public final class QueryBinder {
           SparkColumnNames.requireKnown(table.names(), context);
           Relation rows = new Relation(context, table.node());
           List<Symbol> columns = rows.compute(table.values());
+          rows.set(context.rowValues.addRest(rows.node()));
           if (!checks.isEmpty()) {
             rows.set(afterChecks(rows.node(), checks, context));
           }
@@ -250,7 +251,9 @@ public final class QueryBinder {
     IntStream.range(0, width)
         .forEach(i -> context.sparkLists.pass(rows.getFirst().get(i), columns.get(i)));
     List<String> names = columns.stream().map(Symbol::name).toList();
-    if (rows.stream().anyMatch(row -> !Exprs.symbols(row).isEmpty())) {
+    if (rows.stream()
+        .anyMatch(
+            row -> !Exprs.symbols(row).isEmpty() || row.stream().anyMatch(RowValues::areIn))) {
       return Table.of(
           new Node.Union(typedRows.stream().map(this::computedRow).toList(), columns), names);
     }

@@ -108,6 +108,7 @@ final class Relation {
     for (Expr conjunct : subqueries.conjuncts(Flags.planned(condition))) {
       boolean waits =
           Exprs.symbols(conjunct).stream().anyMatch(subqueries::isResult)
+              || RowValues.areIn(conjunct)
               || (!later.isEmpty() && Failures.mayReject(conjunct));
       (waits ? later : first).add(conjunct);
     }
@@ -167,6 +168,12 @@ final class Relation {
    * @param later conditions that cannot fail, and without which a pair will not count
    */
   void join(JoinKind kind, Node other, List<Expr> conditions, List<Expr> later) {
+    if (kind == JoinKind.INNER && conditions.stream().anyMatch(RowValues::areIn)) {
+      List<Expr> terms = Exprs.operands(Function.AND, Exprs.connect(Function.AND, conditions));
+      join(kind, other, terms.stream().filter(term -> !RowValues.areIn(term)).toList(), later);
+      filter(Exprs.connect(Function.AND, terms.stream().filter(RowValues::areIn).toList()));
+      return;
+    }
     Node item = withSubqueries(other);
     if (!QuietRows.areNeeded(item)
         || Collections.disjoint(Trees.freeSymbols(item), node().outputs())
@@ -212,9 +219,15 @@ final class Relation {
     rows.narrow(Nodes.extend(kept, usesOf(item, quiet, ofRows)), Exprs.TRUE);
   }
 
-  /** Joins the values' subqueries in, and gives the values in terms of the tree's columns. */
+  /**
+   * Adds the values' subqueries and {@link RowValues}, and gives the values in terms of the tree's
+   * columns.
+   */
   List<Expr> withSubqueries(List<? extends Expr> values) {
-    return withResults(values, Exprs.symbols(values));
+    List<Expr> joined = withResults(values, Exprs.symbols(values));
+    RowValues.Added added = context.rowValues.addTo(node(), joined);
+    rows.widen(added.rows());
+    return added.values();
   }
 
   /** The same for the conditions of a join, of which this side has only these results. */

@@ -225,7 +225,7 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
   /** SET VAR casts as ANSI mode does, whatever the session's mode. */
   private static Expr assigned(
       Statement.Variable variable, Scope scope, Type type, Context context) {
-    Expr value = value(variable.value(), scope, context);
+    Expr value = context.random.once(variable.at(), () -> value(variable.value(), scope, context));
     return variable.declares() || !context.spark
         ? context.cast(value, type)
         : context.dialect.call(SparkDialect.ASSIGN, List.of(value, new Literal.Null(type)));

@@ -2,11 +2,9 @@ package dev.daybreak.sql.scalar;
 
 import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.Call;
-import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
-import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
 import java.util.ArrayList;
@@ -75,15 +73,6 @@ public final class Functions {
     LambdaFunctions.define(this);
     MapFunctions.define(this);
     ForeignListFunctions.define(this);
-    define(
-        "random,rand,uuid,gen_random_uuid",
-        0,
-        MANY,
-        args -> {
-          throw new JobException(
-              ErrorCode.NOT_SUPPORTED,
-              args.function() + " is refused: a job must give the same answer on every run.");
-        });
   }
 
   public static Set<String> names() {

@@ -36,7 +36,7 @@ public final class Advice {
       List.of(
           rule(
               "tablesample|using sample",
-              "Sampling is refused: a job must give the same answer on every run. Filter on the key, as in id % 100 = 0"),
+              "Sampling is written TABLESAMPLE (10 PERCENT), before any alias, in Spark's dialect. Or filter on random() < 0.1"),
           rule(
               "execute immediate",
               "EXECUTE IMMEDIATE needs a script in Spark's dialect. Give --dialect spark, and no output"),

@@ -18,17 +18,30 @@ import org.jspecify.annotations.Nullable;
  * @param defined each after those that it uses
  * @param variables the values that earlier statements have left, by folded name
  * @param keepsOrder whether the order of a view or subquery counts as the query's own
+ * @param seed of the random values that name none
  */
 public record Script(
     Origin origin,
     List<Definition> defined,
     Map<String, Literal> variables,
     Query query,
-    boolean keepsOrder)
+    boolean keepsOrder,
+    String seed)
     implements Syntax {
   public Script(
       Origin origin, List<Definition> defined, Map<String, Literal> variables, Query query) {
-    this(origin, defined, variables, query, false);
+    this(origin, defined, variables, query, false, "");
+  }
+
+  /**
+   * The same, where the order of a view counts. Its name sets its draws apart from the statement's.
+   */
+  public Script ofWholeView(String view) {
+    return new Script(origin, defined, variables, query, true, view);
+  }
+
+  public Script seededBy(String job) {
+    return new Script(origin, defined, variables, query, keepsOrder, job + seed);
   }
 
   static final String NEEDS_SCRIPT =

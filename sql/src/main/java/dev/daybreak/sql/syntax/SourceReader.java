@@ -169,7 +169,7 @@ final class SourceReader {
 
   private Source unreshaped(RelationContext rule) {
     if (rule.table() != null) {
-      return aliased(unaliased(rule.table()), rule.table().tableAlias());
+      return aliased(sampled(rule.table()), rule.table().tableAlias());
     }
     Query.Values values = queries.values(Position.of(rule), rule.row());
     // DuckDB needs an alias here, so without one the form is Spark's.
@@ -193,7 +193,13 @@ final class SourceReader {
   }
 
   private Source table(TableContext rule) {
-    return reshaped(aliased(unaliased(rule), rule.tableAlias()), rule.reshaping());
+    return reshaped(aliased(sampled(rule), rule.tableAlias()), rule.reshaping());
+  }
+
+  private Source sampled(TableContext rule) {
+    return rule.sample() == null
+        ? unaliased(rule)
+        : Sampling.of(unaliased(rule), rule.sample(), terminals);
   }
 
   private Source unaliased(TableContext rule) {

@@ -59,9 +59,6 @@ final class SparkFunctions {
     ArrayFunctions.define(this);
     StructureFunctions.define(this);
     HigherOrderFunctions.define(this);
-    refuse(
-        "rand,randn,random,randstr,uniform,uuid,shuffle,monotonically_increasing_id,spark_partition_id",
-        "a job must give the same answer on every run");
     refuse("reflect,try_reflect,java_method", "a job runs no code of its own");
   }
 

@@ -1,0 +1,35 @@
+# Random values that survive lost work
+
+## The problem
+
+`rand`, `uuid`, `TABLESAMPLE` and `monotonically_increasing_id` were refused. Any split may be done again, on a pool of another shape, and must give the same rows. Spark seeds a generator for each partition,
+so its values change with the partitioning, and a retry can lose or double rows.
+
+## Options
+
+Only the last was built.
+
+| What names a row | Why not |
+|---|---|
+| Its split, and its place there | Splits depend on the pool, and a place after a move depends on arrival |
+| Its file, and its number there | It moves no rows, so it would be the fastest. But each reader must number rows in pieces of text, and each join, union and grouping must pass the name on |
+| A hash of its columns | Equal rows would draw alike |
+| Its rank among all rows | One global sort for a salt |
+| A hash of the columns that the query uses | `randomSplit`'s halves would overlap once they are used for different columns |
+| **A hash of all its columns, and its place among the rows with that hash** | Chosen |
+
+Equal rows cannot be told apart, so it does not matter which gets which place. Two different rows with one hash get different places too.
+
+## How it is bound
+
+A call stays an expression while it is bound, so that grouping, aliases and casts need no new case. `Relation` then replaces it by columns of a window, which the optimizer already treats rightly.
+The rest is ordinary arithmetic on `xxhash64`, which may be copied and moved freely. A call that would need two operators is refused.
+
+The clock was the first candidate for a seed, since it is logged. But two scripts that are bound in one step of the leader share it, and would insert the same UUID. The job's id is the seed.
+
+One seed is often used throughout a program. A sample of a sample would then keep every row, and `rand(42)` of a sample with the seed 42 would be small. So samples draw from a stream of their own,
+and the hash includes how many draws lie below. A sample of a *stored* sample still repeats its choice, which the manual says.
+
+## Cost
+
+All columns are read and hashed, and the needed ones move once. It has not been timed. Numbering rows by file is the way to remove both, for draws straight over a scan.
