@@ -163,6 +163,7 @@ final class ModelTransfer {
       coreMicros +=
           2 * (bytes * hardware.cpu().peerMicrosPerByte() + hardware.cpu().requestMicros());
       peerBytes += bytes;
+      pool.tally.peerRequests++;
       pool.tally.networkBytes += (long) bytes;
     }
   }

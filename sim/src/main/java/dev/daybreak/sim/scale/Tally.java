@@ -23,6 +23,7 @@ final class Tally {
 
   long makespanMicros;
   long networkBytes;
+  long peerRequests;
   long copiedBytes;
   double diskBytes;
   double cpuMicros;
