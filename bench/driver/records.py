@@ -93,6 +93,9 @@ def line(record: Json) -> str:
         parts.append(f"{account['peer_requests']} requests for {account['peer_blocks']} blocks")
     if account and "leader_bytes" in account:
         parts.append(f"leader {account['leader_bytes'] / 1e6:.0f} MB")
+    if account and "admission_s" in account:
+        names = ("input_wait", "store_wait", "store_call", "store_queue", "admission", "admission_queue")
+        parts.append("waits " + " ".join(f"{name}={account[name + '_s']:.0f}" for name in names))
     if "false_silences" in record:
         parts.append(f"{record['false_silences']} false silences")
     if slot_s := record["details"].get("slot_s"):

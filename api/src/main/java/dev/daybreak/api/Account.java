@@ -19,6 +19,8 @@ import dev.daybreak.plan.Use;
  * @param storeCalls reads and uploads of parts, each try counted
  * @param storeCallS of those calls, with the store
  * @param storeQueueS of those calls, held back by their worker so as not to overload the store
+ * @param admissionS of submissions, being pinned and planned. Only the pool has any
+ * @param admissionQueueS of submissions, waiting for their turn at that
  */
 public record Account(
     double cpuS,
@@ -36,7 +38,9 @@ public record Account(
     @JsonSetter(nulls = Nulls.AS_EMPTY) long leaderBytes,
     @JsonSetter(nulls = Nulls.AS_EMPTY) long storeCalls,
     @JsonSetter(nulls = Nulls.AS_EMPTY) double storeCallS,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) double storeQueueS) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) double storeQueueS,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) double admissionS,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) double admissionQueueS) {
 
   public static final Account NONE = of(Use.NONE);
 
@@ -71,14 +75,17 @@ public record Account(
         leaderBytes,
         0,
         0,
+        0,
+        0,
         0);
   }
 
   public static Account of(Use use) {
-    return of(use, 0);
+    return of(use, 0, 0, 0);
   }
 
-  public static Account of(Use use, long leaderBytes) {
+  public static Account of(
+      Use use, long leaderBytes, long admissionMicros, long admissionQueueMicros) {
     return new Account(
         seconds(use.cpuMicros()),
         use.storeReadBytes(),
@@ -95,7 +102,9 @@ public record Account(
         leaderBytes,
         use.storeCalls(),
         seconds(use.storeCallMicros()),
-        seconds(use.storeQueueMicros()));
+        seconds(use.storeQueueMicros()),
+        seconds(admissionMicros),
+        seconds(admissionQueueMicros));
   }
 
   public Account plus(Account other) {
@@ -124,7 +133,9 @@ public record Account(
         leaderBytes + sign * other.leaderBytes,
         storeCalls + sign * other.storeCalls,
         seconds(1e6 * (storeCallS + sign * other.storeCallS)),
-        seconds(1e6 * (storeQueueS + sign * other.storeQueueS)));
+        seconds(1e6 * (storeQueueS + sign * other.storeQueueS)),
+        seconds(1e6 * (admissionS + sign * other.admissionS)),
+        seconds(1e6 * (admissionQueueS + sign * other.admissionQueueS)));
   }
 
   /** To the millisecond. */

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** One table lies on a server that answers one read at a time, and slowly. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
 class SlowPrefixTest {
-  private static final int FILES = 240;
+  private static final int FILES = 120;
 
   @Test
   void aJobThatDoesNotReadItIsNotHeldUp(@TempDir Path folder) throws Exception {

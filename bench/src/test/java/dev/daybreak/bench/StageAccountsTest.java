@@ -73,6 +73,7 @@ class StageAccountsTest {
       assertThat(all.get(1).peerRequests()).isPositive();
       assertThat(all.get(1).peerBlocks()).isPositive();
       assertThat(cluster.client().pool().account().leaderBytes()).isPositive();
+      assertThat(total.admissionS()).isPositive();
       assertThat(sum(all, Account::storeWrittenBytes))
           .isGreaterThanOrEqualTo(Files.size(folder.resolve("q.parquet")));
       assertThat(total.storeReadBytes()).isGreaterThanOrEqualTo(sum(all, Account::storeReadBytes));

@@ -430,6 +430,11 @@ public final class Leadership {
     return await(answer);
   }
 
+  /** Adds a submission's times to the pool's account. */
+  public void account(Input.Prepared submission) {
+    inbox.add(submission);
+  }
+
   /** Reads the leader's state on its own thread, so the question must be quick. */
   public <T> T ask(Function<Reports, T> question) {
     CompletableFuture<T> answer = questions.add(ASKER.orElse(""), question);

@@ -33,4 +33,7 @@ public sealed interface Input {
 
   /** The links to workers have carried so much more, both ways. */
   record Carried(long bytes) implements Input {}
+
+  /** A submission waited so long for its turn, and then took so long to be pinned and planned. */
+  record Prepared(long queueMicros, long workMicros) implements Input {}
 }

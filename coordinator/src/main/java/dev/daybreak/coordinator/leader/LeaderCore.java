@@ -218,6 +218,7 @@ public final class LeaderCore {
       case Input.CancelAsked(long request, String job, String reason, Precondition precondition) ->
           cancel(job, reason, request, precondition);
       case Input.Carried(long bytes) -> pool.carried(bytes);
+      case Input.Prepared submission -> pool.prepared(submission);
       case Input.Appended() -> outbox.committed().forEach(this::apply);
       case Input.Witnessed(long version) -> witnessed(version);
       case Input.CallDone(BlockingCall.Size size, var result) ->

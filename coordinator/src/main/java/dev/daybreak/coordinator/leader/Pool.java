@@ -63,6 +63,8 @@ final class Pool {
   private boolean tallyOwed;
   private long movedBytes;
   private long linkBytes;
+  private long admissionMicros;
+  private long admissionQueueMicros;
   private double shownIdleS;
 
   Pool(String leader, long epoch, Tuning tuning, Rates rates, JobLog log, Moment now) {
@@ -93,6 +95,11 @@ final class Pool {
     if (event instanceof Event.Received(_, ToLeader.Heartbeat heartbeat)) {
       movedBytes += heartbeat.movedBytes();
     }
+  }
+
+  void prepared(Input.Prepared submission) {
+    admissionMicros += submission.workMicros();
+    admissionQueueMicros += submission.queueMicros();
   }
 
   void carried(long bytes) {
@@ -281,7 +288,7 @@ final class Pool {
         handoff,
         inherited.movedBytes() + movedBytes,
         requireNonNullElse(inherited.account(), Account.NONE)
-            .plus(Account.of(view.use(), linkBytes)),
+            .plus(Account.of(view.use(), linkBytes, admissionMicros, admissionQueueMicros)),
         new TreeMap<>(teamSlotS));
   }
 

@@ -10,6 +10,7 @@ import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.coordinator.host.Leadership;
 import dev.daybreak.coordinator.leader.BlockingCalls;
+import dev.daybreak.coordinator.leader.Input;
 import dev.daybreak.coordinator.leader.Planning;
 import dev.daybreak.coordinator.leader.Precondition;
 import dev.daybreak.coordinator.log.Blob;
@@ -199,7 +200,7 @@ public final class Submitter {
     long looked = leader.ask(reports -> reports.log().position().version());
     Verdict verdict;
     try {
-      Prepared prepared = turnstile.pass(team, () -> prepare(leader, job, sender, asked, now));
+      Prepared prepared = inTurn(leader, team, () -> prepare(leader, job, sender, asked, now));
       if (prepared instanceof Prepared.Answered(Outcome answer)) {
         var _ = leader.currentSettings();
         return holds(leader, stands) ? new Taken(null, answer) : null;
@@ -228,6 +229,22 @@ public final class Submitter {
           // output.
           case Verdict.Refused refusal -> caller.refuse(leader, stands, refusal);
           default -> verdict;
+        });
+  }
+
+  private Prepared inTurn(Leadership leader, String team, Supplier<Prepared> work) {
+    long cameNanos = System.nanoTime();
+    return turnstile.pass(
+        team,
+        () -> {
+          long beganNanos = System.nanoTime();
+          try {
+            return work.get();
+          } finally {
+            leader.account(
+                new Input.Prepared(
+                    (beganNanos - cameNanos) / 1000, (System.nanoTime() - beganNanos) / 1000));
+          }
         });
   }
 
