@@ -35,7 +35,12 @@ public final class Contests {
       case "sharing" -> sharing(seeds);
       case "night" ->
           fullNight(seeds, arguments.length > 2 ? Integer.parseInt(arguments[2]) : WORKERS);
-      case "growth" -> GrowthContest.run(seeds, arguments.length > 2 ? Stream.of(arguments).skip(2).map(Integer::valueOf).toList() : List.of(30, 220, 600));
+      case "growth" ->
+          GrowthContest.run(
+              seeds,
+              arguments.length > 2
+                  ? Stream.of(arguments).skip(2).map(Integer::valueOf).toList()
+                  : List.of(30, 220, 600));
       case "load" -> LoadContest.run(seeds);
       case "rate" -> rate(seeds);
       case "predict" -> Predictions.run(seeds);

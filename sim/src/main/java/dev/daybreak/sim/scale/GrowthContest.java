@@ -40,7 +40,9 @@ final class GrowthContest {
     var pool = new PoolShape(workers, workers * SLOTS, hardware.poolBytes() / SLOTS);
     List<JobSpec> jobs =
         new RecordedNight("private")
-            .jobs(seed).stream().map(job -> cutFor(pool, job.times(workers / RECORDED_CORES))).toList();
+            .jobs(seed).stream()
+                .map(job -> cutFor(pool, job.times(workers / RECORDED_CORES)))
+                .toList();
     return Scenario.of(seed, workers, SLOTS, jobs).on(hardware);
   }
 

@@ -104,13 +104,14 @@ record Hardware(
   /** The same machines with one core each, and outputs that all the stores share. */
   static Hardware oneCore(int stores) {
     return new Hardware(
-        new Cpu(1, 0.84, RUNTIME, 0.003, 0.0038, 300),
-        125e6,
-        Disk.LOCAL,
-        new Store(stores, 900e6, 370e6),
-        Leader.REMOTE,
-        3 * GIB,
-        GIB).withPooledStore();
+            new Cpu(1, 0.84, RUNTIME, 0.003, 0.0038, 300),
+            125e6,
+            Disk.LOCAL,
+            new Store(stores, 900e6, 370e6),
+            Leader.REMOTE,
+            3 * GIB,
+            GIB)
+        .withPooledStore();
   }
 
   /** Eight cores, 32 GB and 10 Gbit/s. These are round figures, and were not measured. */
