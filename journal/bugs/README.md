@@ -335,7 +335,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A new view in DuckDB's dialect was taken for one of 0.4.0](new-view-is-read-as-old.md)
 - [A night took a query for a script, and wrote nothing](night-query-writes-nothing.md)
 - [A file with no ETag that was written twice in a second kept its old footer](no-etag-keeps-old-footer.md)
-- [A `NOT` meets an `IN` in a few other plans than in Spark](not-meets-in-by-plan.md) (open)
+- [A `NOT` met an `IN` in other plans than in Spark](not-meets-in-by-plan.md)
 - [An interval with a null number of months was only half null](null-months.md)
 - [A variable of no type became an `INT` on a pool](null-variable-is-int.md)
 - [1.200 between semicolons was compared as 1.2](number-beside-doubtful-text.md)

@@ -23,7 +23,7 @@ a filter goes down, and two select lists merge unless a value would be computed 
 | 1,800 that guided the work | 229 | 23 |
 | 500 that did not | 59 | 11 |
 
-[The rest is open](not-meets-in-by-plan.md). Of the 23, 14 had agreed before.
+[The rest now fail](not-meets-in-by-plan.md). Of the 23, 14 had agreed before.
 
 Wrong guesses: that Spark moves a `NOT` into the branches of an `if`; that no aggregate's argument is merged (that of `count_if` is); that this one always is.
 

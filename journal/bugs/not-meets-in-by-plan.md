@@ -1,28 +1,43 @@
-# A `NOT` meets an `IN` in a few other plans than in Spark
+# A `NOT` met an `IN` in other plans than in Spark
 
 - **Harm:** wrong answer
 - **Found by:** the author of the fix of `flag-cancels-too-much`, with random queries
-- **Test:** `SparkChangesTest` with `spark/flag-shapes.txt`, and `aNotReachesAnInThroughAnArray`, expected to fail
-- **Open:** for the plans listed here
+- **Test:** `SparkChangesTest` with `spark/flag-shapes.txt`, and `aFlagInDoubtFailsOnlyOnAnUnknownRowAndItsRewriteWorks`
+
+## How it showed
 
 For a null `x`, Spark's `NOT f` is false if its optimizer has brought the `NOT` to `x IN (SELECT …)`, and true if not. The standard's is null.
-Daybreak [follows the two rules that mostly decide that](flag-cancels-too-much.md). These differ still:
+Daybreak [follows the two rules that mostly decide that](flag-cancels-too-much.md), and a third for the fields of structs. It differed silently wherever another rule decided:
+arrays and maps, `DISTRIBUTE BY` and hints, constants that Spark folds, as in `int(f) = 0`, an outer join's `ON`, correlated ranges, and `f OR NOT f` of a compound flag.
 
-- a flag in an array or a map, in an unused alias of the same list, or of an aggregate, under an outer select list;
-- `DISTRIBUTE BY`, which stops Spark's merging, and a grouping that Spark removes as redundant;
-- `count(*) FILTER (WHERE NOT f)`, and `count_if(NOT f)` beside `count_if(f)` over a `WITH` query. Over a subquery Spark gives the other count;
-- `NOT IN` of an outer join's preserved side in its `ON`, where Spark ignores nulls;
-- `f OR NOT f` of a compound flag, windows, limits and outer joins in combination, where the order of Spark's rules seems to decide.
+## Options
 
-To follow them all is to copy Spark's optimizer. The standard's null everywhere was rejected, since the plainest query would then differ.
+| Option | Why not |
+|---|---|
+| Follow every rule | That is Spark's optimizer. Each rule that was added made some other query differ |
+| The standard's null | The plainest query would differ from Spark, silently |
+| Fail on every unknown row of an `IN` that is a value | It deletes 719 lines, but stops jobs whose answers are Spark's today |
+| **Fail only where the way from the `IN` to a `NOT` is not one that is followed** | Chosen |
 
-## Structs
+## Fix
 
-A third rule is now followed: a field of a struct that is made in the query is that field's value. Of 114 queries, 109 of them with structs, 60 differed from Spark 4.1 before, and 5 after.
-The first try inlined only a `NOT` of a whole column into select lists, and so mended only filters.
+`FlagRoutes` traces each flag up the bound plan. A step is followed, or is known to stop a `NOT`, or else lowers the trust in that route. So an operator or function that nobody has thought of
+leads to a failure, and not to a guess. A doubted flag fails the job on a row where it is unknown, and names `coalesce(…, false)`. With no such row, nothing changes.
 
-One that had agreed now differs: `s.a OR NOT s.a` of a compound flag drops the rows with a null, as the standard does, where Spark keeps them.
-The other four are an array, a map, `DISTRIBUTE BY` and `FILTER`. Nothing was built for those.
+Random queries against Spark 4.1.4, of up to six layers. The generator puts unknown rows in every query, and favours odd shapes, so the share that fails says little of real jobs.
 
-An independent tester (a model) then found that 5 of 225 random queries had got worse. In each, one value read two conditions of a struct, as in `NOT s.a AND s.b`, and Spark merges no lists then.
-Every read of such a struct now counts, and all 225 agree. `NOT s.a AND s.m > 0`, where `m` is a plain column, differs as it did before: there Spark does merge.
+| | Spark's answer | Fails | Wrong |
+|---|--:|--:|--:|
+| The first 15,591, before | 14,197 | 0 | 1,394 |
+| All 19,589 that guided the work, after | 10,756 | 8,832 | 1 |
+
+In the one, Spark contradicts itself: it gives three rows with `n = 2` under `WHERE n > 1`, and none under `WHERE n IN (…)` of a subquery that has 2.
+Of the 210 recorded queries that had agreed, 42 now fail.
+
+What was tried on the way:
+
+- A first version left 30 wrong of 3,599. It took an array for a struct, and knew nothing of correlated subqueries.
+- Counting the groupings, windows, limits and joins on a route, and doubting it after two, failed 277 more of 9,595 and mended one.
+- `FILTER (WHERE NOT f)` was bound just as `count_if(NOT f)`, whose argument alone gets a select list in Spark. It now has Spark's answer.
+- A run on 5,996 new queries still found five wrong, from filters that Spark infers out of comparisons and `EXISTS`. Those routes are now doubted too.
+- So did one on 3,998 more: two negations in a row, and a select list above a `LIMIT`. Those too are doubted.

@@ -10,7 +10,6 @@ import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.store.ObjectStores;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Compares the statements that change rows with the tables that they left in real Spark. */
 class SparkChangesTest {
   private static final String GIVEN = "given ";
+  private static final String REWRITE = "Write coalesce(x IN (SELECT …), false)";
   private static final Environment ENVIRONMENT =
       new Environment(Instant.EPOCH, ZoneOffset.UTC, Map.of(), Language.SPARK);
 
@@ -74,13 +74,14 @@ class SparkChangesTest {
   }
 
   @Test
-  void aNotReachesAnInThroughAnArray() throws IOException {
-    String rows =
-        answer(
-            """
-            SELECT n FROM (SELECT n, array(n IN (SELECT id FROM range(2))) s
-                           FROM VALUES (1), (3), (NULL) v(n)) WHERE NOT s[0]""");
-    KnownIssue.shows("not-meets-in-by-plan", ";3", () -> assertThat(rows).isEqualTo("n | [3]"));
+  void aFlagInDoubtFailsOnlyOnAnUnknownRowAndItsRewriteWorks() throws IOException {
+    String query =
+        "SELECT n FROM (SELECT n, array(%s) s FROM VALUES (1), (3), (%s) v(n)) WHERE NOT s[0]";
+    String test = "n IN (SELECT id FROM range(2))";
+    assertThat(answer(query.formatted(test, "4"))).isEqualTo("n | [3;4]");
+    assertThatThrownBy(() -> answer(query.formatted(test, "NULL"))).hasMessageContaining(REWRITE);
+    assertThat(answer(query.formatted("coalesce(" + test + ", false)", "NULL")))
+        .isEqualTo("n | [;3]");
   }
 
   @TestFactory
@@ -112,7 +113,9 @@ class SparkChangesTest {
   }
 
   private void check(String given, String script, String expected) throws IOException {
-    if (expected.equals("fails") || script.endsWith("-- refused")) {
+    if (script.endsWith("-- in doubt")) {
+      assertThatThrownBy(() -> answer(given + script), "%s", script).hasMessageContaining(REWRITE);
+    } else if (expected.equals("fails") || script.endsWith("-- refused")) {
       assertThatThrownBy(() -> answer(given + script), "%s", script)
           .isInstanceOf(JobException.class);
     } else {

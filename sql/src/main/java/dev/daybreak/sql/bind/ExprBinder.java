@@ -482,7 +482,8 @@ final class ExprBinder {
     Expr filter =
         call.filter() == null
             ? null
-            : context.dialect.condition(bindPerRow(call.filter(), "FILTER"));
+            : context.flags.ofFilter(
+                context.dialect.condition(bindPerRow(call.filter(), "FILTER")));
     aggregateDepth--;
     if (ownColumnsNamed == named) {
       requireNotOuter(

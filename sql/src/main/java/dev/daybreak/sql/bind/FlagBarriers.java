@@ -16,8 +16,15 @@ final class FlagBarriers {
   private static final Expr LISTS = Build.isNotNull(Literal.of("\0stops select lists"));
   private static final Expr ALL = Build.isNotNull(Literal.of("\0stops filters too"));
 
+  final FlagDoubts doubts = new FlagDoubts();
+
   private final IdentityHashMap<Node, Boolean> flagged = new IdentityHashMap<>();
   private int flags;
+
+  /** An aggregate's FILTER, which must not pass for the argument of a {@code count_if}. */
+  Expr ofFilter(Expr condition) {
+    return anyFlag() ? Flags.sealed(condition) : condition;
+  }
 
   int newId() {
     return flags++;

@@ -71,7 +71,8 @@ final class FlagInlining {
     var pass = new FlagInlining(context);
     return pass.planned(
         context.flags.hasFlags(root)
-            ? pass.visit(WithQuery.inlineSingleUses(root), root.outputs())
+            ? pass.visit(
+                context.flags.doubts.guarded(WithQuery.inlineSingleUses(root)), root.outputs())
             : root);
   }
 
@@ -114,7 +115,7 @@ final class FlagInlining {
   }
 
   /** A filter uses nothing, since it has been pushed below. */
-  private static Set<Symbol> usedOf(Node input, Node node, Collection<Symbol> used) {
+  static Set<Symbol> usedOf(Node input, Node node, Collection<Symbol> used) {
     List<Expr> read = new ArrayList<>(used);
     switch (node) {
       case Node.Project n -> read = valuesOf(n, used);
@@ -136,7 +137,7 @@ final class FlagInlining {
     return Exprs.symbols(read);
   }
 
-  private static List<Expr> valuesOf(Node.Project list, Collection<Symbol> used) {
+  static List<Expr> valuesOf(Node.Project list, Collection<Symbol> used) {
     List<Symbol> columns = list.outputs();
     return Nodes.pick(list.exprs(), columns, columns.stream().filter(used::contains).toList());
   }
@@ -158,6 +159,7 @@ final class FlagInlining {
   static boolean isOfCountIf(Expr argument) {
     return argument instanceof Call(var function, var args, _)
         && function == Function.CASE
+        && !(args.getFirst() instanceof Call filter && Flags.isSealed(filter))
         && argument.equals(Build.onlyIf(args.getFirst(), Exprs.TRUE));
   }
 
@@ -324,13 +326,13 @@ final class FlagInlining {
         .filter(column -> holdsCondition(column.type()) || seen.add(column));
   }
 
-  private static boolean holdsCondition(Type type) {
+  static boolean holdsCondition(Type type) {
     return type.equals(Type.BOOLEAN)
         || (type.kind() == Type.Kind.STRUCT
             && type.children().stream().anyMatch(field -> holdsCondition(field.type())));
   }
 
-  private static Stream<Expr> parts(Expr expr) {
+  static Stream<Expr> parts(Expr expr) {
     return Streams.stream(
         Traverser.<Expr>forTree(each -> each instanceof Call call ? call.args() : List.of())
             .depthFirstPreOrder(expr));

@@ -20,10 +20,12 @@ import org.jspecify.annotations.Nullable;
  * A flag is Spark's {@code x IN (subquery)}. Spark optimizes a query as the standard allows, and
  * only then plans each IN and NOT IN as a join, which says false where the standard says null. So
  * for a null {@code x}, {@code NOT flag} is false if the optimizer has brought the two together, as
- * {@link FlagInlining} does, and true if it has not.
+ * {@link FlagInlining} does, and true if it has not. {@link FlagDoubts} has the flags for which
+ * that cannot be told.
  */
 final class Flags {
   private static final String NAME = "\0flag ";
+  private static final Expr SEAL = Build.isNotNull(Literal.of("\0sealed"));
 
   private Flags() {}
 
@@ -45,6 +47,24 @@ final class Flags {
         && name.function() == Function.IS_NULL
         && name.args().getFirst() instanceof Literal.Text text
         && text.value().startsWith(NAME);
+  }
+
+  static int idOf(Call flag) {
+    var name = (Literal.Text) ((Call) flag.args().get(3)).args().getFirst();
+    return Integer.parseInt(name.value().substring(NAME.length()));
+  }
+
+  /** A value that Spark computes within a grouping or below a window, where no filter goes. */
+  static Expr sealed(Expr value) {
+    return Build.onlyIf(SEAL, value);
+  }
+
+  static boolean isSealed(Call call) {
+    return call.function() == Function.CASE && call.args().getFirst().equals(SEAL);
+  }
+
+  static boolean isAliased(Call call) {
+    return call.function() == Function.COALESCE && call.equals(aliased(call.args().getFirst()));
   }
 
   static boolean areIn(Expr expr) {
@@ -71,7 +91,7 @@ final class Flags {
 
   /** The expression with plain conditions for its flags, which no further NOT can reach. */
   static Expr planned(Expr expr) {
-    return areIn(expr) ? asJoins(simplified(expr)) : expr;
+    return areIn(expr) ? asJoins(simplified(FlagDoubts.guarded(expr))) : expr;
   }
 
   static Expr asJoins(Expr simplified) {

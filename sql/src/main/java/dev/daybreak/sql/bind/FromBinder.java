@@ -324,7 +324,9 @@ final class FromBinder {
                 part ->
                     Exprs.operands(
                         Function.AND,
-                        Flags.planned(exprs.requirePerRow(exprs.bindCondition(part), part, "ON")))
+                        Flags.planned(
+                            FlagDoubts.guardedOn(
+                                kind, exprs.requirePerRow(exprs.bindCondition(part), part, "ON"))))
                         .stream())
             .filter(condition -> !condition.equals(Exprs.TRUE))
             .toList();

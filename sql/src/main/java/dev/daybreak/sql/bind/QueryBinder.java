@@ -120,6 +120,7 @@ public final class QueryBinder {
   }
 
   private Table bind(Query query, Query.@Nullable Ordered tail, Scope scope) {
+    context.flags.doubts.noteText(text);
     return text.at(
         query,
         () ->

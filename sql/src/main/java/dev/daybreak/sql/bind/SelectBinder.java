@@ -303,7 +303,7 @@ final class SelectBinder {
                     outputs.columns().stream(),
                     values.stream(),
                     (column, value) ->
-                        isBeyondFilters(column.value()) ? Flags.planned(value) : value)
+                        isBeyondFilters(column.value()) ? Flags.sealed(value) : value)
                 .toList());
     List<Symbol> visible = symbols.stream().distinct().toList();
     boolean limited =

@@ -59,6 +59,8 @@ final class SetOperations {
     if (kind != SetOperator.UNION && !all) {
       // In Spark these are joins, of which only the left side is filtered.
       nodes = List.of(nodes.getFirst(), context.flags.stoppingAll(nodes.getLast()));
+    } else if (kind != SetOperator.UNION && context.flags.hasFlags(nodes.getLast())) {
+      context.flags.doubts.noteCountedSide(nodes.getLast());
     }
     Node node =
         kind == SetOperator.UNION

@@ -77,7 +77,8 @@ final class Subqueries {
     return expr instanceof Symbol symbol ? tested.get(symbol) : null;
   }
 
-  Expr scalar(Table table) {
+  Expr scalar(Table written) {
+    Table table = context.flags.anyFlag() ? context.flags.doubts.ofScalar(written) : written;
     Expr value = onlyColumn(table);
     if (Literals.isKeywordNull(table.values().getFirst())) {
       return Literals.NULL;
