@@ -29,11 +29,11 @@ def free_ports(count: int) -> list[int]:
 
 
 class TlsPool(Cluster):
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, connect: bool = False) -> None:
         super().__init__(folder)
         self.config = folder / "pool.json"
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        ports = iter(free_ports(3 * len(COORDINATORS)))
+        ports = iter(free_ports(4 * len(COORDINATORS)))
         coordinators = [
             {"name": name, "host": "127.0.0.1"} | {f"{use}_port": next(ports) for use in ("http", "worker", "raft")}
             for name in COORDINATORS
@@ -46,6 +46,7 @@ class TlsPool(Cluster):
             "workers": {"slots": SLOTS, "memory": "512m"},
             "allowed": [str(folder)],
             "warehouse": str(folder / "warehouse"),
+            "connect": [{"name": name, "port": next(ports)} for name in COORDINATORS if connect],
         }
         self.config.write_text(json.dumps(pool))
         self.command("credentials", "--config", self.config)

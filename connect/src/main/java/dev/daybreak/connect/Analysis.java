@@ -27,7 +27,7 @@ record Analysis(Statements statements) {
   /** Whose functions and protocol are served. */
   private static final String SPARK_VERSION = "4.1.2";
 
-  private static final int MAX_PERSISTED = 1000;
+  
 
   AnalyzePlanResponse.Builder of(AnalyzePlanRequest request) {
     var response = AnalyzePlanResponse.newBuilder();
@@ -52,7 +52,7 @@ record Analysis(Statements statements) {
                       + statements
                           .ask(
                               "EXPLAIN "
-                                  + new Writes(statements)
+                                  + new Writes(statements, "")
                                       .queryOf(request.getExplain().getPlan().getRoot()))
                           .getFirst()
                           .getFirst());
@@ -100,47 +100,15 @@ record Analysis(Statements statements) {
           response
               .getSemanticHashBuilder()
               .setResult(canonical(request.getSemanticHash().getPlan()).toByteString().hashCode());
-      case PERSIST -> {
-        statements.session.change(
-            next -> {
-              if (next.persisted.size() >= MAX_PERSISTED) {
-                throw new JobException(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "A session may persist %d DataFrames. Unpersist some."
-                        .formatted(MAX_PERSISTED));
-              }
-              next.persisted.putIfAbsent(
-                  idOf(request.getPersist().getRelation()),
-                  Base64.getEncoder()
-                      .encodeToString(request.getPersist().getStorageLevel().toByteArray()));
-            });
-        response.getPersistBuilder();
-      }
-      case UNPERSIST -> {
-        statements.session.change(
-            next -> next.persisted.remove(idOf(request.getUnpersist().getRelation())));
-        response.getUnpersistBuilder();
-      }
-      case GET_STORAGE_LEVEL ->
-          response
-              .getGetStorageLevelBuilder()
-              .setStorageLevel(
-                  statements
-                              .session
-                              .state()
-                              .persisted
-                              .get(idOf(request.getGetStorageLevel().getRelation()))
-                          instanceof String level
-                      ? PlanText.parse(Base64.getDecoder().decode(level), StorageLevel.parser())
-                      : StorageLevel.newBuilder().setReplication(1).build());
-      default -> throw Messages.unsupported(request.getAnalyzeCase());
+      case PERSIST -> { new Persistence(statements).persist(request.getPersist().getRelation(), request.getPersist().getStorageLevel()); response.getPersistBuilder(); }
+case UNPERSIST -> { new Persistence(statements).unpersist(request.getUnpersist().getRelation()); response.getUnpersistBuilder(); }
+case GET_STORAGE_LEVEL -> response.getGetStorageLevelBuilder().setStorageLevel(new Persistence(statements).levelOf(request.getGetStorageLevel().getRelation()));
+default -> throw Messages.unsupported(request.getAnalyzeCase());
     }
     return response;
   }
 
-  private static String idOf(Relation relation) {
-    return Long.toString(relation.getCommon().getPlanId());
-  }
+  
 
   private DataType schemaOf(Plan plan) {
     return statements.schemaOf(new Preparation(statements).of(plan.getRoot()));

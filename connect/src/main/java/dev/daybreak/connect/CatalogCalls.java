@@ -1,5 +1,10 @@
 package dev.daybreak.connect;
 
+import dev.daybreak.sql.bind.BuiltIns;
+import dev.daybreak.sql.scalar.spark.SparkDialect;
+import com.google.common.base.Splitter;
+import java.util.stream.Stream;
+
 import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.connect.arrow.DataTypes;
@@ -93,18 +98,8 @@ record CatalogCalls(Statements statements, String operation) {
       case LIST_TABLES ->
           new LocalRows(
               TABLE, tables(call.getListTables().getDbName(), call.getListTables().getPattern()));
-      case GET_TABLE ->
-          new LocalRows(
-              TABLE,
-              List.of(
-                  table(within(call.getGetTable().getDbName(), call.getGetTable().getTableName()))
-                      .orElseThrow(
-                          () ->
-                              new JobException(
-                                  ErrorCode.TABLE_NOT_FOUND,
-                                  "There is no table %s."
-                                      .formatted(call.getGetTable().getTableName())))));
-      case TABLE_EXISTS ->
+      case GET_TABLE -> new LocalRows(TABLE, List.of(known(within(call.getGetTable().getDbName(), call.getGetTable().getTableName()))));
+case TABLE_EXISTS ->
           truth(
               exists(
                   within(call.getTableExists().getDbName(), call.getTableExists().getTableName())));
@@ -128,8 +123,9 @@ record CatalogCalls(Statements statements, String operation) {
       case DROP_GLOBAL_TEMP_VIEW ->
           dropView("global_temp." + call.getDropGlobalTempView().getViewName());
       case CREATE_TABLE -> create(call.getCreateTable());
-      case CACHE_TABLE -> run("CACHE TABLE " + Sql.name(call.getCacheTable().getTableName()));
-      case UNCACHE_TABLE -> run("UNCACHE TABLE " + Sql.name(call.getUncacheTable().getTableName()));
+      case IS_CACHED -> { var _ = known(call.getIsCached().getTableName()); yield truth(statements.session.state().cached.contains(Names.fold(Trees.partsOf(call.getIsCached().getTableName()).getLast()))); }
+case CACHE_TABLE -> { var _ = known(call.getCacheTable().getTableName()); yield run("CACHE LAZY TABLE " + Sql.name(call.getCacheTable().getTableName())); }
+      case UNCACHE_TABLE -> { var _ = known(call.getUncacheTable().getTableName()); yield run("UNCACHE TABLE " + Sql.name(call.getUncacheTable().getTableName())); }
       case CLEAR_CACHE -> run("CLEAR CACHE");
       case REFRESH_TABLE -> run("REFRESH TABLE " + Sql.name(call.getRefreshTable().getTableName()));
       case REFRESH_BY_PATH -> run("REFRESH " + Sql.text(call.getRefreshByPath().getPath()));
@@ -143,7 +139,9 @@ record CatalogCalls(Statements statements, String operation) {
     return table(table).isPresent();
   }
 
-  private Optional<List<@Nullable Object>> table(String name) {
+  private List<@Nullable Object> known(String name) { return table(name).orElseThrow(() -> new JobException(ErrorCode.TABLE_NOT_FOUND, "There is no table %s.".formatted(name))); }
+
+private Optional<List<@Nullable Object>> table(String name) {
     List<String> parts = Trees.partsOf(name);
     String schema = parts.size() == 1 ? "" : parts.get(parts.size() - 2);
     if (!schema.matches("(?i)|global_temp")
@@ -211,7 +209,7 @@ record CatalogCalls(Statements statements, String operation) {
     return Arrays.asList(
         facts.get("Namespace Name"),
         TableNames.CATALOG,
-        facts.get("Comment"),
+        facts.getOrDefault("Comment", NameCase.same(String.valueOf(facts.get("Namespace Name")), "default") ? "default database" : ""),
         facts.get("Location"));
   }
 
@@ -220,7 +218,9 @@ record CatalogCalls(Statements statements, String operation) {
   }
 
   private List<String> functions(String pattern) {
-    return firstColumn("SHOW FUNCTIONS" + like(pattern));
+    var spark = new SparkDialect(true, java.time.ZoneOffset.UTC);
+    Stream<String> builtIn = Stream.of(spark.functions(), spark.aggregates(), BuiltIns.windowFunctions()).flatMap(Set::stream).filter(name -> name.matches("\\w+")).distinct().sorted();
+    return Stream.concat(builtIn.filter(name -> pattern.isEmpty() || Splitter.on('|').splitToStream(Names.fold(pattern)).anyMatch(each -> org.apache.commons.io.FilenameUtils.wildcardMatch(name, each))), firstColumn("SHOW USER FUNCTIONS" + like(pattern)).stream()).toList();
   }
 
   private static List<@Nullable Object> function(String name) {

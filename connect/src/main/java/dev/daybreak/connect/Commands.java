@@ -27,7 +27,7 @@ record Commands(Statements statements, String operation) {
           ExecutePlanResponse.SqlCommandResult.newBuilder()
               .setRelation(sql(command.getSqlCommand().getInput())));
     }
-    var writes = new Writes(statements);
+    var writes = new Writes(statements, operation);
     var _ =
         statements.act(
             operation,

@@ -30,11 +30,21 @@ import org.apache.spark.connect.proto.ShowString;
  * <p>Invariant: a response's id says all that is needed to go on after it, so any coordinator can.
  * It is a job with a number of rows, or else nothing is left but the end.
  */
-record Execution(Statements statements, Exchange exchange, String operation) {
+final class Execution {
   private static final String LAST = "last";
   private static final Pattern ROWS_SENT = Pattern.compile("([\\w-]+):(\\d{1,18})");
 
-  void run(Plan plan) {
+  private final Statements statements;
+private final Exchange exchange;
+private final String operation;
+
+/** They go with the first response. */
+private List<ExecutePlanResponse.ObservedMetrics> metrics = List.of();
+
+Execution(Statements statements, Exchange exchange, String operation) { this.statements = statements; this.exchange = exchange; this.operation = operation; }
+
+void run(Plan plan) {
+metrics = new Observations(statements, operation).of(plan);
     switch (plan.getOpTypeCase()) {
       case ROOT -> fetch(plan.getRoot());
       case COMMAND -> send(new Commands(statements, operation).run(plan.getCommand()), LAST);
@@ -102,7 +112,7 @@ record Execution(Statements statements, Exchange exchange, String operation) {
         width);
   }
 
-  private static DataType schemaOf(Outcome outcome) {
+  static DataType schemaOf(Outcome outcome) {
     if (outcome.rows() == null) {
       throw new JobException(ErrorCode.INVALID_ARGUMENT, "This operation has no rows.");
     }
@@ -155,7 +165,7 @@ record Execution(Statements statements, Exchange exchange, String operation) {
             .setSessionId(session.id)
             .setServerSideSessionId(session.state().serverId)
             .setOperationId(operation)
-            .setResponseId(id)
-            .build());
+            .setResponseId(id).addAllObservedMetrics(metrics).build());
+metrics = List.of();
   }
 }

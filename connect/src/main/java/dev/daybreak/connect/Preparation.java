@@ -40,7 +40,8 @@ record Preparation(Statements statements) {
                       when pivot.hasPivot() && pivot.getPivot().getValuesCount() == 0 ->
                       withValues(pivot);
                   case Relation relation when relation.hasCrosstab() -> crosstab(relation);
-                  default -> part;
+                  case Relation relation -> new Persistence(statements).reading(relation);
+default -> part;
                 });
   }
 

@@ -1,5 +1,8 @@
 package dev.daybreak.connect;
 
+import java.util.Set;
+import java.util.TreeSet;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.Api;
@@ -52,8 +55,11 @@ final class Session {
 
     public Map<String, Views.View> views = new TreeMap<>();
 
-    /** The storage level of each persisted DataFrame by the id of its plan, in Base64. */
+    /** The storage level of each persisted DataFrame by the name of its view, in Base64. */
     public Map<String, String> persisted = new TreeMap<>();
+
+/** The folded names that CACHE TABLE has been given, and UNCACHE TABLE not since. */
+public Set<String> cached = new TreeSet<>();
   }
 
   private Session(Client client, String id, State state, String version) {

@@ -42,9 +42,9 @@ final class Statements {
   private final Client client;
 
   /** One statement, and what goes with it. */
-  record Order(String sql, Map<String, String> overlay, Consumer<Session.State> edit) {
+  record Order(String sql, Map<String, String> overlay, @Nullable Consumer<Session.State> edit) {
     static Order of(String sql) {
-      return new Order(sql, Map.of(), _ -> {});
+      return new Order(sql, Map.of(), null);
     }
   }
 
@@ -95,16 +95,14 @@ final class Statements {
         outcome.touched().stream()
             .filter(part -> isSql || !part.endsWith(Writes.OVERWRITE_MODE))
             .toList();
-    if (outcome.session() instanceof String after && !touched.isEmpty()) {
+    boolean edits = own != null && own.edit != null && (outcome.job() == null || outcome.job().state() == JobState.SUCCEEDED);
+if (edits || !touched.isEmpty()) {
       boolean whole = own != null && own.overlay.isEmpty();
       session.changeOnce(
           operation,
           next -> {
-            session.adopt(next, whole ? before : null, after, touched);
-            if (own != null
-                && (outcome.job() == null || outcome.job().state() == JobState.SUCCEEDED)) {
-              own.edit.accept(next);
-            }
+            if (outcome.session() instanceof String after && !touched.isEmpty()) { session.adopt(next, whole ? before : null, after, touched); }
+if (edits) { requireNonNull(requireNonNull(own).edit).accept(next); }
           });
     }
     return succeeded(outcome);

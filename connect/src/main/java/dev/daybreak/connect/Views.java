@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * reads it stays under a hidden name, and its readers are turned to that.
  */
 record Views(Session.State state) {
-  private static final String HIDDEN = "_daybreak_replaced_";
+  static final String HIDDEN = "_daybreak_";
   private static final Pattern PLAIN_VIEW =
       Pattern.compile(
           "(?is)\\s*CREATE\\s+(?:OR\\s+REPLACE\\s+)?(?:GLOBAL\\s+)?TEMP(?:ORARY)?\\s+VIEW\\s+\\S+\\s+AS\\b(.*?)[\\s;]*");
@@ -91,7 +91,12 @@ record Views(Session.State state) {
       case CatalogStatement.CreateView view
           when view.alters() && state.views.containsKey(Names.fold(view.name().toString())) ->
           changing(Names.fold(view.name().toString()), new View(view.sql(), List.of()), sql);
-      case null, default -> Statements.Order.of(sql);
+      case Statement.Tuning(var _, var action, var table) when action == Statement.Tuning.Action.CACHE || action == Statement.Tuning.Action.UNCACHE -> new Statements.Order(sql, Map.of(), next -> {
+  if (table == null) { next.cached.clear(); next.persisted.clear(); }
+  else if (action == Statement.Tuning.Action.CACHE) { next.cached.add(Names.fold(table.last())); }
+  else { next.cached.remove(Names.fold(table.last())); }
+});
+case null, default -> Statements.Order.of(sql);
     };
   }
 

@@ -1,5 +1,9 @@
 package dev.daybreak.connect;
 
+import java.util.UUID;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.daybreak.script.Exports;
 import com.google.common.collect.Streams;
 import dev.daybreak.connect.plan.Messages;
 import dev.daybreak.connect.plan.PlanText;
@@ -19,7 +23,7 @@ import org.apache.spark.connect.proto.WriteOperation;
 import org.apache.spark.connect.proto.WriteOperationV2;
 
 /** Writes the statement for each of {@code write}, {@code writeTo} and {@code mergeInto}. */
-record Writes(Statements statements) {
+record Writes(Statements statements, String operation) {
   static final String OVERWRITE_MODE = "spark.sql.sources.partitionOverwriteMode";
 
   String queryOf(Relation input) {
@@ -62,22 +66,24 @@ record Writes(Statements statements) {
       sql = export(write, path, options, rows);
     }
     return new Statements.Order(
-        sql, overwriteMode == null ? Map.of() : Map.of(OVERWRITE_MODE, overwriteMode), _ -> {});
+        sql, overwriteMode == null ? Map.of() : Map.of(OVERWRITE_MODE, overwriteMode), null);
   }
 
   private static boolean overwrites(WriteOperation write) {
     return write.getMode() == WriteOperation.SaveMode.SAVE_MODE_OVERWRITE;
   }
 
-  private static String export(
-      WriteOperation write, String path, Map<String, String> options, String rows) {
-    if (!overwrites(write)
-        || write.getPartitioningColumnsCount() + write.getClusteringColumnsCount() > 0
-        || write.hasBucketBy()) {
-      throw Messages.unsupported(
-          "For a folder, partitionBy or a mode other than overwrite (use saveAsTable)");
-    }
-    return "INSERT OVERWRITE DIRECTORY %s USING %s%s %s"
+  private String export(WriteOperation write, String path, Map<String, String> options, String rows) {
+if (write.getPartitioningColumnsCount() + write.getClusteringColumnsCount() > 0 || write.hasBucketBy()) {
+  throw Messages.unsupported("For a folder, partitionBy, bucketBy or clusterBy (use saveAsTable)");
+}
+switch (write.getMode()) {
+  case SAVE_MODE_OVERWRITE -> {}
+  case SAVE_MODE_APPEND -> options.put(Exports.APPEND, UUID.nameUUIDFromBytes((statements.session.id + operation).getBytes(UTF_8)).toString());
+  case SAVE_MODE_IGNORE -> options.put(Exports.IF_EXISTS, "ignore");
+  default -> options.put(Exports.IF_EXISTS, "error");
+}
+return "INSERT OVERWRITE DIRECTORY %s USING %s%s %s"
         .formatted(
             Sql.text(path),
             write.hasSource() ? Sql.keyword(write.getSource()) : "parquet",
@@ -152,7 +158,7 @@ record Writes(Statements statements) {
         write.getMode() == WriteOperationV2.Mode.MODE_OVERWRITE_PARTITIONS
             ? Map.of(OVERWRITE_MODE, "dynamic")
             : Map.of(),
-        _ -> {});
+        null);
   }
 
   private static String partition(org.apache.spark.connect.proto.Expression field) {

@@ -1,5 +1,7 @@
 package dev.daybreak.script;
 
+import dev.daybreak.sql.scalar.Build;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.engine.expr.Constants;
@@ -34,7 +36,13 @@ import java.util.stream.Stream;
  * one object, and the folder must have no other that a reader would take for rows.
  */
 public record Exports(Binding binding, Statement.Export export) {
-  private static final String FILE = "/part-00000.";
+  /** The option that leaves a folder with files as it is: {@code error} or {@code ignore}. */
+public static final String IF_EXISTS = "daybreak.ifExists";
+
+/** The option that adds a file beside the folder's others. Its value is a new part of a name. */
+public static final String APPEND = "daybreak.append";
+
+private static final String FILE = "/part-00000.";
   private static final int PROBED_FILES = 100;
 
   /** Readers of a folder pass over names such as {@code _SUCCESS} and {@code .part.crc}. */
@@ -43,15 +51,25 @@ public record Exports(Binding binding, Statement.Export export) {
   static String urlOf(Statement.Export export) {
     String folder =
         IcebergUrl.place(IcebergUrl.of(export.folder().replaceFirst("^file:(//)?", "")));
-    return ObjectStores.absolute(folder) + FILE + export.format();
+    String added = export.options().get(APPEND);
+if (added != null && !added.matches("[\\w-]{1,64}")) { throw new JobException(ErrorCode.INVALID_ARGUMENT, APPEND + " is 1 to 64 letters, digits, hyphens and underscores."); }
+return ObjectStores.absolute(folder) + (added == null ? FILE : "/part-00000-" + added + ".") + (export.format().equals("text") ? "txt" : export.format());
   }
 
   Bound bind() {
     ObjectStore store = binding.resources().store();
     String url = binding.resources().writable(urlOf(export));
     Outputs.requireRoomFor(store, url);
-    requireAlone(store, url);
-    String replaces = store.head(url).map(ObjectInfo::etag).orElse(null);
+    String ifExists = export.options().get(IF_EXISTS);
+String folder = url.substring(0, url.lastIndexOf('/') + 1);
+if (ifExists != null && !ifExists.matches("error|ignore")) { throw new JobException(ErrorCode.INVALID_ARGUMENT, IF_EXISTS + " is error or ignore."); }
+if (ifExists != null && hasRows(store, folder, null)) {
+  if (ifExists.equals("ignore")) { return new Bound.SessionChange(binding.session()); }
+  throw new JobException(ErrorCode.OUTPUT_EXISTS, "The folder %s already has files. Overwrite it, or choose another.".formatted(folder));
+}
+boolean appends = export.options().containsKey(APPEND);
+if (!appends) { requireAlone(store, url); }
+String replaces = appends || ifExists != null ? null : store.head(url).map(ObjectInfo::etag).orElse(null);
     Query rows =
         binding.plan(
             binding.scriptOf(export.query()), new QueryTarget(OutputFormat.PARQUET, null, null));
@@ -66,14 +84,7 @@ public record Exports(Binding binding, Statement.Export export) {
   /** This is checked again before the commit, when the job owns the folder. */
   public static void requireAlone(ObjectStore store, String url) {
     String folder = url.substring(0, url.lastIndexOf('/'));
-    List<ObjectInfo> files = store.list(folder + "/", PROBED_FILES);
-    if (files.size() == PROBED_FILES
-        || files.stream()
-            .anyMatch(
-                file ->
-                    file.size() > 0
-                        && !file.url().equals(url)
-                        && !HIDDEN.matcher(file.url().substring(folder.length())).find())) {
+    if (hasRows(store, folder + "/", url)) {
       throw new JobException(
           ErrorCode.OUTPUT_EXISTS,
           "Cannot overwrite %s: it has other files, and those cannot be replaced in one step. Delete them once, or choose another directory."
@@ -81,9 +92,16 @@ public record Exports(Binding binding, Statement.Export export) {
     }
   }
 
-  private Query formatted(Query rows) {
+  /** Whether it may have a file that readers take for rows, apart from one. */
+private static boolean hasRows(ObjectStore store, String folder, @Nullable String except) {
+  List<ObjectInfo> files = store.list(folder, PROBED_FILES);
+  return files.size() == PROBED_FILES || files.stream().anyMatch(file -> (except == null || file.size() > 0) && !file.url().equals(except) && !HIDDEN.matcher(file.url().substring(folder.length() - 1)).find());
+}
+
+private Query formatted(Query rows) {
     Map<String, String> options = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     options.putAll(export.options());
+options.remove(IF_EXISTS); options.remove(APPEND);
     var settings = new ExportSettings(binding, export);
     settings.requireOneFile();
     if (export.format().equals("parquet")) {
@@ -114,7 +132,11 @@ public record Exports(Binding binding, Statement.Export export) {
 
   /** Spark's writers of these formats are those of {@code to_csv} and {@code to_json}. */
   private Expr lineOf(List<String> names, List<Expr> values, Map<String, String> options) {
-    Dialect spark = SparkText.dialectOf(binding.session(), binding.environment());
+    if (export.format().equals("text")) {
+ if (!options.isEmpty() || values.size() != 1 || !values.getFirst().type().equals(Type.VARCHAR)) { throw new JobException(ErrorCode.NOT_SUPPORTED, "The format text takes one column of strings, and no option."); }
+ return Build.coalesce(values.getFirst(), Literal.of(""));
+}
+Dialect spark = SparkText.dialectOf(binding.session(), binding.environment());
     Expr row = NestedExprs.struct(names, values);
     List<Expr> entries =
         options.entrySet().stream()

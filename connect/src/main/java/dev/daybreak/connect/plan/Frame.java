@@ -34,7 +34,7 @@ final class Frame {
 
   private final Trees tree;
   private final int serial;
-  private final Map<Attribute, Integer> numbers = new HashMap<>();
+  private final Map<List<Object>, Integer> numbers = new HashMap<>();
   private @Nullable List<Field> fields;
   private @Nullable Long planId;
   private List<Frame> inputs = List.of();
@@ -95,7 +95,7 @@ final class Frame {
     return "#"
         + serial
         + "_"
-        + numbers.computeIfAbsent(column, _ -> numbers.size())
+        + numbers.computeIfAbsent(List.of(column.place(), column.identity()), _ -> numbers.size())
         + (column.qualifier().isEmpty() ? "" : "." + column.qualifier());
   }
 

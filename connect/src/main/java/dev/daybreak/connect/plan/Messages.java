@@ -57,8 +57,7 @@ public final class Messages {
                 ? "MLlib"
                 : name.matches("COMMON_INLINE.*|MAP_PARTITIONS|(CO_)?GROUP_MAP|REGISTER_.*")
                     ? "A function written in Python"
-                    : name.equals("COLLECT_METRICS")
-                        ? "observe"
+                    
                         : name.equals("CHECKPOINT_COMMAND")
                             ? "checkpoint (write a table, and read that)"
                             : "Spark Connect's " + Names.fold(name));

@@ -1,5 +1,7 @@
 package dev.daybreak.connect.plan;
 
+import org.apache.spark.connect.proto.Hint;
+
 import com.google.protobuf.Message;
 import dev.daybreak.sql.syntax.DataFrames;
 import dev.daybreak.sql.syntax.Expression;
@@ -59,7 +61,8 @@ public final class PlanReader implements DataFrames {
     switch (part) {
       case org.apache.spark.connect.proto.Expression value -> parts.add(values.item(value));
       case Read read -> parts.add(Leaves.sourceOf(read, tree));
-      case SQL sql ->
+      case Hint hint -> { CachedFrames.viewIn(hint, tree).ifPresent(parts::add); gather(hint.getInput(), named, values, tree, parts); }
+case SQL sql ->
           parts.add(
               tree.with(
                   named,

@@ -170,8 +170,9 @@ record Steps(
       case DROP_NA -> rows.where(new MissingValues(tree, input).areFew(relation.getDropNa()));
       case SUMMARY, DESCRIBE, COV, CORR, APPROX_QUANTILE, FREQ_ITEMS ->
           new Statistics(this, input).of(relation);
-      // These change no row of a batch.
-      case HINT, REPARTITION, REPARTITION_BY_EXPRESSION, WITH_WATERMARK, WITH_RELATIONS -> input;
+      case HINT -> CachedFrames.read(relation.getHint(), input, this);
+// These change no row of a batch.
+case COLLECT_METRICS, REPARTITION, REPARTITION_BY_EXPRESSION, WITH_WATERMARK, WITH_RELATIONS -> input;
       default -> throw Messages.unsupported(relation.getRelTypeCase());
     };
   }

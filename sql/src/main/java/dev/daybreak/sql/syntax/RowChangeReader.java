@@ -97,11 +97,11 @@ record RowChangeReader(Terminals terminals, QueryReader queries) {
       throw terminals.text().malformed(at, "Give the DIRECTORY or the option path, not both.");
     }
     String folder = rule.string() == null ? path : terminals.string(rule.string()).value();
-    if (folder == null || rule.LOCAL() != null || !format.matches("parquet|csv|json")) {
+    if (folder == null || rule.LOCAL() != null || !format.matches("parquet|csv|json|text")) {
       throw terminals
           .text()
           .unsupported(
-              at, "A DIRECTORY that is LOCAL, or lacks a path or USING parquet, csv or json,");
+              at, "A DIRECTORY that is LOCAL, or lacks a path or USING parquet, csv, json or text,");
     }
     return new Statement.Export(at, folder, format, options, rows);
   }

@@ -1,0 +1,200 @@
+"""The real PySpark client, against a real pool."""
+
+import json
+import signal
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from datetime import date, datetime, timedelta
+from decimal import Decimal
+
+import pytest
+from balancer import Balancer
+from conftest import Cluster, until
+from pyspark.errors import AnalysisException, PySparkException, UnsupportedOperationException
+from pyspark.sql import Observation, Row, SparkSession, Window
+from pyspark.sql import functions as F
+from tls_pool import TlsPool
+
+# A session that is collected as garbage can deadlock the client.
+SESSIONS = []
+
+
+@pytest.fixture(scope="module")
+def pool(tmp_path_factory):
+    pool = Cluster(tmp_path_factory.mktemp("pool"))
+    shape = ["--workers", 2, "--slots", 2, "--memory", "512m", "--warehouse", pool.folder / "warehouse", "--connect"]
+    pool.command("up", "--dir", pool.file.parent, *shape)
+    yield pool
+    pool.command("down", "--dir", pool.file.parent)
+
+
+def connect(port, token):
+    SESSIONS.append(SparkSession.builder.remote(f"sc://localhost:{port}/;token={token}").appName("nightly").create())
+    return SESSIONS[-1]
+
+
+@pytest.fixture
+def balancer(pool):
+    return Balancer([server["port"] for server in pool.description["connect"]])
+
+
+@pytest.fixture
+def spark(pool, balancer):
+    return connect(balancer.port, pool.description["token"])
+
+
+def jobs(pool):
+    return json.loads(pool.command("jobs", "--json"))
+
+
+def rows(frame):
+    return [tuple(row) for row in frame.collect()]
+
+
+def test_a_job_joins_groups_and_writes(pool, spark):
+    scans = spark.createDataFrame([(1, "AMS", 5), (1, "OSL", 9), (2, "AMS", 3), (3, None, 4)], "id int, hub string, at int")
+    steps = scans.fillna("none").withColumn("step", F.row_number().over(Window.partitionBy("id").orderBy("at")))
+    a, b = steps.alias("a"), steps.alias("b")
+    legs = a.join(b, (a.id == b.id) & (a.step + 1 == b.step), "left").select(a.hub, (b.at - a.at).alias("took"))
+    seen = Observation()
+    totals = legs.observe(seen, F.count("took").alias("legs")).groupBy("hub").agg(F.count("*"), F.max("took"))
+    totals.toDF("hub", "scans", "longest").write.saveAsTable("legs")
+
+    assert totals.columns == ["hub", "count(1)", "max(took)"]
+    assert rows(spark.sql("SELECT * FROM legs WHERE scans >= :least", args={"least": 2})) == [("AMS", 2, 4)]
+    assert seen.get == {"legs": 1}
+    assert rows(scans.groupBy("id").pivot("hub").count().where("id = 1")) == [(1, None, 1, 1)]
+    assert {job["name"] for job in jobs(pool)} == {"nightly"}
+
+
+def test_values_come_back_as_they_were_sent_and_in_their_order(spark):
+    schema = """n tinyint, real float, cents decimal(30,2), text string, bytes binary, day date, time timestamp_ntz,
+        took interval day to second, parts array<struct<a: int, b: map<string, decimal(4,1)>>>, n boolean"""
+    full = (9, 1.5, Decimal("-1e25"), "é'\\", b"\0\xff", date(1969, 1, 2), datetime(2026, 3, 29, 2, 30))
+    sent = [(*full, timedelta(days=-1, microseconds=1), [Row(a=1, b={"k": Decimal("0.5")}), None], True), (None,) * 10]
+    assert rows(spark.createDataFrame(sent[::-1] + sent, schema)) == sent[::-1] + sent
+
+
+def test_a_filter_sees_a_dropped_column_and_a_self_join_is_ambiguous(spark):
+    frame = spark.createDataFrame([(2, "b"), (1, "a"), (3, "c")], "k int, v string")
+    assert rows(frame.select("v").where("k < 3").orderBy(frame.k)) == [("a",), ("b",)]
+    other = frame.where("k > 2")
+    pairs = frame.join(other, frame.k < other.k)
+    assert pairs.count() == 2
+    with pytest.raises(AnalysisException, match="ambiguous"):
+        pairs.select(frame.k).collect()
+
+
+def test_a_view_keeps_the_meaning_of_one_that_is_replaced(spark):
+    spark.range(3).createOrReplaceTempView("v")
+    spark.table("v").createOrReplaceTempView("copy")
+    for _ in range(2):
+        spark.table("v").where("id > 0").selectExpr("id - 1 AS id").createOrReplaceTempView("v")
+    assert (rows(spark.table("v")), spark.table("copy").count()) == ([(0,)], 3)
+    assert [table.name for table in spark.catalog.listTables() if table.isTemporary] == ["copy", "v"]
+
+
+def test_a_long_chain_runs_and_a_longer_one_is_refused(spark):
+    sys.setrecursionlimit(20_000)
+    frame = spark.range(2)
+    for n in range(400):
+        frame = frame.withColumn(f"c{n}", F.col(f"c{n - 1}" if n else "id") + 1)
+    assert rows(frame.select("c399")) == [(400,), (401,)]
+    for _ in range(700):
+        frame = frame.where("true")
+    with pytest.raises(PySparkException, match="LIMIT_EXCEEDED"):
+        frame.collect()
+
+
+def test_errors_are_the_usual_exceptions(spark):
+    with pytest.raises(AnalysisException) as missing:
+        spark.table("absent").count()
+    assert missing.value.getCondition() == "TABLE_OR_VIEW_NOT_FOUND"
+    with pytest.raises(AnalysisException, match='] There is no column "idd". Did you mean "id"\\?$'):
+        spark.range(1).select("idd").collect()
+    with pytest.raises(UnsupportedOperationException, match="Streaming"):
+        spark.readStream.format("rate").load().collect()
+    with pytest.raises(UnsupportedOperationException, match="caseSensitive"):
+        spark.conf.set("spark.sql.caseSensitive", "true")
+
+
+def test_a_team_reaches_only_what_it_was_granted(pool, balancer):
+    pool.command("token", "create", "sales", "--output", pool.folder / "sales.json")
+    token = json.loads((pool.folder / "sales.json").read_text())["token"]
+    pool.command("team", "grant", "sales", "--write", pool.folder / "own")
+    frame = connect(balancer.port, token).range(2)
+    frame.write.csv(str(pool.folder / "own" / "out"))
+    with pytest.raises(AnalysisException, match="PATH_ALREADY_EXISTS"):
+        frame.write.csv(str(pool.folder / "own" / "out"))
+    frame.write.csv(str(pool.folder / "own" / "out"), mode="ignore")
+    frame.write.csv(str(pool.folder / "own" / "out"), mode="append")
+    assert [file.read_text() for file in (pool.folder / "own" / "out").glob("part-*")] == ["0\n1\n"] * 2
+    with pytest.raises(PySparkException, match="ACCESS_DENIED"):
+        frame.write.csv(str(pool.folder / "other"))
+    with pytest.raises(PySparkException, match="UNAUTHENTICATED"):
+        connect(balancer.port, "mistyped").range(1).collect()
+
+
+def test_a_write_whose_reply_is_lost_happens_once(pool, balancer, spark):
+    write = spark.range(5).write.mode("append")
+    spark.range(1).collect()
+    for count in (5, 10):  # The first creates the table, so its retry would choose another statement.
+        known = {job["id"] for job in jobs(pool)}
+        balancer.loses_replies = True
+        with ThreadPoolExecutor() as threads:
+            written = threads.submit(write.saveAsTable, "once")
+            until(lambda known=known: any(job["id"] not in known and job["state"] == "succeeded" for job in jobs(pool)))
+            balancer.cut()
+            written.result()
+        assert spark.table("once").count() == count
+
+
+def test_a_result_goes_on_at_another_coordinator(balancer, spark):
+    seen = []
+    for row in spark.range(60_000).select("id", F.repeat(F.md5(F.col("id").cast("string")), 20)).toLocalIterator():
+        seen.append(row.id)
+        if row.id % 25_000 == 0:
+            balancer.cut()
+    assert seen == list(range(60_000))
+
+
+def test_a_lost_session_is_an_error(pool, spark):
+    spark.range(1).createTempView("v")
+    next((pool.file.parent / "state" / "sessions").glob(f"*/{spark.session_id}")).unlink()
+    with pytest.raises(PySparkException, match="SESSION_CHANGED"):
+        spark.table("v").collect()
+
+
+def test_a_program_carries_on_when_its_coordinator_and_leader_dies(pool):
+    leader = pool.leader()
+    servers = sorted(pool.description["connect"], key=lambda server: server["name"] != leader)
+    spark = connect(Balancer([server["port"] for server in servers]).port, pool.description["token"])
+    spark.conf.set("spark.sql.session.timeZone", "Asia/Tokyo")
+    spark.range(7).select(F.hour(F.timestamp_seconds("id")).alias("hour")).createTempView("hours")
+    pool.hold_work()
+    with ThreadPoolExecutor() as threads:
+        written = threads.submit(spark.table("hours").write.mode("append").saveAsTable, "survivor")
+        try:
+            until(lambda: any(job["state"] == "running" for job in jobs(pool)))
+            pool.signal(leader, signal.SIGKILL)
+        finally:
+            pool.release_work()
+        written.result()
+    assert rows(spark.table("survivor").union(spark.table("hours"))) == [(9,)] * 14
+    pool.command("up", "--dir", pool.file.parent)
+
+
+def test_a_pool_with_certificates_serves_tls(tmp_path):
+    pool = TlsPool(tmp_path, connect=True)
+    try:
+        pool.start()
+        port, token = pool.description["connect"][0]["port"], pool.description["token"]
+        environment = {
+            "SPARK_REMOTE": f"sc://127.0.0.1:{port}/;use_ssl=true;token={token}",
+            "GRPC_DEFAULT_SSL_ROOTS_FILE_PATH": str(pool.file.parent / "ca.pem"),
+        }
+        job = "import pyspark.sql; print(pyspark.sql.SparkSession.builder.getOrCreate().sql('SHOW SCHEMAS').columns)"
+        assert subprocess.check_output([sys.executable, "-c", job], env=environment, text=True) == "['namespace']\n"
+    finally:
+        pool.kill(*pool.processes)
