@@ -53,7 +53,9 @@ def rows(frame):
 
 
 def test_a_job_joins_groups_and_writes(pool, spark):
-    scans = spark.createDataFrame([(1, "AMS", 5), (1, "OSL", 9), (2, "AMS", 3), (3, None, 4)], "id int, hub string, at int")
+    scans = spark.createDataFrame(
+        [(1, "AMS", 5), (1, "OSL", 9), (2, "AMS", 3), (3, None, 4)], "id int, hub string, at int"
+    )
     steps = scans.fillna("none").withColumn("step", F.row_number().over(Window.partitionBy("id").orderBy("at")))
     a, b = steps.alias("a"), steps.alias("b")
     legs = a.join(b, (a.id == b.id) & (a.step + 1 == b.step), "left").select(a.hub, (b.at - a.at).alias("took"))

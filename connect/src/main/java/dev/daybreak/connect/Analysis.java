@@ -3,12 +3,8 @@ package dev.daybreak.connect;
 import com.google.protobuf.Message;
 import dev.daybreak.connect.arrow.DataTypes;
 import dev.daybreak.connect.plan.Messages;
-import dev.daybreak.connect.plan.PlanText;
-import dev.daybreak.plan.ErrorCode;
-import dev.daybreak.plan.JobException;
 import dev.daybreak.sql.scalar.spark.SparkTypes;
 import dev.daybreak.sql.syntax.Names;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,16 +14,12 @@ import org.apache.spark.connect.proto.AnalyzePlanResponse;
 import org.apache.spark.connect.proto.DataType;
 import org.apache.spark.connect.proto.Plan;
 import org.apache.spark.connect.proto.Read;
-import org.apache.spark.connect.proto.Relation;
 import org.apache.spark.connect.proto.RelationCommon;
-import org.apache.spark.connect.proto.StorageLevel;
 
 /** Answers the questions about a plan that need no rows. */
 record Analysis(Statements statements) {
   /** Whose functions and protocol are served. */
   private static final String SPARK_VERSION = "4.1.2";
-
-  
 
   AnalyzePlanResponse.Builder of(AnalyzePlanRequest request) {
     var response = AnalyzePlanResponse.newBuilder();
@@ -100,15 +92,24 @@ record Analysis(Statements statements) {
           response
               .getSemanticHashBuilder()
               .setResult(canonical(request.getSemanticHash().getPlan()).toByteString().hashCode());
-      case PERSIST -> { new Persistence(statements).persist(request.getPersist().getRelation(), request.getPersist().getStorageLevel()); response.getPersistBuilder(); }
-case UNPERSIST -> { new Persistence(statements).unpersist(request.getUnpersist().getRelation()); response.getUnpersistBuilder(); }
-case GET_STORAGE_LEVEL -> response.getGetStorageLevelBuilder().setStorageLevel(new Persistence(statements).levelOf(request.getGetStorageLevel().getRelation()));
-default -> throw Messages.unsupported(request.getAnalyzeCase());
+      case PERSIST -> {
+        new Persistence(statements)
+            .persist(request.getPersist().getRelation(), request.getPersist().getStorageLevel());
+        response.getPersistBuilder();
+      }
+      case UNPERSIST -> {
+        new Persistence(statements).unpersist(request.getUnpersist().getRelation());
+        response.getUnpersistBuilder();
+      }
+      case GET_STORAGE_LEVEL ->
+          response
+              .getGetStorageLevelBuilder()
+              .setStorageLevel(
+                  new Persistence(statements).levelOf(request.getGetStorageLevel().getRelation()));
+      default -> throw Messages.unsupported(request.getAnalyzeCase());
     }
     return response;
   }
-
-  
 
   private DataType schemaOf(Plan plan) {
     return statements.schemaOf(new Preparation(statements).of(plan.getRoot()));

@@ -1,12 +1,8 @@
 package dev.daybreak.connect;
 
-import dev.daybreak.sql.bind.BuiltIns;
-import dev.daybreak.sql.scalar.spark.SparkDialect;
-import com.google.common.base.Splitter;
-import java.util.stream.Stream;
-
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Splitter;
 import dev.daybreak.connect.arrow.DataTypes;
 import dev.daybreak.connect.plan.Messages;
 import dev.daybreak.connect.plan.Trees;
@@ -15,6 +11,8 @@ import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Type;
+import dev.daybreak.sql.bind.BuiltIns;
+import dev.daybreak.sql.scalar.spark.SparkDialect;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.StatementText;
@@ -28,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.spark.connect.proto.Catalog;
 import org.apache.spark.connect.proto.CreateTable;
 import org.jspecify.annotations.Nullable;
@@ -98,8 +97,13 @@ record CatalogCalls(Statements statements, String operation) {
       case LIST_TABLES ->
           new LocalRows(
               TABLE, tables(call.getListTables().getDbName(), call.getListTables().getPattern()));
-      case GET_TABLE -> new LocalRows(TABLE, List.of(known(within(call.getGetTable().getDbName(), call.getGetTable().getTableName()))));
-case TABLE_EXISTS ->
+      case GET_TABLE ->
+          new LocalRows(
+              TABLE,
+              List.of(
+                  known(
+                      within(call.getGetTable().getDbName(), call.getGetTable().getTableName()))));
+      case TABLE_EXISTS ->
           truth(
               exists(
                   within(call.getTableExists().getDbName(), call.getTableExists().getTableName())));
@@ -123,9 +127,23 @@ case TABLE_EXISTS ->
       case DROP_GLOBAL_TEMP_VIEW ->
           dropView("global_temp." + call.getDropGlobalTempView().getViewName());
       case CREATE_TABLE -> create(call.getCreateTable());
-      case IS_CACHED -> { var _ = known(call.getIsCached().getTableName()); yield truth(statements.session.state().cached.contains(Names.fold(Trees.partsOf(call.getIsCached().getTableName()).getLast()))); }
-case CACHE_TABLE -> { var _ = known(call.getCacheTable().getTableName()); yield run("CACHE LAZY TABLE " + Sql.name(call.getCacheTable().getTableName())); }
-      case UNCACHE_TABLE -> { var _ = known(call.getUncacheTable().getTableName()); yield run("UNCACHE TABLE " + Sql.name(call.getUncacheTable().getTableName())); }
+      case IS_CACHED -> {
+        var _ = known(call.getIsCached().getTableName());
+        yield truth(
+            statements
+                .session
+                .state()
+                .cached
+                .contains(Names.fold(Trees.partsOf(call.getIsCached().getTableName()).getLast())));
+      }
+      case CACHE_TABLE -> {
+        var _ = known(call.getCacheTable().getTableName());
+        yield run("CACHE LAZY TABLE " + Sql.name(call.getCacheTable().getTableName()));
+      }
+      case UNCACHE_TABLE -> {
+        var _ = known(call.getUncacheTable().getTableName());
+        yield run("UNCACHE TABLE " + Sql.name(call.getUncacheTable().getTableName()));
+      }
       case CLEAR_CACHE -> run("CLEAR CACHE");
       case REFRESH_TABLE -> run("REFRESH TABLE " + Sql.name(call.getRefreshTable().getTableName()));
       case REFRESH_BY_PATH -> run("REFRESH " + Sql.text(call.getRefreshByPath().getPath()));
@@ -139,9 +157,15 @@ case CACHE_TABLE -> { var _ = known(call.getCacheTable().getTableName()); yield 
     return table(table).isPresent();
   }
 
-  private List<@Nullable Object> known(String name) { return table(name).orElseThrow(() -> new JobException(ErrorCode.TABLE_NOT_FOUND, "There is no table %s.".formatted(name))); }
+  private List<@Nullable Object> known(String name) {
+    return table(name)
+        .orElseThrow(
+            () ->
+                new JobException(
+                    ErrorCode.TABLE_NOT_FOUND, "There is no table %s.".formatted(name)));
+  }
 
-private Optional<List<@Nullable Object>> table(String name) {
+  private Optional<List<@Nullable Object>> table(String name) {
     List<String> parts = Trees.partsOf(name);
     String schema = parts.size() == 1 ? "" : parts.get(parts.size() - 2);
     if (!schema.matches("(?i)|global_temp")
@@ -209,7 +233,11 @@ private Optional<List<@Nullable Object>> table(String name) {
     return Arrays.asList(
         facts.get("Namespace Name"),
         TableNames.CATALOG,
-        facts.getOrDefault("Comment", NameCase.same(String.valueOf(facts.get("Namespace Name")), "default") ? "default database" : ""),
+        facts.getOrDefault(
+            "Comment",
+            NameCase.same(String.valueOf(facts.get("Namespace Name")), "default")
+                ? "default database"
+                : ""),
         facts.get("Location"));
   }
 
@@ -219,8 +247,23 @@ private Optional<List<@Nullable Object>> table(String name) {
 
   private List<String> functions(String pattern) {
     var spark = new SparkDialect(true, java.time.ZoneOffset.UTC);
-    Stream<String> builtIn = Stream.of(spark.functions(), spark.aggregates(), BuiltIns.windowFunctions()).flatMap(Set::stream).filter(name -> name.matches("\\w+")).distinct().sorted();
-    return Stream.concat(builtIn.filter(name -> pattern.isEmpty() || Splitter.on('|').splitToStream(Names.fold(pattern)).anyMatch(each -> org.apache.commons.io.FilenameUtils.wildcardMatch(name, each))), firstColumn("SHOW USER FUNCTIONS" + like(pattern)).stream()).toList();
+    Stream<String> builtIn =
+        Stream.of(spark.functions(), spark.aggregates(), BuiltIns.windowFunctions())
+            .flatMap(Set::stream)
+            .filter(name -> name.matches("\\w+"))
+            .distinct()
+            .sorted();
+    return Stream.concat(
+            builtIn.filter(
+                name ->
+                    pattern.isEmpty()
+                        || Splitter.on('|')
+                            .splitToStream(Names.fold(pattern))
+                            .anyMatch(
+                                each ->
+                                    org.apache.commons.io.FilenameUtils.wildcardMatch(name, each))),
+            firstColumn("SHOW USER FUNCTIONS" + like(pattern)).stream())
+        .toList();
   }
 
   private static List<@Nullable Object> function(String name) {

@@ -35,16 +35,20 @@ final class Execution {
   private static final Pattern ROWS_SENT = Pattern.compile("([\\w-]+):(\\d{1,18})");
 
   private final Statements statements;
-private final Exchange exchange;
-private final String operation;
+  private final Exchange exchange;
+  private final String operation;
 
-/** They go with the first response. */
-private List<ExecutePlanResponse.ObservedMetrics> metrics = List.of();
+  /** They go with the first response. */
+  private List<ExecutePlanResponse.ObservedMetrics> metrics = List.of();
 
-Execution(Statements statements, Exchange exchange, String operation) { this.statements = statements; this.exchange = exchange; this.operation = operation; }
+  Execution(Statements statements, Exchange exchange, String operation) {
+    this.statements = statements;
+    this.exchange = exchange;
+    this.operation = operation;
+  }
 
-void run(Plan plan) {
-metrics = new Observations(statements, operation).of(plan);
+  void run(Plan plan) {
+    metrics = new Observations(statements, operation).of(plan);
     switch (plan.getOpTypeCase()) {
       case ROOT -> fetch(plan.getRoot());
       case COMMAND -> send(new Commands(statements, operation).run(plan.getCommand()), LAST);
@@ -165,7 +169,9 @@ metrics = new Observations(statements, operation).of(plan);
             .setSessionId(session.id)
             .setServerSideSessionId(session.state().serverId)
             .setOperationId(operation)
-            .setResponseId(id).addAllObservedMetrics(metrics).build());
-metrics = List.of();
+            .setResponseId(id)
+            .addAllObservedMetrics(metrics)
+            .build());
+    metrics = List.of();
   }
 }

@@ -80,7 +80,13 @@ final class Failures {
                           : "UNRESOLVED_COLUMN.WITH_SUGGESTION",
               message);
       case "TABLE_NOT_FOUND" -> named(ANALYSIS, "TABLE_OR_VIEW_NOT_FOUND", message);
-      case "OUTPUT_EXISTS" -> named(ANALYSIS, message.matches("(?is).*(folder|directory).*") ? "PATH_ALREADY_EXISTS" : "TABLE_OR_VIEW_ALREADY_EXISTS", message);
+      case "OUTPUT_EXISTS" ->
+          named(
+              ANALYSIS,
+              message.matches("(?is).*(folder|directory).*")
+                  ? "PATH_ALREADY_EXISTS"
+                  : "TABLE_OR_VIEW_ALREADY_EXISTS",
+              message);
       case "TYPE_MISMATCH" -> named(ANALYSIS, "DATATYPE_MISMATCH", message);
       case "INVALID_ARGUMENT" -> named(ANALYSIS, code, message);
       case "NOT_SUPPORTED" ->

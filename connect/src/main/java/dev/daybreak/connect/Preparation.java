@@ -41,7 +41,7 @@ record Preparation(Statements statements) {
                       withValues(pivot);
                   case Relation relation when relation.hasCrosstab() -> crosstab(relation);
                   case Relation relation -> new Persistence(statements).reading(relation);
-default -> part;
+                  default -> part;
                 });
   }
 

@@ -1,8 +1,5 @@
 package dev.daybreak.connect;
 
-import java.util.Set;
-import java.util.TreeSet;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.Api;
@@ -13,7 +10,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -58,8 +57,8 @@ final class Session {
     /** The storage level of each persisted DataFrame by the name of its view, in Base64. */
     public Map<String, String> persisted = new TreeMap<>();
 
-/** The folded names that CACHE TABLE has been given, and UNCACHE TABLE not since. */
-public Set<String> cached = new TreeSet<>();
+    /** The folded names that CACHE TABLE has been given, and UNCACHE TABLE not since. */
+    public Set<String> cached = new TreeSet<>();
   }
 
   private Session(Client client, String id, State state, String version) {

@@ -95,14 +95,21 @@ final class Statements {
         outcome.touched().stream()
             .filter(part -> isSql || !part.endsWith(Writes.OVERWRITE_MODE))
             .toList();
-    boolean edits = own != null && own.edit != null && (outcome.job() == null || outcome.job().state() == JobState.SUCCEEDED);
-if (edits || !touched.isEmpty()) {
+    boolean edits =
+        own != null
+            && own.edit != null
+            && (outcome.job() == null || outcome.job().state() == JobState.SUCCEEDED);
+    if (edits || !touched.isEmpty()) {
       boolean whole = own != null && own.overlay.isEmpty();
       session.changeOnce(
           operation,
           next -> {
-            if (outcome.session() instanceof String after && !touched.isEmpty()) { session.adopt(next, whole ? before : null, after, touched); }
-if (edits) { requireNonNull(requireNonNull(own).edit).accept(next); }
+            if (outcome.session() instanceof String after && !touched.isEmpty()) {
+              session.adopt(next, whole ? before : null, after, touched);
+            }
+            if (edits) {
+              requireNonNull(requireNonNull(own).edit).accept(next);
+            }
           });
     }
     return succeeded(outcome);

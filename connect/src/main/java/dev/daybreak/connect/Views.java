@@ -91,12 +91,23 @@ record Views(Session.State state) {
       case CatalogStatement.CreateView view
           when view.alters() && state.views.containsKey(Names.fold(view.name().toString())) ->
           changing(Names.fold(view.name().toString()), new View(view.sql(), List.of()), sql);
-      case Statement.Tuning(var _, var action, var table) when action == Statement.Tuning.Action.CACHE || action == Statement.Tuning.Action.UNCACHE -> new Statements.Order(sql, Map.of(), next -> {
-  if (table == null) { next.cached.clear(); next.persisted.clear(); }
-  else if (action == Statement.Tuning.Action.CACHE) { next.cached.add(Names.fold(table.last())); }
-  else { next.cached.remove(Names.fold(table.last())); }
-});
-case null, default -> Statements.Order.of(sql);
+      case Statement.Tuning(var _, var action, var table)
+          when action == Statement.Tuning.Action.CACHE
+              || action == Statement.Tuning.Action.UNCACHE ->
+          new Statements.Order(
+              sql,
+              Map.of(),
+              next -> {
+                if (table == null) {
+                  next.cached.clear();
+                  next.persisted.clear();
+                } else if (action == Statement.Tuning.Action.CACHE) {
+                  next.cached.add(Names.fold(table.last()));
+                } else {
+                  next.cached.remove(Names.fold(table.last()));
+                }
+              });
+      case null, default -> Statements.Order.of(sql);
     };
   }
 

@@ -1,18 +1,18 @@
 package dev.daybreak.connect;
 
-import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.daybreak.script.Exports;
 import com.google.common.collect.Streams;
 import dev.daybreak.connect.plan.Messages;
 import dev.daybreak.connect.plan.PlanText;
 import dev.daybreak.connect.plan.Trees;
+import dev.daybreak.script.Exports;
 import dev.daybreak.sql.syntax.Names;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.spark.connect.proto.Expression.UnresolvedAttribute;
@@ -73,17 +73,24 @@ record Writes(Statements statements, String operation) {
     return write.getMode() == WriteOperation.SaveMode.SAVE_MODE_OVERWRITE;
   }
 
-  private String export(WriteOperation write, String path, Map<String, String> options, String rows) {
-if (write.getPartitioningColumnsCount() + write.getClusteringColumnsCount() > 0 || write.hasBucketBy()) {
-  throw Messages.unsupported("For a folder, partitionBy, bucketBy or clusterBy (use saveAsTable)");
-}
-switch (write.getMode()) {
-  case SAVE_MODE_OVERWRITE -> {}
-  case SAVE_MODE_APPEND -> options.put(Exports.APPEND, UUID.nameUUIDFromBytes((statements.session.id + operation).getBytes(UTF_8)).toString());
-  case SAVE_MODE_IGNORE -> options.put(Exports.IF_EXISTS, "ignore");
-  default -> options.put(Exports.IF_EXISTS, "error");
-}
-return "INSERT OVERWRITE DIRECTORY %s USING %s%s %s"
+  private String export(
+      WriteOperation write, String path, Map<String, String> options, String rows) {
+    if (write.getPartitioningColumnsCount() + write.getClusteringColumnsCount() > 0
+        || write.hasBucketBy()) {
+      throw Messages.unsupported(
+          "For a folder, partitionBy, bucketBy or clusterBy (use saveAsTable)");
+    }
+    switch (write.getMode()) {
+      case SAVE_MODE_OVERWRITE -> {}
+      case SAVE_MODE_APPEND ->
+          options.put(
+              Exports.APPEND,
+              UUID.nameUUIDFromBytes((statements.session.id + operation).getBytes(UTF_8))
+                  .toString());
+      case SAVE_MODE_IGNORE -> options.put(Exports.IF_EXISTS, "ignore");
+      default -> options.put(Exports.IF_EXISTS, "error");
+    }
+    return "INSERT OVERWRITE DIRECTORY %s USING %s%s %s"
         .formatted(
             Sql.text(path),
             write.hasSource() ? Sql.keyword(write.getSource()) : "parquet",

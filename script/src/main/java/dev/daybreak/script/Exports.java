@@ -1,7 +1,5 @@
 package dev.daybreak.script;
 
-import dev.daybreak.sql.scalar.Build;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.engine.expr.Constants;
@@ -19,6 +17,7 @@ import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.planner.QueryTarget;
+import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Dialect;
 import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.storage.store.ObjectInfo;
@@ -30,6 +29,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds INSERT OVERWRITE DIRECTORY. No store replaces several files in one step, so the rows are
@@ -37,12 +37,12 @@ import java.util.stream.Stream;
  */
 public record Exports(Binding binding, Statement.Export export) {
   /** The option that leaves a folder with files as it is: {@code error} or {@code ignore}. */
-public static final String IF_EXISTS = "daybreak.ifExists";
+  public static final String IF_EXISTS = "daybreak.ifExists";
 
-/** The option that adds a file beside the folder's others. Its value is a new part of a name. */
-public static final String APPEND = "daybreak.append";
+  /** The option that adds a file beside the folder's others. Its value is a new part of a name. */
+  public static final String APPEND = "daybreak.append";
 
-private static final String FILE = "/part-00000.";
+  private static final String FILE = "/part-00000.";
   private static final int PROBED_FILES = 100;
 
   /** Readers of a folder pass over names such as {@code _SUCCESS} and {@code .part.crc}. */
@@ -52,8 +52,14 @@ private static final String FILE = "/part-00000.";
     String folder =
         IcebergUrl.place(IcebergUrl.of(export.folder().replaceFirst("^file:(//)?", "")));
     String added = export.options().get(APPEND);
-if (added != null && !added.matches("[\\w-]{1,64}")) { throw new JobException(ErrorCode.INVALID_ARGUMENT, APPEND + " is 1 to 64 letters, digits, hyphens and underscores."); }
-return ObjectStores.absolute(folder) + (added == null ? FILE : "/part-00000-" + added + ".") + (export.format().equals("text") ? "txt" : export.format());
+    if (added != null && !added.matches("[\\w-]{1,64}")) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          APPEND + " is 1 to 64 letters, digits, hyphens and underscores.");
+    }
+    return ObjectStores.absolute(folder)
+        + (added == null ? FILE : "/part-00000-" + added + ".")
+        + (export.format().equals("text") ? "txt" : export.format());
   }
 
   Bound bind() {
@@ -61,15 +67,24 @@ return ObjectStores.absolute(folder) + (added == null ? FILE : "/part-00000-" + 
     String url = binding.resources().writable(urlOf(export));
     Outputs.requireRoomFor(store, url);
     String ifExists = export.options().get(IF_EXISTS);
-String folder = url.substring(0, url.lastIndexOf('/') + 1);
-if (ifExists != null && !ifExists.matches("error|ignore")) { throw new JobException(ErrorCode.INVALID_ARGUMENT, IF_EXISTS + " is error or ignore."); }
-if (ifExists != null && hasRows(store, folder, null)) {
-  if (ifExists.equals("ignore")) { return new Bound.SessionChange(binding.session()); }
-  throw new JobException(ErrorCode.OUTPUT_EXISTS, "The folder %s already has files. Overwrite it, or choose another.".formatted(folder));
-}
-boolean appends = export.options().containsKey(APPEND);
-if (!appends) { requireAlone(store, url); }
-String replaces = appends || ifExists != null ? null : store.head(url).map(ObjectInfo::etag).orElse(null);
+    String folder = url.substring(0, url.lastIndexOf('/') + 1);
+    if (ifExists != null && !ifExists.matches("error|ignore")) {
+      throw new JobException(ErrorCode.INVALID_ARGUMENT, IF_EXISTS + " is error or ignore.");
+    }
+    if (ifExists != null && hasRows(store, folder, null)) {
+      if (ifExists.equals("ignore")) {
+        return new Bound.SessionChange(binding.session());
+      }
+      throw new JobException(
+          ErrorCode.OUTPUT_EXISTS,
+          "The folder %s already has files. Overwrite it, or choose another.".formatted(folder));
+    }
+    boolean appends = export.options().containsKey(APPEND);
+    if (!appends) {
+      requireAlone(store, url);
+    }
+    String replaces =
+        appends || ifExists != null ? null : store.head(url).map(ObjectInfo::etag).orElse(null);
     Query rows =
         binding.plan(
             binding.scriptOf(export.query()), new QueryTarget(OutputFormat.PARQUET, null, null));
@@ -93,15 +108,22 @@ String replaces = appends || ifExists != null ? null : store.head(url).map(Objec
   }
 
   /** Whether it may have a file that readers take for rows, apart from one. */
-private static boolean hasRows(ObjectStore store, String folder, @Nullable String except) {
-  List<ObjectInfo> files = store.list(folder, PROBED_FILES);
-  return files.size() == PROBED_FILES || files.stream().anyMatch(file -> (except == null || file.size() > 0) && !file.url().equals(except) && !HIDDEN.matcher(file.url().substring(folder.length() - 1)).find());
-}
+  private static boolean hasRows(ObjectStore store, String folder, @Nullable String except) {
+    List<ObjectInfo> files = store.list(folder, PROBED_FILES);
+    return files.size() == PROBED_FILES
+        || files.stream()
+            .anyMatch(
+                file ->
+                    (except == null || file.size() > 0)
+                        && !file.url().equals(except)
+                        && !HIDDEN.matcher(file.url().substring(folder.length() - 1)).find());
+  }
 
-private Query formatted(Query rows) {
+  private Query formatted(Query rows) {
     Map<String, String> options = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     options.putAll(export.options());
-options.remove(IF_EXISTS); options.remove(APPEND);
+    options.remove(IF_EXISTS);
+    options.remove(APPEND);
     var settings = new ExportSettings(binding, export);
     settings.requireOneFile();
     if (export.format().equals("parquet")) {
@@ -133,10 +155,15 @@ options.remove(IF_EXISTS); options.remove(APPEND);
   /** Spark's writers of these formats are those of {@code to_csv} and {@code to_json}. */
   private Expr lineOf(List<String> names, List<Expr> values, Map<String, String> options) {
     if (export.format().equals("text")) {
- if (!options.isEmpty() || values.size() != 1 || !values.getFirst().type().equals(Type.VARCHAR)) { throw new JobException(ErrorCode.NOT_SUPPORTED, "The format text takes one column of strings, and no option."); }
- return Build.coalesce(values.getFirst(), Literal.of(""));
-}
-Dialect spark = SparkText.dialectOf(binding.session(), binding.environment());
+      if (!options.isEmpty()
+          || values.size() != 1
+          || !values.getFirst().type().equals(Type.VARCHAR)) {
+        throw new JobException(
+            ErrorCode.NOT_SUPPORTED, "The format text takes one column of strings, and no option.");
+      }
+      return Build.coalesce(values.getFirst(), Literal.of(""));
+    }
+    Dialect spark = SparkText.dialectOf(binding.session(), binding.environment());
     Expr row = NestedExprs.struct(names, values);
     List<Expr> entries =
         options.entrySet().stream()

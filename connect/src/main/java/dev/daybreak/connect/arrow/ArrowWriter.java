@@ -87,7 +87,14 @@ public final class ArrowWriter {
     return RecordBatch.createRecordBatch(out, rows, nodesAt, out.endVector(), 0, 0);
   }
 
-  private void add(Type type, List<?> values) {
+  private void add(Type type, List<?> given) {
+    List<?> values =
+        type.interval()
+            ? given.stream()
+                .<@Nullable Object>map(
+                    value -> value instanceof List<?> carrier ? carrier.getFirst() : value)
+                .toList()
+            : given;
     nodes.add(new Pair(values.size(), values.stream().filter(Objects::isNull).count()));
     if (type.equals(Type.UNTYPED)) {
       return;
@@ -137,7 +144,7 @@ public final class ArrowWriter {
     ByteBuffer out = little(width * values.size());
     for (int i = 0; i < values.size(); i++) {
       out.position(i * width);
-      switch (values.get(i) instanceof List<?> carrier ? carrier.getFirst() : values.get(i)) {
+      switch (values.get(i)) {
         case Double real when width == 4 -> out.putFloat(real.floatValue());
         case Double real -> out.putDouble(real);
         case BigInteger digits ->

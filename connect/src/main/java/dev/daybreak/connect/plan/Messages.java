@@ -57,10 +57,9 @@ public final class Messages {
                 ? "MLlib"
                 : name.matches("COMMON_INLINE.*|MAP_PARTITIONS|(CO_)?GROUP_MAP|REGISTER_.*")
                     ? "A function written in Python"
-                    
-                        : name.equals("CHECKPOINT_COMMAND")
-                            ? "checkpoint (write a table, and read that)"
-                            : "Spark Connect's " + Names.fold(name));
+                    : name.equals("CHECKPOINT_COMMAND")
+                        ? "checkpoint (write a table, and read that)"
+                        : "Spark Connect's " + Names.fold(name));
   }
 
   public static JobException unsupported(String what) {

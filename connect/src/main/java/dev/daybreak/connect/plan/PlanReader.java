@@ -1,7 +1,5 @@
 package dev.daybreak.connect.plan;
 
-import org.apache.spark.connect.proto.Hint;
-
 import com.google.protobuf.Message;
 import dev.daybreak.sql.syntax.DataFrames;
 import dev.daybreak.sql.syntax.Expression;
@@ -14,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.spark.connect.proto.Expression.UpdateFields;
+import org.apache.spark.connect.proto.Hint;
 import org.apache.spark.connect.proto.Read;
 import org.apache.spark.connect.proto.Relation;
 import org.apache.spark.connect.proto.SQL;
@@ -61,8 +60,11 @@ public final class PlanReader implements DataFrames {
     switch (part) {
       case org.apache.spark.connect.proto.Expression value -> parts.add(values.item(value));
       case Read read -> parts.add(Leaves.sourceOf(read, tree));
-      case Hint hint -> { CachedFrames.viewIn(hint, tree).ifPresent(parts::add); gather(hint.getInput(), named, values, tree, parts); }
-case SQL sql ->
+      case Hint hint -> {
+        CachedFrames.viewIn(hint, tree).ifPresent(parts::add);
+        gather(hint.getInput(), named, values, tree, parts);
+      }
+      case SQL sql ->
           parts.add(
               tree.with(
                   named,

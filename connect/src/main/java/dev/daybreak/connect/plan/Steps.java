@@ -171,8 +171,13 @@ record Steps(
       case SUMMARY, DESCRIBE, COV, CORR, APPROX_QUANTILE, FREQ_ITEMS ->
           new Statistics(this, input).of(relation);
       case HINT -> CachedFrames.read(relation.getHint(), input, this);
-// These change no row of a batch.
-case COLLECT_METRICS, REPARTITION, REPARTITION_BY_EXPRESSION, WITH_WATERMARK, WITH_RELATIONS -> input;
+      // These change no row of a batch.
+      case COLLECT_METRICS,
+          REPARTITION,
+          REPARTITION_BY_EXPRESSION,
+          WITH_WATERMARK,
+          WITH_RELATIONS ->
+          input;
       default -> throw Messages.unsupported(relation.getRelTypeCase());
     };
   }

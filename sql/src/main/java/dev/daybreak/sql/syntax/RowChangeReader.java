@@ -101,7 +101,8 @@ record RowChangeReader(Terminals terminals, QueryReader queries) {
       throw terminals
           .text()
           .unsupported(
-              at, "A DIRECTORY that is LOCAL, or lacks a path or USING parquet, csv, json or text,");
+              at,
+              "A DIRECTORY that is LOCAL, or lacks a path or USING parquet, csv, json or text,");
     }
     return new Statement.Export(at, folder, format, options, rows);
   }

@@ -1,0 +1,37 @@
+# Serving Spark Connect
+
+**The problem.** Twelve of 18 public nightly pipelines are DataFrame programs, and none could run.
+
+## A plan in the log
+
+| Option | Verdict |
+|---|---|
+| A second form of `StatementText`, of a session's definitions and of the submission | Some 40 places take a statement as text: keys, fingerprints, traces, caches, stored sessions. Not built |
+| SQL text written from the plan | It cannot carry the ids by which `df.x` is found, and 70 nested selects are refused |
+| The syntax tree, serialised | It would make an internal tree a stored format |
+| **The protocol's bytes inside the text**, as `FROM dataframe('…')` | Chosen. Nothing in the log, the scripts' turns or the sessions changed, and a write is an ordinary `INSERT` or `CREATE TABLE … AS` around it |
+
+The price is that a plan shares the request's 1 MiB, so large local frames are refused. They should go to the store by digest.
+`sql` finds the reader through a service loader, so it does not depend on the generated classes. Those take 21 s to build once, and then 2 s a build to find unchanged.
+
+## Binding
+
+`withColumn`, `drop` and `fillna` need their input's columns. The first idea was a syntax node for each, and plan ids on the binder's columns.
+Instead one node, `Query.Frame`, calls back: each step is written as a plain `SELECT` over the bound rows of the last (`Source.Bound`), in which every column has a qualifier of its own.
+So casts, names, aggregates and subqueries stay in one place, and the binder knows nothing of ids. Renames and drops add no operator.
+
+A step costs up to three projections, and a tree may be 500 deep. After 32 steps, projections that only pass values on are fused, which leaves one for each `withColumn` that uses the last.
+Columns that a projection leaves out are kept only if a later filter or sort names them, since ties break on all columns and pruning would suffer.
+
+One wrong turn: a column's qualifier was first its place. A renamed column and its dropped original share one, and 35 docstrings failed as ambiguous.
+
+## Sessions and retries
+
+The gateway keeps a session in its connection. Here the client knows one address and no state, so the pool keeps it: one object in the state store, written conditionally before each reply.
+The client repeats the server's id of the session, so a missing object is an error and never a new session.
+
+A job's key is the session's id with the operation's. Sending the same statement again is not enough: `saveAsTable` in append mode is a `CREATE` first and an `INSERT` on its retry.
+So a retry looks up the key's job before it chooses, and again after any refusal. A response's id is its job and a row offset, so nothing else is kept of an operation.
+
+A view of a DataFrame keeps the views that it read, and `spark.table("v")…createOrReplaceTempView("v")` is common. Writing those out in each view grows exponentially.
+So a view that is replaced while it has such readers stays under a hidden name, and only then are they defined anew.
