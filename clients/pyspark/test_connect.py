@@ -97,6 +97,24 @@ def test_a_view_keeps_the_meaning_of_one_that_is_replaced(spark):
     assert [table.name for table in spark.catalog.listTables() if table.isTemporary] == ["copy", "v"]
 
 
+def test_a_checkpoint_outlasts_its_source_and_a_cache_follows_it(spark):
+    spark.range(3).write.saveAsTable("source")
+    cached = spark.table("source").cache()
+    kept = cached
+    for _ in range(2):
+        kept = kept.select((kept.id + 1).alias("id")).checkpoint()
+    kept.write.insertInto("source", overwrite=True)
+    assert rows(kept) == rows(cached) == [(2,), (3,), (4,)]
+    spark.stop()
+
+
+def test_a_union_by_name_matches_the_fields_of_structs(spark):
+    one, other = (
+        spark.sql(f"SELECT array(named_struct({parts})) AS s") for parts in ("'a', 1, 'b', 2", "'b', 3, 'a', 4")
+    )
+    assert rows(one.unionByName(other).select(F.inline("s"))) == [(1, 2), (4, 3)]
+
+
 def test_a_long_chain_runs_and_a_longer_one_is_refused(spark):
     sys.setrecursionlimit(20_000)
     frame = spark.range(2)

@@ -11,6 +11,7 @@ import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.StatementText;
 import java.util.Map;
+import org.apache.spark.connect.proto.CheckpointCommandResult;
 import org.apache.spark.connect.proto.Command;
 import org.apache.spark.connect.proto.ExecutePlanResponse;
 import org.apache.spark.connect.proto.LocalRelation;
@@ -26,6 +27,18 @@ record Commands(Statements statements, String operation) {
       return response.setSqlCommandResult(
           ExecutePlanResponse.SqlCommandResult.newBuilder()
               .setRelation(sql(command.getSqlCommand().getInput())));
+    }
+    if (command.hasCheckpointCommand()) {
+      return response.setCheckpointCommandResult(
+          CheckpointCommandResult.newBuilder()
+              .setRelation(
+                  new Persistence(statements)
+                      .checkpoint(command.getCheckpointCommand().getRelation(), operation)));
+    }
+    if (command.hasRemoveCachedRemoteRelationCommand()) {
+      new Persistence(statements)
+          .release(command.getRemoveCachedRemoteRelationCommand().getRelation());
+      return response;
     }
     var writes = new Writes(statements, operation);
     var _ =

@@ -1,5 +1,7 @@
 package dev.daybreak.connect;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.daybreak.connect.plan.CachedFrames;
 import dev.daybreak.connect.plan.PlanText;
 import dev.daybreak.plan.ErrorCode;
@@ -7,12 +9,18 @@ import dev.daybreak.plan.JobException;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.IntStream;
+import org.apache.spark.connect.proto.CachedRemoteRelation;
+import org.apache.spark.connect.proto.DataType;
 import org.apache.spark.connect.proto.Relation;
 import org.apache.spark.connect.proto.StorageLevel;
 import org.apache.spark.connect.proto.ToDF;
 
-/** {@code persist} and {@code cache}. Each such DataFrame is a cached view with a hidden name. */
+/**
+ * {@code persist}, {@code cache} and {@code checkpoint}. Each such DataFrame is a cached view with
+ * a hidden name.
+ */
 record Persistence(Statements statements) {
   private static final int MAX_PERSISTED = 200;
 
@@ -32,17 +40,7 @@ record Persistence(Statements statements) {
           "A session may persist %d DataFrames. Unpersist some.".formatted(MAX_PERSISTED));
     }
     Relation plan = new Preparation(statements).of(relation);
-    // Its columns may share a name, which those of a view may not.
-    List<String> names =
-        IntStream.range(0, statements.schemaOf(plan).getStruct().getFieldsCount())
-            .mapToObj(i -> "_" + i)
-            .toList();
-    String query =
-        PlanText.query(
-            Relation.newBuilder()
-                .setToDf(ToDF.newBuilder().setInput(plan).addAllColumnNames(names))
-                .build(),
-            PlanText.Form.TABLE);
+    String query = queryOf(plan, statements.schemaOf(plan));
     statements.configure(
         Map.of(),
         "CREATE OR REPLACE TEMPORARY VIEW %s AS %s; CACHE LAZY TABLE %1$s".formatted(view, query),
@@ -50,6 +48,64 @@ record Persistence(Statements statements) {
           next.persisted.put(view, Base64.getEncoder().encodeToString(level.toByteArray()));
           next.views.put(view, new Views.View("", List.of()));
         });
+  }
+
+  /** Its columns may share a name, which those of a view may not. */
+  private static String queryOf(Relation plan, DataType schema) {
+    List<String> names =
+        IntStream.range(0, schema.getStruct().getFieldsCount()).mapToObj(i -> "_" + i).toList();
+    return PlanText.query(
+        Relation.newBuilder()
+            .setToDf(ToDF.newBuilder().setInput(plan).addAllColumnNames(names))
+            .build(),
+        PlanText.Form.TABLE);
+  }
+
+  /** Its rows are stored now, even if it is lazy, and never made again. */
+  CachedRemoteRelation checkpoint(Relation relation, String operation) {
+    Relation plan = new Preparation(statements).of(relation);
+    DataType schema = statements.schemaOf(plan);
+    String view =
+        Views.HIDDEN
+            + "checkpoint_"
+            + UUID.nameUUIDFromBytes(operation.getBytes(UTF_8)).toString().replace("-", "");
+    var _ =
+        statements.act(
+            operation,
+            true,
+            () ->
+                new Statements.Order(
+                    "CACHE TABLE %s OPTIONS ('checkpoint' 'true') AS %s"
+                        .formatted(view, queryOf(plan, schema)),
+                    Map.of(),
+                    next -> next.views.put(view, new Views.View(null, List.of()))));
+    return CachedFrames.checkpoint(view, schema);
+  }
+
+  /** The client says so once it has forgotten the DataFrame, though a view may still read it. */
+  void release(CachedRemoteRelation checkpoint) {
+    String view = CachedFrames.viewOf(checkpoint);
+    Session.State state = statements.session.state();
+    if (state.views.containsKey(view)
+        && state.persisted.isEmpty()
+        && state.views.values().stream().noneMatch(each -> each.keeps().contains(view))) {
+      statements.configure(
+          Map.of(), "DROP VIEW IF EXISTS " + Sql.word(view), next -> next.views.remove(view));
+    }
+  }
+
+  /** Frees the stored rows of a session that is ending. */
+  void releaseAll() {
+    Session.State state = statements.session.state();
+    List<String> own =
+        state.views.keySet().stream()
+            .filter(view -> view.startsWith(Views.HIDDEN + "checkpoint_"))
+            .limit(MAX_PERSISTED)
+            .map(view -> "; DROP VIEW IF EXISTS " + Sql.word(view))
+            .toList();
+    if (!own.isEmpty() || !state.persisted.isEmpty() || !state.cached.isEmpty()) {
+      statements.configure(Map.of(), "CLEAR CACHE" + String.join("", own), _ -> {});
+    }
   }
 
   /** The view stays while another may read it. */

@@ -77,6 +77,11 @@ final class Service {
       case "ReleaseSession" -> {
         var request = PlanText.parse(bytes, ReleaseSessionRequest.parser());
         cancelAll(request.getSessionId(), client);
+        if (client.keptSession(request.getSessionId()).content() != null) {
+          new Persistence(
+                  new Statements(Session.open(client, request.getSessionId(), ""), exchange))
+              .releaseAll();
+        }
         client.dropSession(request.getSessionId());
         exchange.send(
             ReleaseSessionResponse.newBuilder().setSessionId(request.getSessionId()).build());

@@ -6,6 +6,8 @@ import dev.daybreak.api.Api;
 import dev.daybreak.api.KeptSession;
 import dev.daybreak.api.SessionMerge;
 import dev.daybreak.api.client.Client;
+import dev.daybreak.api.client.RefusedException;
+import dev.daybreak.plan.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +40,9 @@ final class Session {
 
     /** The client compares it with the one that it has seen. */
     public String serverId = UUID.randomUUID().toString();
+
+    /** Of the pool. One that has been restored since may have an older state, and lack keys. */
+    public String incarnation = "";
 
     public long writtenAtMs;
 
@@ -72,11 +77,13 @@ final class Session {
    * Takes the server's id that the client has seen, or an empty one if the session is new to it.
    */
   static Session open(Client client, String id, String seen) {
+    String incarnation = incarnationOf(client);
     while (true) {
       KeptSession kept = client.keptSession(id);
       if (kept.content() instanceof String content) {
         var session = new Session(client, id, read(content), requireNonNull(kept.version()));
-        if (!seen.isEmpty() && !seen.equals(session.state.serverId)) {
+        if ((!seen.isEmpty() && !seen.equals(session.state.serverId))
+            || !incarnation.equals(session.state.incarnation)) {
           throw lost();
         }
         if (System.currentTimeMillis() - session.state.writtenAtMs > RENEWED_AFTER.toMillis()) {
@@ -88,9 +95,22 @@ final class Session {
         throw lost();
       }
       var fresh = new State();
+      fresh.incarnation = incarnation;
       if (store(client, id, fresh, null) instanceof String version) {
         return new Session(client, id, fresh, version);
       }
+    }
+  }
+
+  /** Empty if the pool has never been restored. */
+  private static String incarnationOf(Client client) {
+    try {
+      return client.lastRestore().incarnation();
+    } catch (RefusedException e) {
+      if (e.code().equals(ErrorCode.UNKNOWN_NAME.name())) {
+        return "";
+      }
+      throw e;
     }
   }
 
@@ -98,7 +118,7 @@ final class Session {
     return Failures.named(
         Failures.GENERAL,
         "INVALID_HANDLE.SESSION_CHANGED",
-        "The session has been stopped, has expired, or is another team's. Its views and settings are gone: start a new one.");
+        "The session has been stopped, has expired, is another team's, or is from before a restore. Its views and settings are gone: start a new one.");
   }
 
   State state() {

@@ -204,7 +204,10 @@ final class Statements {
             null,
             "spark");
     return followed(
-        client.execute(new Outcome.Request(submission, session.state().sealed, settings), POLL));
+        client.executeUnder(
+            session.state().incarnation,
+            new Outcome.Request(submission, session.state().sealed, settings),
+            POLL));
   }
 
   private Outcome followed(Outcome first) {

@@ -1,5 +1,6 @@
 package dev.daybreak.connect.plan;
 
+import com.google.common.collect.Streams;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.sql.syntax.Frames;
@@ -7,10 +8,12 @@ import dev.daybreak.sql.syntax.Source;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.apache.spark.connect.proto.CachedRemoteRelation;
+import org.apache.spark.connect.proto.DataType;
 import org.apache.spark.connect.proto.Hint;
 import org.apache.spark.connect.proto.Relation;
 
-/** A persisted DataFrame travels as a hint, which names the view that has its rows. */
+/** The DataFrames whose rows are those of a cached view. A persisted one names that in a hint. */
 public final class CachedFrames {
   private static final String HINT = "daybreak.cached:";
 
@@ -21,6 +24,36 @@ public final class CachedFrames {
         .setCommon(plan.getCommon())
         .setHint(Hint.newBuilder().setName(HINT + view).setInput(plan))
         .build();
+  }
+
+  /** A checkpoint's id is the name of its view, and then its schema. */
+  public static CachedRemoteRelation checkpoint(String view, DataType schema) {
+    return CachedRemoteRelation.newBuilder()
+        .setRelationId(view + ":" + PlanText.encode(schema))
+        .build();
+  }
+
+  public static String viewOf(CachedRemoteRelation checkpoint) {
+    return checkpoint.getRelationId().replaceFirst(":.*", "");
+  }
+
+  static Frame read(CachedRemoteRelation checkpoint, Steps steps) {
+    Trees tree = steps.tree();
+    var fields =
+        PlanText.schemaIn(checkpoint.getRelationId().replaceFirst(".*:", ""))
+            .getStruct()
+            .getFieldsList();
+    Frame rows =
+        steps.fresh(
+            tree.everything(new Source.Named(tree.at(), tree.name(viewOf(checkpoint)))), false);
+    return rows.with(
+        Streams.zip(
+                rows.columns.stream(),
+                fields.stream(),
+                (column, field) ->
+                    Attribute.fresh(column.place(), field.getName(), field.getNullable())
+                        .described(field.getMetadata()))
+            .toList());
   }
 
   static Optional<Source> viewIn(Hint hint, Trees tree) {

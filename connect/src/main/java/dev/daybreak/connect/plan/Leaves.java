@@ -6,6 +6,7 @@ import dev.daybreak.connect.arrow.Values;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Name;
@@ -16,12 +17,15 @@ import dev.daybreak.sql.syntax.Source;
 import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.sql.syntax.SyntaxTrees;
+import dev.daybreak.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.spark.connect.proto.DataType;
 import org.apache.spark.connect.proto.LocalRelation;
 import org.apache.spark.connect.proto.Range;
@@ -43,7 +47,25 @@ record Leaves(Steps steps) {
       return table(
           read.getNamedTable().getUnparsedIdentifier(), read.getNamedTable().getOptionsMap(), tree);
     }
-    throw Messages.unsupported("A read by path");
+    Read.DataSource source = read.getDataSource();
+    Map<String, String> options = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    options.putAll(source.getOptionsMap());
+    List<String> paths =
+        Nodes.concat(source.getPathsList(), Stream.ofNullable(options.remove("path")).toList());
+    String format = source.getFormat().isEmpty() ? "parquet" : Names.fold(source.getFormat());
+    if (paths.isEmpty() || source.getPredicatesCount() > 0) {
+      throw Messages.unsupported("A read in the format %s with no path".formatted(format));
+    }
+    if (format.equals("iceberg") && paths.size() == 1 && !paths.getFirst().contains("/")) {
+      return table(paths.getFirst(), options, tree);
+    }
+    TypeName schema =
+        source.getSchema().isEmpty() ? null : DataTypes.nameOf(DataTypes.parse(source.getSchema()));
+    if (schema != null && !(schema instanceof TypeName.StructOf)) {
+      throw new JobException(ErrorCode.TYPE_MISMATCH, "The schema of a read must be a struct.");
+    }
+    return new Source.Files(
+        tree.at(), format, paths, options, (TypeName.StructOf) schema, List.of());
   }
 
   private static Source table(String name, Map<String, String> options, Trees tree) {

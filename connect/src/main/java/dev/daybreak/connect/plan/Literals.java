@@ -57,7 +57,16 @@ record Literals(Trees tree) {
     if (!written.getValue().matches("-?\\d{1,50}(\\.\\d{0,50})?([eE][-+]?\\d{1,2})?")) {
       throw new JobException(ErrorCode.INVALID_ARGUMENT, written.getValue() + " is no decimal.");
     }
-    return numeral(new BigDecimal(written.getValue()).toPlainString() + "BD");
+    var value = new BigDecimal(written.getValue());
+    int scale = Math.max(0, Math.max(value.scale(), written.getScale()));
+    int precision =
+        Math.max(
+            Math.max(value.precision() - value.scale() + scale, scale), written.getPrecision());
+    if (precision > Type.MAX_PRECISION) {
+      throw new JobException(ErrorCode.OVERFLOW, written.getValue() + " has too many digits.");
+    }
+    return value(
+        new Literal.Exact(Type.decimal(precision, scale), value.setScale(scale).unscaledValue()));
   }
 
   private Expression numeral(String written) {

@@ -32,19 +32,23 @@ public final class Messages {
 
   /** Applies a rule to every message, inner ones first. */
   public static Message rewrite(Message message, UnaryOperator<Message> rule) {
+    return rule.apply(withChildren(message, part -> rewrite(part, rule)));
+  }
+
+  static Message withChildren(Message message, UnaryOperator<Message> change) {
     Message.Builder changed = message.toBuilder();
     for (var field : message.getAllFields().entrySet()) {
       if (field.getValue() instanceof Message part) {
-        changed.setField(field.getKey(), rewrite(part, rule));
+        changed.setField(field.getKey(), change.apply(part));
       } else if (field.getValue() instanceof List<?> parts && !field.getKey().isMapField()) {
         for (int i = 0; i < parts.size(); i++) {
           if (parts.get(i) instanceof Message part) {
-            changed.setRepeatedField(field.getKey(), i, rewrite(part, rule));
+            changed.setRepeatedField(field.getKey(), i, change.apply(part));
           }
         }
       }
     }
-    return rule.apply(changed.build());
+    return changed.build();
   }
 
   /** Refuses a kind of relation, value or command by the name that its users know. */
@@ -57,9 +61,7 @@ public final class Messages {
                 ? "MLlib"
                 : name.matches("COMMON_INLINE.*|MAP_PARTITIONS|(CO_)?GROUP_MAP|REGISTER_.*")
                     ? "A function written in Python"
-                    : name.equals("CHECKPOINT_COMMAND")
-                        ? "checkpoint (write a table, and read that)"
-                        : "Spark Connect's " + Names.fold(name));
+                    : "Spark Connect's " + Names.fold(name));
   }
 
   public static JobException unsupported(String what) {

@@ -5,12 +5,14 @@ import dev.daybreak.sql.syntax.DataFrames;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Position;
 import dev.daybreak.sql.syntax.Query;
+import dev.daybreak.sql.syntax.Source;
 import dev.daybreak.sql.syntax.Syntax;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.spark.connect.proto.CachedRemoteRelation;
 import org.apache.spark.connect.proto.Expression.UpdateFields;
 import org.apache.spark.connect.proto.Hint;
 import org.apache.spark.connect.proto.Read;
@@ -64,6 +66,8 @@ public final class PlanReader implements DataFrames {
         CachedFrames.viewIn(hint, tree).ifPresent(parts::add);
         gather(hint.getInput(), named, values, tree, parts);
       }
+      case CachedRemoteRelation checkpoint ->
+          parts.add(new Source.Named(tree.at(), tree.name(CachedFrames.viewOf(checkpoint))));
       case SQL sql ->
           parts.add(
               tree.with(

@@ -59,7 +59,17 @@ record Projections(Steps steps, Frame input, Set<String> wanted) {
   Frame select(List<Expression> items) {
     Trees tree = steps.tree();
 
-    List<Attribute> kept = aggregates(items) ? List.of() : dropped(input.columns);
+    List<Attribute> kept =
+        aggregates(items)
+            ? List.of()
+            : Nodes.concat(
+                dropped(
+                    input.columns.stream()
+                        .filter(column -> column.sight() != Attribute.Sight.MERGED)
+                        .toList()),
+                input.columns.stream()
+                    .filter(column -> column.sight() == Attribute.Sight.MERGED)
+                    .toList());
     List<Expression> all = Nodes.concat(items, kept.stream().map(input::nameOf).toList());
     Frames.Rows rows = bind(all.isEmpty() ? List.of(tree.nothing()) : all);
     List<Field> fields = rows.fields();
@@ -284,12 +294,15 @@ record Projections(Steps steps, Frame input, Set<String> wanted) {
       List<Attribute> found = input.called(field.getName());
       Attribute column =
           found.isEmpty() && field.getNullable() ? null : input.only(found, field.getName());
-      if (column != null && type.nested() && !type.equals(input.typeOf(column))) {
-        throw Messages.unsupported("A change of a nested type by to()");
-      }
+
       items.add(
           tree.as(
-              tree.cast(column == null ? tree.nothing() : input.nameOf(column), type),
+              tree.cast(
+                  column == null
+                      ? tree.nothing()
+                      : new NestedNames(tree, true)
+                          .arranged(input.nameOf(column), input.typeOf(column), type),
+                  type),
               field.getName()));
     }
     return select(items);

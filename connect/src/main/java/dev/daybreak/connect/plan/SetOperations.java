@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Type;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.OrderItem;
 import dev.daybreak.sql.syntax.Query;
@@ -46,6 +47,16 @@ record SetOperations(Steps steps) {
           .toList()
           .forEach(columns::add);
     }
+    var nested = new NestedNames(tree, last.getAllowMissingColumns());
+    List<Type> models =
+        (last.getByName() ? columns : List.<Attribute>of())
+            .stream()
+                .map(
+                    column ->
+                        sides.stream()
+                            .flatMap(side -> side.called(column.name()).stream().map(side::typeOf))
+                            .reduce(Type.UNTYPED, nested::merged))
+                .toList();
     Query all = null;
     for (int place = 0; place < sides.size(); place++) {
       Frame side = sides.get(place);
@@ -63,7 +74,14 @@ record SetOperations(Steps steps) {
                 : last.getAllowMissingColumns() && side.called(name).isEmpty()
                     ? null
                     : side.only(side.called(name), name);
-        items.add(own == null ? tree.nothing() : side.nameOf(own));
+        items.add(
+            tree.as(
+                own == null
+                    ? tree.nothing()
+                    : last.getByName()
+                        ? nested.arranged(side.nameOf(own), side.typeOf(own), models.get(i))
+                        : side.nameOf(own),
+                "#" + i));
         columns.set(i, columns.get(i).at(i).orNull(own == null || own.nullable()));
       }
       if (numbered) {

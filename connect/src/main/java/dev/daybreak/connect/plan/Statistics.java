@@ -191,7 +191,7 @@ record Statistics(Steps steps, Frame input) {
       case String _ when name.matches("\\d+(\\.\\d*)?%") ->
           tree.call(
               "percentile_approx",
-              number,
+              input.typeOf(column).heldAsDecimal() ? tree.cast(value, Type.DOUBLE) : number,
               tree.real(Double.parseDouble(name.replace("%", "")) / 100));
       default -> throw new JobException(ErrorCode.INVALID_ARGUMENT, name + " is no statistic.");
     };

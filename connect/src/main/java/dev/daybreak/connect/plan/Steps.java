@@ -39,9 +39,10 @@ record Steps(
   /** A chain of steps is bound in a loop, since it may be long. */
   Frame bind(Relation last, Set<String> wantedLater) {
     Deque<Link> chain = new ArrayDeque<>();
-    Relation first = last;
+    var aggregates = new LateAggregates(frames, tree);
+    Relation first = aggregates.lifted(last);
     Set<String> wanted = wantedLater;
-    for (; inputOf(first) instanceof Relation input; first = input) {
+    for (; inputOf(first) instanceof Relation input; first = aggregates.lifted(input)) {
       chain.push(new Link(first, wanted));
       wanted = wantedOfInput(first, wanted);
     }
@@ -119,6 +120,8 @@ record Steps(
               leaves.sql(
                   relation.getWithRelations().getRoot().getSql(), relation.getWithRelations());
           case LOCAL_RELATION -> leaves.local(relation.getLocalRelation());
+          case CACHED_REMOTE_RELATION ->
+              CachedFrames.read(relation.getCachedRemoteRelation(), this);
           case RANGE -> leaves.range(relation.getRange());
           case UNRESOLVED_TABLE_VALUED_FUNCTION ->
               leaves.generated(relation.getUnresolvedTableValuedFunction());

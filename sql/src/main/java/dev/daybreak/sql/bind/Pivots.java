@@ -199,6 +199,15 @@ final class Pivots {
               cast.type(),
               cast.lenient(),
               cast.literal());
+      case Case choice when context.spark ->
+          new Case(
+              choice.at(),
+              null,
+              choice.conditions().stream()
+                  .map(part -> filtered(part, matches, skipsNulls))
+                  .toList(),
+              choice.thens().stream().map(part -> filtered(part, matches, skipsNulls)).toList(),
+              filtered(choice.otherwise(), matches, skipsNulls));
       case Constant _ when context.spark -> value;
       default ->
           throw context.text.error(
