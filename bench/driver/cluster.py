@@ -14,11 +14,12 @@ from .faults import Saboteur, planned
 from .meter import Meter, used_disk_bytes
 from .nights import Night
 from .node import Node
-from .pool import Json, Role, size_in_bytes
+from .pool import Failure, Json, Role, size_in_bytes
 from .router import Router
 from .signals import Signals
 from .strikes import Action, Target, ideal_s
 from .timetable import Run, worker_name
+from .writes import Writes, has_scripts
 
 CHECK_TIMEOUT_S = 1800
 WATCH_EVERY_S = 0.3
@@ -144,7 +145,11 @@ class Cluster:
         def began() -> None:
             signals.put(f"{run_name}/began", {"time": time.time(), "clean_s": clean_s})
 
-        self.engine.prepare(night, jobs, run_name, self.check)
+        writes = Writes(jobs, run_name) if has_scripts(jobs) else None
+        for preparation in writes.preparations() if writes else []:
+            if failures := self.run_untimed(night, preparation, f"{run_name}-before"):
+                raise Failure(f"The tables were not prepared: {next(iter(failures.items()))}")
+        self.engine.prepare(night, writes.timed() if writes else jobs, run_name, self.check)
         self.tally.meet(f"{point}/ready", {})
         signals.put(f"{run_name}/ready")
         meter = self.meter()
@@ -153,6 +158,8 @@ class Cluster:
         signals.put(f"{run_name}/ended")
         reports = {self.machine.host: {"meter": meter.stop(), "faults": [], "deaths": []}}
         cut_short = any(each["cut_short"] for each in self.tally.meet(f"{point}/ended", vars(outcome)))
+        if writes and not cut_short:
+            outcome.failures = self.run_untimed(night, writes.read_back(), f"{run_name}-after") | outcome.failures
         signals.put(f"{run_name}/all-ended", {"cut_short": cut_short})
         reports |= signals.gather(f"{run_name}/report", self.pool.hosts[1:], CHECK_TIMEOUT_S)
         record: Json = {"run": run_name, "engine": turn.label, "workload": run.workload, "scenario": run.scenario}
@@ -160,6 +167,11 @@ class Cluster:
         record |= self.plan_of(run, clean_s, outcome)
         self.tally.note(point, self.judged(record, night, jobs, outcome, reports))
         return not cut_short
+
+    def run_untimed(self, night: Night, jobs: list[Json], name: str) -> dict[str, str]:
+        """Returns the failures."""
+        self.engine.prepare(night, jobs, name, self.check)
+        return self.engine.run(lambda: None, self.check).failures
 
     def plan_of(self, run: Run, clean_s: float, outcome: Outcome) -> Json:
         """How many faults the run was to have, and what they need have cost. Repeated ones count until it ended."""

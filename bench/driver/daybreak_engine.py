@@ -25,14 +25,15 @@ from .node import Node, output_of, tail
 from .pool import TOOL, Failure, Json, Pool, Port, Role
 from .s3 import BUCKET, RECORDS, STALE_KEY
 from .store import OUTPUTS
-from .timetable import worker_name
+from .timetable import Turn, worker_name
+from .writes import SCRIPTS, WAREHOUSE
 
 SAMPLE_EVERY_S = 0.5
 PATIENCE_S = 10
 OUTPUT_WORK = {"redistribute", "spread by order", "sort", "encode", "upload"}
 
 
-def pool_config(pool: Pool, state: str, slots: int, memory: str, disk: str | None = None, worker: int = 0) -> str:
+def pool_config(pool: Pool, state: str, turn: Turn, worker: int = 0) -> str:
     ports = {"raft_port": Port.RAFT, "worker_port": Port.WORKERS, "http_port": Port.HTTP}
     addresses = {name: pool.port(port) for name, port in ports.items()}
     config = {
@@ -40,15 +41,21 @@ def pool_config(pool: Pool, state: str, slots: int, memory: str, disk: str | Non
         "credentials": "credentials",
         "state": f"s3://{RECORDS}/state/{state}",
         "coordinators": [{"name": host, "host": host, **addresses} for host in pool.coordinators],
-        "workers": {"slots": slots, "memory": memory, "disk": disk, "port": pool.port(Port.PEERS, worker)},
+        "workers": {
+            "slots": turn.slots(pool),
+            "memory": turn.memory(pool),
+            "disk": turn.settings.get("disk"),
+            "port": pool.port(Port.PEERS, worker),
+        },
         "allowed": [],
         "denied": [],
     }
-    return json.dumps(config, indent=1)
+    warehouse = {"warehouse": f"s3://{BUCKET}/{WAREHOUSE}"} if turn.has_catalog else {}
+    return json.dumps(config | warehouse, indent=1)
 
 
 def make_credentials(pool: Pool, settings: Path) -> None:
-    (settings / "pool.json").write_text(pool_config(pool, "none", pool.slots, pool.memory))
+    (settings / "pool.json").write_text(pool_config(pool, "none", Turn("", {}, [], [])))
     output_of([TOOL, "credentials", "--config", settings / "pool.json"])
 
 
@@ -101,9 +108,7 @@ class Daybreak(Engine):
         machine, turn, pool = self.machine, self.turn, self.pool
         name, folder = worker_name(machine.host, number), machine.node_folder / str(number)
         config = self.cluster_file.parents[1] / f"pool{number}.json"
-        config.write_text(
-            pool_config(pool, self.turn_name, turn.slots(pool), turn.memory(pool), turn.settings.get("disk"), number)
-        )
+        config.write_text(pool_config(pool, self.turn_name, turn, number))
         command = [self.installation, machine.role, "--config", config, "--name", name, "--dir", folder]
         command += ["--host", machine.host] if machine.role == Role.WORKER else []
         keys = {"AWS_ACCESS_KEY_ID": STALE_KEY} if machine.host in turn.spare_workers(pool) else {}
@@ -122,7 +127,7 @@ class Daybreak(Engine):
         (folder / "sql").mkdir(parents=True)
         for job in jobs:
             (folder / job["sql"]).write_text(job["text"])
-        listed = [{name: job[name] for name in job if name not in ("text", "answer")} for job in jobs]
+        listed = [{name: job[name] for name in job if name not in ("text", "answer", *SCRIPTS)} for job in jobs]
         self.night_files: list[Path] = []
         for together in [[job] for job in listed] if night.drill == "alone" else [listed]:
             self.night_files.append(folder / f"night{len(self.night_files)}.json")

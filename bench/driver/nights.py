@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from .aliases import aliased
 from .pool import Failure, Json, Layout, Pool
 from .s3 import Bucket
+from .writes import SCRIPTS
 
 SMALL_JOB_SUFFIX, LARGEST_SUFFIX = "_day", "_month"
 QUIET_TEAM, LOUD_TEAM = "quiet", "loud"
@@ -69,15 +70,15 @@ class Night:
         workload = self.parts[0]
         teams = sorted({other["team"] for other in workload["jobs"]})
         alias = number % self.rounds * ALIASES_PER_ROUND + (1 + teams.index(job["team"]) if self.is_private else 0)
-        text = job["text"]
+        texts = {which: job[which] for which in ("text", *SCRIPTS) if which in job}
         for table, folder in workload["tables"].items():
-            if re.search(rf"\b{table}\b", text, re.IGNORECASE):
+            if re.search(rf"\b{table}\b", job["text"], re.IGNORECASE):
                 name = f"{table}_{alias}" if alias else table
-                text = re.sub(rf"\b{table}\b", name, text) if alias else text
+                texts = {which: re.sub(rf"\b{table}\b", name, text) if alias else text for which, text in texts.items()}
                 self.tables[name] = aliased(folder, alias, workload["copies"])
         # The first number in an output's name picks its store, so the round's comes after it.
         name = re.sub(r"^[^_]+", rf"\g<0>r{number}", job["name"]) if number else job["name"]
-        return job | {"name": name, "answer": job["name"], "text": text, "sql": f"sql/{name}.sql"}
+        return job | texts | {"name": name, "answer": job["name"], "sql": f"sql/{name}.sql"}
 
 
 def spaced(jobs: list[Json], gap_s: float) -> list[Json]:

@@ -3,7 +3,7 @@
 The bucket of records is on the client. Any other object is whole on one store: the first number in its file's name,
 modulo the number of stores. So its bytes cross the network once, and the stores never talk to each other.
 Every table numbers its data files from 0, so the first number in the table's name is added to theirs.
-A table's `metadata` is whole on one store, as is a top folder other than `in` and `out`, so listing it is one call.
+A table's `metadata` is whole on one store, as is any top folder but `in`, `out` and `lake`, so listing it is one call.
 """
 
 import re
@@ -24,7 +24,7 @@ from .wire import Connection, Head, Pipe
 
 LOOPBACK = "127.0.0.1"
 CONTINUE = "100"
-OTHER_FOLDER = re.compile(r"(?!in/|out/)[^/]+/")
+OTHER_FOLDER = re.compile(r"(?!in/|out/|lake/)[^/]+/")
 
 
 class Router:

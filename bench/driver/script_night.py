@@ -124,10 +124,6 @@ class Comet:
 
     def java_command(self) -> list[str]:
         install(self.options.comet, with_comet=True)
-        iceberg = CHECKOUT / ".tools/spark-iceberg"
-        if not iceberg.exists():
-            goal = ["-Piceberg", "dependency:copy-dependencies", f"-DoutputDirectory={iceberg}"]
-            output_of(["mvn", "-q", "-B", "-f", SPARK_FILES / "pom.xml", *goal])
         memory_mb = self.options.memory_gb << 10
         heap_mb = round(memory_mb * COMET_HEAP_SHARE)
         written = "".join((SPARK_FILES / f"{name}.conf").read_text() for name in ("comet", "scripts")).format(
@@ -141,7 +137,7 @@ class Comet:
             *("-Xlog:disable", "-Dfile.encoding=UTF-8", f"-Djava.io.tmpdir={self.folder}"),
             *(f"--add-opens=java.base/{package}=ALL-UNNAMED" for package in opened),
             *(f"-D{setting}" for setting in [*settings, *self.options.conf]),
-            *("-cp", f"{self.options.comet}/jars/*:{next(iceberg.glob('iceberg-spark-runtime-*.jar'))}"),
+            *("-cp", f"{self.options.comet}/jars/*"),
             str(SPARK_FILES / "ScriptNight.java"),
         ]
 

@@ -4,6 +4,7 @@ import json
 import os
 import queue
 import re
+import shutil
 import subprocess
 import threading
 import time
@@ -18,6 +19,7 @@ from .node import Node, output_of, tail
 from .pool import CHECKOUT, Failure, Json, Port, Role, size_in_bytes
 from .s3 import ACCESS_KEY, BUCKET
 from .store import OUTPUTS
+from .writes import WAREHOUSE
 
 SPARK_FILES = CHECKOUT / "bench/spark"
 JDK17 = "/usr/lib/jvm/java-17-openjdk-amd64"
@@ -27,9 +29,13 @@ MOST_TEAMS = 100
 
 
 def install(home: Path, with_comet: bool) -> None:
-    if not (home / "jars").exists():
+    """Comet's Spark also gets Iceberg, which has no build for the newest."""
+    if not any(home.glob("jars/iceberg-*.jar" if with_comet else "jars")):
         goal = ["dependency:copy-dependencies", "-DincludeScope=runtime", f"-DoutputDirectory={home}/new"]
-        output_of(["mvn", "-q", "-B", "-f", SPARK_FILES / "pom.xml", *goal, *(["-Pcomet"] if with_comet else [])])
+        output_of(
+            ["mvn", "-q", "-B", "-f", SPARK_FILES / "pom.xml", *goal, *(["-Pcomet,iceberg"] if with_comet else [])]
+        )
+        shutil.rmtree(home / "jars", ignore_errors=True)
         (home / "new").rename(home / "jars")
 
 
@@ -127,6 +133,11 @@ class Spark(Engine):
             f"spark.hadoop.fs.s3a.access.key {ACCESS_KEY}",
             f"spark.hadoop.fs.s3a.secret.key {pool.secret}",
         ]
+        if self.turn.has_catalog:
+            lines += [
+                (SPARK_FILES / "iceberg.conf").read_text(),
+                f"spark.sql.catalog.lake.warehouse s3a://{BUCKET}/{WAREHOUSE}",
+            ]
         return "\n".join([*lines, *self.turn.options, ""])
 
     def leader(self) -> str:

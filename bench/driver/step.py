@@ -19,6 +19,7 @@ from .signals import Signals
 from .spark_engine import Spark
 from .strikes import OF_LINKS, Action, Target
 from .timetable import DIVISIONS, Turn
+from .writes import has_scripts
 
 
 class Step:
@@ -58,7 +59,7 @@ class Step:
     def start_serving(self, stack: ExitStack) -> None:
         pool = self.pool
         if self.machine.role == Role.STORE:
-            store.Store(self.machine).delete(store.OUTPUTS)
+            store.Store(self.machine).delete_outputs()
             if pool.store_latency_ms:
                 command = [TOOL, "bench", "slow-store", "--port", pool.port(Port.SLOW_STORE)]
                 command += ["--store-port", pool.port(Port.STORE), "--delay-ms", pool.store_latency_ms]
@@ -80,6 +81,8 @@ class Step:
             self.check_turn(turn)
             for run in turn.runs:
                 night = Night(self.pool, run.workload)
+                if has_scripts(night.parts[0]["jobs"]) and not (turn.has_catalog and turn.output_format == "parquet"):
+                    raise Failure("A night of writes needs the setting catalog=iceberg, and no format.")
                 if (paced_by := pace_setter(night, run)) and (turn.label, paced_by) not in cleans:
                     self.history.clean_s(turn.label, paced_by)
                 if run.scenario == "clean":

@@ -16,6 +16,7 @@ from . import certificates, tables
 from .node import Node, output_of
 from .pool import TOOL, Failure, Json, Layout, Machine, Pool, Port
 from .s3 import ACCESS_KEY, BUCKET, RECORDS, REGION, Bucket
+from .writes import SCRIPTS, WAREHOUSE
 
 TRANSFERS_AT_ONCE = 4
 OUTPUTS = "out/"
@@ -104,7 +105,7 @@ class Store:
             "kind": kind,
             "copies": int(dict(option.partition("=")[::2] for option in options).get("copies", 1)),
             "tables": night["tables"],
-            "jobs": [job | {"text": (folder / job["sql"]).read_text()} for job in night["jobs"]],
+            "jobs": [job | texts_of(folder / job["sql"]) for job in night["jobs"]],
             "digests": digests(folder / "expected"),
         }
         self.bucket.put(f"workloads/{name}", json.dumps(workload).encode())
@@ -133,12 +134,22 @@ class Store:
             findings |= tables.findings(self.bucket, entries)
         if not os.environ.get("KEEP_OUTPUTS"):
             shutil.rmtree(folder)
-        self.delete(OUTPUTS)
+        self.delete_outputs()
         return findings
+
+    def delete_outputs(self) -> None:
+        for folder in (OUTPUTS, WAREHOUSE):
+            self.delete(folder)
 
     def delete(self, prefix: str) -> None:
         with ThreadPoolExecutor(TRANSFERS_AT_ONCE) as threads:
             list(threads.map(self.bucket.delete, [entry.key for entry in self.bucket.entries(prefix)]))
+
+
+def texts_of(query: Path) -> dict[str, str]:
+    """A job that writes a table also has scripts, and its query only gives the right answer."""
+    files = {"text": query} | {name: Path(f"{query}.{name}") for name in SCRIPTS}
+    return {name: file.read_text() for name, file in files.items() if file.exists()}
 
 
 def name_of_output(key: str) -> str | None:

@@ -8,8 +8,8 @@ from typing import Any
 from .pool import Json
 from .s3 import Bucket, Entry
 
-DATA_FILE = re.compile(r"out/[^/]+/(?P<job>[^/]+)/data/[^/]+/(?P<file>[^/]+)")
-METADATA = re.compile(r"out/[^/]+/(?P<job>[^/]+)/metadata/")
+DATA_FILE = re.compile(r"(?:out|lake)/[^/]+/(?P<job>[^/]+)/data/[^/]+/(?P<file>[^/]+)")
+METADATA = re.compile(r"(?:out|lake)/[^/]+/(?P<job>[^/]+)/metadata/")
 VERSION = re.compile(r"out/[^/]+/(?P<job>[^/]+)/metadata/v\d+\.metadata\.json")
 TOTALS = ("total-data-files", "total-files-size", "total-records")
 

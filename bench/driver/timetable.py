@@ -15,7 +15,7 @@ SCENARIOS = {
 }
 SIZES = ("memory", "cache", "disk", "disk-rate")
 NUMBERS = ("slots", "disk-iops", "timeout", "spare", "seed", "per-machine", "split", "pools")
-FORMATS = ("format=csv", "format=iceberg")
+CHOICES = ("format=csv", "format=iceberg", "catalog=iceberg")
 # These say how the machines are divided into pools, and nothing of the engine.
 DIVISIONS = ("split", "pools")
 
@@ -77,6 +77,10 @@ class Turn:
         return parts[:count]
 
     @property
+    def has_catalog(self) -> bool:
+        return "catalog" in self.settings
+
+    @property
     def seed(self) -> int:
         return int(self.settings.get("seed", 1))
 
@@ -103,10 +107,10 @@ def parse_turn(text: str, pool: Pool) -> Turn:
             turn.options.append(word)
         elif not is_setting or ":" in name:
             runs.append(word)
-        elif name in SIZES and size_in_bytes(value) or name in NUMBERS and is_number(name, value) or word in FORMATS:
+        elif name in SIZES and size_in_bytes(value) or name in NUMBERS and is_number(name, value) or word in CHOICES:
             turn.settings[name] = value
         else:
-            raise Failure(f"{word} is not a setting. Those are {', '.join(SIZES + NUMBERS + FORMATS)}.")
+            raise Failure(f"{word} is not a setting. Those are {', '.join(SIZES + NUMBERS + CHOICES)}.")
     workers = len(turn.workers(turn.pools(pool)[0]))
     turn.runs.extend(parse_run(word, workers) for word in runs)
     return turn

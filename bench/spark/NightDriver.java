@@ -77,7 +77,12 @@ public final class NightDriver {
     try {
       Thread.sleep(delayMs);
       spark.sparkContext().setLocalProperty("spark.scheduler.pool", job.get("team").asText());
-      spark.sql(job.get("text").asText()).write().parquet(job.get("output").asText());
+      String text = job.get("text").asText();
+      if (job.has("dialect")) {
+        List.of(text.split(";\n")).forEach(spark::sql);
+      } else {
+        spark.sql(text).write().parquet(job.get("output").asText());
+      }
     } catch (Exception e) {
       e.printStackTrace();
       error = e.toString().lines().findFirst().orElseThrow();

@@ -28,6 +28,7 @@ final class Prepare implements Callable<Integer> {
     NIGHT,
     DEMO,
     WARM_UP,
+    WRITES,
     TOTALS,
     DEEP,
     LONG,
@@ -44,7 +45,7 @@ final class Prepare implements Callable<Integer> {
   @Option(
       names = "--workload",
       paramLabel = "KIND",
-      description = "night, demo, warm_up, totals, deep, long, tpch, keys or skew.")
+      description = "night, demo, warm_up, writes, totals, deep, long, tpch, keys or skew.")
   private Kind kind = Kind.NIGHT;
 
   @Option(names = "--scale", paramLabel = "N", description = "Of one part.")
@@ -91,6 +92,7 @@ final class Prepare implements Callable<Integer> {
       case NIGHT -> Night.createPart(folder, Night.Jobs.ALL, scale, seed, part, duckDb);
       case DEMO -> Night.createPart(folder, Night.Jobs.DEMO, scale, seed, part, duckDb);
       case WARM_UP -> Night.createPart(folder, Night.Jobs.WARM_UP, scale, seed, part, duckDb);
+      case WRITES -> Night.createPart(folder, Night.Jobs.WRITES, scale, seed, part, duckDb);
       case TOTALS ->
           new Totals(scale, parts, copies, rowsPerKey, warmKeys)
               .createPart(folder, seed, part, duckDb);

@@ -23,7 +23,9 @@ public final class Night {
     /** The first job of each template. */
     DEMO,
     /** The first 24 jobs that read one day of scans. */
-    WARM_UP
+    WARM_UP,
+    /** As many scripts, which load, clean and merge tables, in place of the queries. */
+    WRITES
   }
 
   private static final List<String> TEMPLATES =
@@ -48,6 +50,24 @@ public final class Night {
           "hub_dwell",
           "lane_load",
           "shipment_totals");
+  private static final List<String> WRITE_TEMPLATES =
+      List.of(
+          "append",
+          "enrich",
+          "erase",
+          "load",
+          "merge_scattered",
+          "merge_totals",
+          "overwrite",
+          "parse",
+          "steps",
+          "update");
+  private static final List<String> MONTH_WRITE_TEMPLATES =
+      List.of("enrich", "erase", "load", "merge_scattered", "merge_totals", "overwrite");
+  private static final String MERGE_ON_READ =
+      """
+      TBLPROPERTIES ('write.merge.mode' = 'merge-on-read', 'write.update.mode' = 'merge-on-read', \
+      'write.delete.mode' = 'merge-on-read')""";
   private static final List<String> TABLES =
       List.of(
           "scans_day",
@@ -88,18 +108,21 @@ public final class Night {
       Path folder, Jobs chosen, double scale, int seed, int part, DuckDb duckDb)
       throws IOException {
     List<Workload.Job> jobs = new ArrayList<>();
-    List<Kind> mix = mix();
+    boolean writes = chosen == Jobs.WRITES;
+    List<Kind> mix =
+        writes ? mix(WRITE_TEMPLATES, MONTH_WRITE_TEMPLATES) : mix(TEMPLATES, MONTH_TEMPLATES);
     Set<String> templatesSeen = new HashSet<>();
     for (int i = 0; i < mix.size(); i++) {
       Kind kind = mix.get(i);
       boolean wanted =
           switch (chosen) {
-            case ALL -> true;
+            case ALL, WRITES -> true;
             case DEMO -> templatesSeen.add(kind.template());
             case WARM_UP -> kind.span().equals(Span.DAY) && jobs.size() < WARM_UP_JOBS;
           };
       if (wanted) {
-        jobs.add(job(i, kind, chosen == Jobs.WARM_UP ? 0 : jobs.size() / SUBMISSIONS_PER_S));
+        jobs.add(
+            job(i, kind, writes, chosen == Jobs.WARM_UP ? 0 : jobs.size() / SUBMISSIONS_PER_S));
       }
     }
     List<String> tables =
@@ -114,14 +137,14 @@ public final class Night {
   }
 
   /** Each job's kind, in a fixed, scrambled order of submission. */
-  private static List<Kind> mix() {
+  private static List<Kind> mix(List<String> templates, List<String> largest) {
     List<Kind> mix = new ArrayList<>();
-    MONTH_TEMPLATES.forEach(template -> mix.add(new Kind(template, Span.MONTH)));
+    largest.forEach(template -> mix.add(new Kind(template, Span.MONTH)));
     for (int i = 0; i < WEEK_JOBS; i++) {
-      mix.add(new Kind(TEMPLATES.reversed().get(i % TEMPLATES.size()), Span.WEEK));
+      mix.add(new Kind(templates.reversed().get(i % templates.size()), Span.WEEK));
     }
     for (int i = 0; i < DAY_JOBS; i++) {
-      mix.add(new Kind(TEMPLATES.get(i % TEMPLATES.size()), Span.DAY));
+      mix.add(new Kind(templates.get(i % templates.size()), Span.DAY));
     }
     return IntStream.range(0, mix.size())
         .boxed()
@@ -131,11 +154,14 @@ public final class Night {
         .toList();
   }
 
-  private static Workload.Job job(int number, Kind kind, double submitAtS) throws IOException {
+  private static Workload.Job job(int number, Kind kind, boolean writes, double submitAtS)
+      throws IOException {
     // Each job drops a different share (0 to 20%) of the scans, so no two answers agree.
     String sql =
-        Workload.resource("jobs/" + kind.template() + ".sql")
+        Workload.resource((writes ? "writes/" : "jobs/") + kind.template() + ".sql")
             .replace("{scans}", "scans_" + kind.span().name())
+            .replace("{number}", String.valueOf(number))
+            .replace("{properties}", MERGE_ON_READ)
             .replace("{since}", kind.span().since())
             .replace("{min_charge}", String.format(Locale.ROOT, "%.2f", number * 0.25));
     return new Workload.Job(

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.StringNode;
 
@@ -26,7 +27,13 @@ public record Workload(Path folder, Map<String, String> standIns) {
     this(folder, Map.of());
   }
 
-  /** One job, before it is written out. */
+  /** The lines that divide the text of a job that writes a table. */
+  private static final Pattern SECTIONS = Pattern.compile("(?m)^-- (?:Before|Script|Answer):\n");
+
+  /**
+   * One job, before it is written out. If it writes a table, its text has a script that prepares
+   * that, the script to time, and a query of the rows that the table must then have.
+   */
   record Job(String name, String team, String sql, double submitAtS) {}
 
   public Path nightFile() {
@@ -69,7 +76,12 @@ public record Workload(Path folder, Map<String, String> standIns) {
     List<NightFile.Job> entries = new ArrayList<>();
     for (Job job : jobs) {
       String sqlFile = "sql/" + job.name() + ".sql";
-      Files.writeString(folder.resolve(sqlFile), job.sql());
+      List<String> sections = SECTIONS.splitAsStream(job.sql()).toList();
+      Files.writeString(folder.resolve(sqlFile), sections.getLast());
+      if (sections.size() > 1) {
+        Files.writeString(folder.resolve(sqlFile + ".before"), sections.get(1));
+        Files.writeString(folder.resolve(sqlFile + ".script"), sections.get(2));
+      }
       entries.add(
           new NightFile.Job(job.name(), job.team(), sqlFile, job.submitAtS(), null, List.of()));
     }
