@@ -16,8 +16,7 @@ with trial(300) as pool:
             {"sql": "INSERT OVERWRITE DIRECTORY 's3://lake/out' USING csv SELECT 1", "dialect": "spark", "key": "b"},
         ]
         jobs = [pool.call("POST", "/v1/jobs", body)[1] for body in bodies]
-        need(all("id" in job for job in jobs), f"a job was refused: {jobs}")
-        return [(end := pool.wait(job, 60)).get("error_code") or end["state"] for job in jobs]
+        return [pool.end_of(job) for job in jobs]
 
     def keys(prefix: str) -> list[str]:
         return [each["Key"] for each in pool.s3.list_objects_v2(Bucket="lake", Prefix=prefix).get("Contents", [])]
@@ -37,6 +36,8 @@ with trial(300) as pool:
     config = pool.dir / "pool.json"
     config.write_text(config.read_text().replace("first/state", "second/state"))
     up("second")
-    need((seen := send_jobs()) == ["OUTPUT_EXISTS", "OUTCOME_UNKNOWN"], f"after the restore: {seen}")
+    need((seen := send_jobs()) == ["KEY_IN_DOUBT"] * 2, f"after the restore: {seen}")
     need(not keys("out/"), "the directory was published twice")
+    rows = pool.must("sql", "FROM t", "--table", "t=iceberg:s3://lake/t").split()
+    need(rows == ["n", "1"], f"the table has {rows}")
 print("no job acted twice")

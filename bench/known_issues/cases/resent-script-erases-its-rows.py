@@ -1,4 +1,4 @@
-"""A script that a restore has forgotten is sent again under its key. Its rows should stay, whether it fails or not."""
+"""A script that a restore has forgotten is sent again under its key. It should be refused, and its rows should stay."""
 
 import shutil
 import sys
@@ -18,15 +18,15 @@ with trial(300) as pool:
     backup = shutil.copytree(pool.dir, pool.home / "backup")
     run(*up)
 
-    def send() -> dict:
-        return pool.wait(pool.call("POST", "/v1/jobs", {"sql": load, "key": "monday"})[1], 60)
+    def send() -> str:
+        return pool.end_of(pool.call("POST", "/v1/jobs", {"sql": load, "key": "monday"})[1])
 
-    need(send()["state"] == "succeeded", "the script did not succeed")
+    need(send() == "succeeded", "the script did not succeed")
     pool.down()
     shutil.rmtree(pool.dir)
     shutil.copytree(backup, pool.dir)
     run(*up)
-    send()
+    need((seen := send()) == "KEY_IN_DOUBT", f"after the restore: {seen}")
     rows = int(run("sql", "SELECT count(*) AS n FROM t").split()[1])
 print(f"the table has {rows} rows")
 sys.exit(rows != 1)

@@ -33,12 +33,10 @@ def empty_catalog(pool: Trial, stack: ExitStack) -> str:
 
 def check(pool: Trial, *names: str) -> None:
     def post(body: dict) -> dict:
-        job = pool.call("POST", "/v1/jobs", body | {"dialect": "spark"})[1]
-        need("id" in job, f"a script was refused: {job}")
-        return job
+        return pool.call("POST", "/v1/jobs", body | {"dialect": "spark"})[1]
 
     def ends(jobs: list[dict]) -> set[str]:
-        return {(end := pool.wait(job, 60)).get("error_code") or end["state"] for job in jobs}
+        return {pool.end_of(job) for job in jobs}
 
     up = ["up", "--dir", pool.dir, "--workers", 1, "--memory", "512m", "--coordinators", 1, *names]
     pool.must(*up)
@@ -59,8 +57,8 @@ def check(pool: Trial, *names: str) -> None:
     shutil.rmtree(pool.dir)
     shutil.copytree(backup, pool.dir)
     pool.must(*up)
-    need((seen := ends([*jobs, post(FORGOTTEN)])) == {"OUTCOME_UNKNOWN"}, f"after the restore: {seen}")
-    need((seen := ends([post(TOTAL)])) == {"OUTPUT_EXISTS"}, f"the repeated total: {seen}")
+    need((seen := ends(jobs)) == {"OUTCOME_UNKNOWN"}, f"after the restore: {seen}")
+    need((seen := ends([post(FORGOTTEN), post(TOTAL)])) == {"KEY_IN_DOUBT"}, f"the forgotten jobs: {seen}")
     rows = pool.must("sql", "FROM s.t UNION ALL FROM s.u UNION ALL FROM s.total").split()[1:]
     need(rows == ["2", "3", "11"], f"the tables have {rows}")
 

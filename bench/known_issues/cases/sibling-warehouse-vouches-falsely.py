@@ -1,6 +1,6 @@
-"""A folder holds a pool and its warehouse. Scripts that change both that and a bucket wait while it is copied.
+"""A folder holds a pool, its mark and its warehouse. Scripts that also change a bucket wait while it is copied.
 
-They should succeed after the restart. Once the copy is put back, they should leave the bucket alone.
+They should succeed after the restart. Once the copy is put back and declared, they should leave the bucket alone.
 """
 
 import shutil
@@ -18,7 +18,7 @@ with trial(300) as pool:
         return job
 
     def ends(*jobs: dict) -> set[str]:
-        return {(end := pool.wait(job, 60)).get("error_code") or end["state"] for job in jobs}
+        return {pool.end_of(job) for job in jobs}
 
     def take(prefix: str) -> int:
         found = pool.s3.list_objects_v2(Bucket="lake", Prefix=prefix).get("Contents", [])
@@ -52,6 +52,7 @@ with trial(300) as pool:
     pool.down()
     shutil.rmtree(project)
     shutil.copytree(backup, project)
+    pool.must("restore", "--dir", pool.dir)
     pool.must(*up)
     seen = ends(*scripts)
     rows = pool.must("sql", "FROM t", "--table", f"t={table}").split()

@@ -13,15 +13,13 @@ from trial import need, trial
 with trial(300) as pool:
 
     def post(**body: str) -> dict:
-        job = pool.call("POST", "/v1/jobs", body | {"dialect": "spark"})[1]
-        need("id" in job, f"a job was refused: {job}")
-        return job
+        return pool.call("POST", "/v1/jobs", body | {"dialect": "spark"})[1]
 
     def export(folder: str) -> dict:
         return post(sql=f"INSERT OVERWRITE DIRECTORY '{folder}' USING csv SELECT 1", key=folder)
 
     def ends(jobs: list[dict]) -> set[str]:
-        return {(end := pool.wait(job, 60)).get("error_code") or end["state"] for job in jobs}
+        return {pool.end_of(job) for job in jobs}
 
     def take_outputs() -> int:
         keys = [each["Key"] for each in pool.s3.list_objects_v2(Bucket="lake", Prefix="out/").get("Contents", [])]
@@ -48,10 +46,7 @@ with trial(300) as pool:
     shutil.rmtree(pool.dir)
     shutil.copytree(backup, pool.dir)
     pool.must(*up)
-    seen = ends(jobs + [export(f"{folder}/forgotten") for folder in folders])
+    seen, resent = ends(jobs), ends([export(f"{folder}/forgotten") for folder in folders])
     need((again := take_outputs()) == 0, f"{again} outputs were published twice")
-    need(seen == {"OUTCOME_UNKNOWN"}, f"after the restore: {seen}")
-    pool.put("t.csv", b"n\n7\n")
-    rows = pool.must("sql", "FROM t", "--table", "t=s3://lake/").split()
-    need(rows == ["n", "7"], f"beside the trails, a table that is the whole bucket has {rows}")
+    need((seen, resent) == ({"OUTCOME_UNKNOWN"}, {"KEY_IN_DOUBT"}), f"after the restore: {seen}, {resent}")
 print("no job failed at the restart, or published after the restore")

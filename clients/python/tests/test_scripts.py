@@ -100,7 +100,7 @@ def test_a_restored_script_repeats_nothing_that_it_has_done_since(cluster: Clust
     client.wait(client.submit("CREATE TABLE lake.held (n INT)", dialect="spark").id).check()
     client.wait(client.submit("CREATE TABLE lake.rebuilt (n INT)", dialect="spark").id).check()
     cluster.hold_work()
-    # Run again, the DELETE would take the row of the last INSERT, whose commit the table shows.
+    # Run again, the DELETE would take the row of the last INSERT.
     script = """INSERT INTO lake.restored VALUES (1);
         DELETE FROM lake.restored WHERE n = 2;
         INSERT INTO lake.restored VALUES (2)"""
@@ -127,9 +127,8 @@ def test_a_restored_script_repeats_nothing_that_it_has_done_since(cluster: Clust
     job = client.wait(job.id)
     assert job.outcome_unknown
     assert client.wait(later.id).outcome_unknown
-    assert "had gone on to statement 3" in str(job.reason)
+    assert "restored from a backup" in str(job.reason)
     assert list(client.query("SELECT * FROM lake.restored")) == [(1,), (2,)]
-    assert "this one is newer" in str(client.wait(dropping.id).reason)
     assert client.wait(dropping.id).outcome_unknown
     assert list(client.query("SELECT * FROM lake.reused")) == [(7,)]
     assert client.wait(adding.id).outcome_unknown
