@@ -5,13 +5,18 @@ import static dev.daybreak.sim.Timeline.MINUTE;
 import static dev.daybreak.sim.Timeline.SECOND;
 import static java.util.Objects.requireNonNull;
 
+import dev.daybreak.api.Restore;
 import dev.daybreak.api.Submission;
 import dev.daybreak.coordinator.leader.Input;
+import dev.daybreak.coordinator.leader.Precondition;
 import dev.daybreak.coordinator.leader.Reports;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Verdict;
+import dev.daybreak.coordinator.submit.ForgottenKeys;
+import dev.daybreak.plan.ErrorCode;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,9 +30,24 @@ final class Clients {
   private static final Instant START = Instant.parse("2030-01-01T00:00:00Z");
   private static final long PATIENCE = SECOND;
 
+  private static final int RESENDS = 3;
+  private static final Verdict ABANDONED = new Verdict.Refused(ErrorCode.KEY_IN_DOUBT, "Abandoned");
+
+  private record Request(
+      Recipe recipe,
+      Submission submission,
+      @Nullable String replaces,
+      Change.Submitted.@Nullable Script script,
+      @Nullable String incarnation) {}
+
   private final World world;
   private final Set<Integer> unanswered = new TreeSet<>();
   private final Map<String, Change.DrainSet> drainWishes = new HashMap<>();
+
+  /** The numbers of the jobs whose keys their clients will never send again. */
+  private final Set<Integer> abandoned = new HashSet<>();
+
+  private final Set<Integer> begun = new HashSet<>();
   private int tries;
 
   Clients(World world) {
@@ -67,20 +87,45 @@ final class Clients {
             "key" + recipe.number(),
             world.chance(0.3) ? wallAt(world.time.now() + world.between(SECOND, MINUTE)) : null,
             !earlier.isEmpty() && world.chance(0.1) ? List.of(world.pick(earlier)) : List.of());
-    offer(
-        recipe,
-        submission,
-        replaces,
+    Change.Submitted.Script script =
         world.scripts == null
             ? null
-            : new Change.Submitted.Script(world.scripts.draw(recipe), null));
+            : new Change.Submitted.Script(world.scripts.draw(recipe), null);
+    // A client that makes its key up names the incarnation in which it did so.
+    String incarnation =
+        world.consensus.committed().settings().restore() instanceof Restore last
+                && world.chance(0.8)
+            ? last.incarnation()
+            : null;
+    var request = new Request(recipe, submission, replaces, script, incarnation);
+    begun.add(recipe.number());
+    offer(request);
+    for (int left = world.restores == null ? 0 : RESENDS; left > 0; left--) {
+      world.time.after(world.between(SECOND, 30 * SECOND), () -> resend(request));
+    }
   }
 
-  private void offer(
-      Recipe recipe,
-      Submission submission,
-      @Nullable String replaces,
-      Change.Submitted.@Nullable Script script) {
+  /** As a scheduler of workflows does, when it tries a task again. */
+  private void resend(Request request) {
+    if (!abandoned.contains(request.recipe.number()) && unanswered.add(request.recipe.number())) {
+      offer(request);
+    }
+  }
+
+  /** The operator has seen to it that no key from before is sent again, and reopens all teams. */
+  void reopenKeys() {
+    if (world.consensus.leader() instanceof SimCoordinator host
+        && host.leadership() instanceof Leadership leader) {
+      abandoned.addAll(begun);
+      unanswered.removeAll(begun);
+      var reopening = new Change.TeamReopened(Restore.ALL_TEAMS);
+      leader.request(request -> new Input.Proposed(request, List.of(reopening)), _ -> {});
+    }
+  }
+
+  private void offer(Request sent) {
+    Recipe recipe = sent.recipe;
+    Submission submission = sent.submission;
     if (!unanswered.contains(recipe.number())) {
       return;
     }
@@ -90,16 +135,25 @@ final class Clients {
             id,
             submission,
             "",
-            replaces,
+            sent.replaces,
             wallAt(world.time.now()),
             false,
             null,
             null,
-            script,
+            sent.script,
             null);
     world.promises.offered(change);
+    String team = requireNonNull(submission.team());
+    Precondition isForgotten = ForgottenKeys.lack(team, submission.key(), sent.incarnation);
+    Precondition isOpen =
+        (log, now) ->
+            abandoned.contains(recipe.number())
+                ? ABANDONED
+                : log.withKey(team, requireNonNull(submission.key())).isPresent()
+                    ? null
+                    : isForgotten.judge(log, now);
     ask(
-        request -> new Input.Proposed(request, List.of(change)),
+        request -> new Input.Proposed(request, List.of(change), isOpen),
         verdict -> {
           unanswered.remove(recipe.number());
           switch (verdict) {
@@ -109,7 +163,7 @@ final class Clients {
             case Verdict.TooLate() -> throw new Violation("A submission was called too late");
           }
         });
-    world.time.after(PATIENCE, () -> offer(recipe, submission, replaces, script));
+    world.time.after(PATIENCE, () -> offer(sent));
   }
 
   void cancel(String job) {
@@ -127,7 +181,7 @@ final class Clients {
 
   private void pressDrain(String worker) {
     Change.DrainSet wish = requireNonNull(drainWishes.get(worker));
-    if (world.consensus.group().log.settings().draining().contains(worker) != wish.draining()) {
+    if (world.consensus.committed().settings().draining().contains(worker) != wish.draining()) {
       ask(request -> new Input.Proposed(request, List.of(wish)), _ -> {});
     }
     world.time.after(PATIENCE, () -> pressDrain(worker));

@@ -1,102 +1,58 @@
 package dev.daybreak.sim.faults;
 
-import static dev.daybreak.sim.Timeline.MILLI;
-import static java.util.Objects.requireNonNull;
-
+import dev.daybreak.coordinator.log.Batch;
 import dev.daybreak.coordinator.log.JobLog;
-import dev.daybreak.coordinator.witness.Generation;
-import dev.daybreak.coordinator.witness.Member;
-import dev.daybreak.coordinator.witness.Witness;
-import java.util.List;
+import dev.daybreak.coordinator.witness.Mark;
+import dev.daybreak.coordinator.witness.Marking;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A model of what Raft gives: one log, which a majority must be up to extend, and leaders whose
- * terms grow. A deposed leader goes on acting until it finds out. An old disk is modelled as the
- * coordinators handle it, by a new group that starts from the witness and loses all the rest.
- */
-final class Consensus {
-  static final String STATE_URL = "s3://state";
-  private static final String FOUNDER = "founder";
+/** What stands in for Raft, and for the way in which coordinators join a generation. */
+sealed interface Consensus permits OneLog, Replicas {
+  /** How the state's URL begins, wherever it is moved. */
+  String STATE_URL = "s3://state";
 
-  /** One generation's Raft group. */
-  static final class Group {
-    final Generation generation;
-    final JobLog log;
-    long term;
+  String MARK_URL = "s3://mark";
 
-    Group(Generation generation, JobLog log) {
-      this.generation = generation;
-      this.log = log;
-    }
-
-    long epoch() {
-      return generation.epoch(term);
-    }
+  /** What has come of a try to append. */
+  enum Appended {
+    COMMITTED,
+    NOT_YET,
+    NEVER
   }
 
-  private final World world;
-  private @Nullable Group group;
-  private @Nullable SimCoordinator leader;
-  private long leaderlessFor;
+  /** What one leader has of it. A deposed leader goes on acting until it finds out. */
+  interface Term {
+    long epoch();
 
-  Consensus(World world) {
-    this.world = world;
+    /** A new copy of all that was committed before it. */
+    JobLog inherited();
+
+    /** Whether no later leader has been elected. */
+    boolean isLatest();
+
+    boolean hasMajority();
+
+    Appended append(Batch batch);
+
+    /** By member, the last committed entry, if it has that. */
+    Map<String, Mark> marks();
+
+    Marking marking();
+
+    /** The witness has found that the generation must end. */
+    void unsound();
   }
 
-  Group group() {
-    return requireNonNull(group);
-  }
+  void start();
 
-  @Nullable SimCoordinator leader() {
-    return leader;
-  }
+  @Nullable SimCoordinator leader();
 
-  void start() {
-    beginGeneration();
-    world.time.every(
-        100 * MILLI,
-        () -> {
-          electIfLeaderless();
-          return true;
-        });
-  }
+  String stateUrl();
 
-  void beginGeneration() {
-    // The witness reads on threads of its own, which must not throw the dice.
-    double flakiness = world.store.flakiness;
-    world.store.flakiness = 0;
-    var witness = new Witness(world.store.from(FOUNDER), STATE_URL);
-    Generation generation = witness.join(List.of(new Member(FOUNDER, "", 0, 0, 0)), _ -> false);
-    group = new Group(generation, JobLog.of(witness.base(generation)));
-    world.store.flakiness = flakiness;
-    leader = null;
-  }
+  /** The log that the latest leader has committed. */
+  JobLog committed();
 
-  boolean hasMajority(SimCoordinator coordinator) {
-    long reached =
-        world.coordinators.stream()
-            .filter(other -> other.life.running())
-            .filter(
-                other ->
-                    other == coordinator || world.network.connects(coordinator.name, other.name))
-            .count();
-    return coordinator.life.running() && 2 * reached > world.coordinators.size();
-  }
-
-  private void electIfLeaderless() {
-    if (leader != null && leader.leads(group().epoch()) && hasMajority(leader)) {
-      leaderlessFor = 0;
-      return;
-    }
-    leaderlessFor += 100 * MILLI;
-    List<SimCoordinator> candidates =
-        world.coordinators.stream().filter(this::hasMajority).toList();
-    if (leaderlessFor >= 500 * MILLI && !candidates.isEmpty()) {
-      leaderlessFor = 0;
-      group().term++;
-      leader = world.pick(candidates);
-      leader.elected(group());
-    }
-  }
+  /** The coordinator comes back with an old or empty disk. */
+  void loseDisk(SimCoordinator coordinator);
 }

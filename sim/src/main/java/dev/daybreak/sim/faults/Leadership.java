@@ -14,7 +14,6 @@ import dev.daybreak.coordinator.leader.Reports;
 import dev.daybreak.coordinator.log.Batch;
 import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.Verdict;
-import dev.daybreak.coordinator.witness.Marking;
 import dev.daybreak.coordinator.witness.Witness;
 import dev.daybreak.coordinator.witness.WitnessSession;
 import dev.daybreak.protocol.ToWorker;
@@ -38,7 +37,7 @@ final class Leadership {
   private final World world;
   private final SimCoordinator host;
   private final Life life;
-  private final Consensus.Group group;
+  private final Consensus.Term term;
 
   /** What this coordinator has applied, which stops growing when it is deposed. */
   private final JobLog replica;
@@ -51,31 +50,32 @@ final class Leadership {
   private long lastRequest;
   private boolean stepDue;
 
-  Leadership(World world, SimCoordinator host, Consensus.Group group) {
+  Leadership(World world, SimCoordinator host, Consensus.Term term) {
     this.world = world;
     this.host = host;
-    this.group = group;
+    this.term = term;
     life = host.life;
-    epoch = group.epoch();
-    replica = JobLog.of(group.log.since(0));
+    epoch = term.epoch();
+    replica = term.inherited();
     ObjectStore store = world.store.from(host.name);
-    calls = new BlockingCalls(store, Consensus.STATE_URL, new RecipePlanning(world), _ -> {});
+    calls =
+        new BlockingCalls(store, world.consensus.stateUrl(), new RecipePlanning(world), _ -> {});
     Optional.ofNullable(world.scripts).ifPresent(calls::with);
-    var witness = new Witness(store, Consensus.STATE_URL);
+    var witness = new Witness(store, world.consensus.stateUrl());
     witnessSession =
         new WitnessSession(
             witness,
-            new Marking(store, witness, Consensus.STATE_URL, "s3://mark"),
+            term.marking(),
             epoch,
             this::moment,
-            version -> new WitnessSession.Evidence(replica.since(version), Map.of()));
+            version -> new WitnessSession.Evidence(replica.since(version), term.marks()));
   }
 
   void begin() {
     testify(
         () -> {
           JobLog log = JobLog.of(replica.since(0));
-          world.promises.tookOver(epoch, log);
+          world.promises.tookOver(term, log);
           core = new LeaderCore(host.name, epoch, log, world.tuning, Rates.UNKNOWN, moment());
           host.connectedWorkers().forEach(worker -> hear(new Event.WorkerConnected(worker)));
           tick();
@@ -93,8 +93,7 @@ final class Leadership {
   }
 
   private void tick() {
-    boolean supported =
-        epoch == world.consensus.group().epoch() && world.consensus.hasMajority(host);
+    boolean supported = term.isLatest() && term.hasMajority();
     if (!supported && world.chance(0.1)) {
       host.resign(this, "it has no majority");
       return;
@@ -167,17 +166,14 @@ final class Leadership {
     }
   }
 
-  /** An entry that has been sent may be committed though its leader has died. */
   private void append(Batch batch) {
-    if (epoch != group.epoch()) {
-      return;
-    }
-    if (world.consensus.hasMajority(host) || (!life.alive() && world.chance(0.5))) {
-      group.log.apply(batch);
-      replica.apply(batch);
-      after(world.latency(), () -> take(new Input.Appended()));
-    } else if (life.alive()) {
-      world.time.after(TICK, () -> append(batch));
+    switch (term.append(batch)) {
+      case COMMITTED -> {
+        replica.apply(batch);
+        after(world.latency(), () -> take(new Input.Appended()));
+      }
+      case NOT_YET -> world.time.after(TICK, () -> append(batch));
+      case NEVER -> {}
     }
   }
 
@@ -192,11 +188,16 @@ final class Leadership {
             retryTestimony(then);
             return;
           }
-          world.promises.require(
-              standing != WitnessSession.Standing.UNSOUND, "Sound logs disagreed");
+          if (standing == WitnessSession.Standing.UNSOUND) {
+            term.unsound();
+            return;
+          }
           if (standing == WitnessSession.Standing.DEPOSED) {
             host.resign(this, "a later leader has testified");
             return;
+          }
+          if (world.restores != null) {
+            witnessSession.markPruning().ifPresent(this::prune);
           }
           long version = witnessSession.last().position().version();
           after(
@@ -206,6 +207,10 @@ final class Leadership {
                 take(new Input.Witnessed(version));
               });
         });
+  }
+
+  private void prune(Runnable pruning) {
+    life.after(world.latency(), () -> Store.late(pruning));
   }
 
   private void retryTestimony(Runnable then) {

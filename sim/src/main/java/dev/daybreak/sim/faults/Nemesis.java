@@ -82,7 +82,7 @@ final class Nemesis {
         heal(life::resume);
       }
       case COORDINATOR_ISOLATED -> heal(isolate(coordinator.name));
-      case OLD_COORDINATOR_DISK -> world.consensus.beginGeneration();
+      case OLD_COORDINATOR_DISK -> world.consensus.loseDisk(coordinator);
       case CLOCK_JUMP -> coordinator.clockError = Duration.ofHours(world.random.nextInt(-48, 48));
       case STORE_FLAKY -> {
         world.store.flakiness = world.random.nextDouble(0.05, 0.4);

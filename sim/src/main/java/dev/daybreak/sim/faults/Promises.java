@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.FormatMethod;
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.JobStatus;
+import dev.daybreak.api.Restore;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.JobLog;
+import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.log.Verdict;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.stage.StageSummary;
@@ -16,6 +18,7 @@ import dev.daybreak.protocol.StageId;
 import dev.daybreak.protocol.TaskKind;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.worker.control.Command;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumSet;
@@ -63,6 +66,14 @@ final class Promises {
   private final Map<Object, BitSet> sealed = new HashMap<>();
   private final Set<List<Object>> holdersSent = new HashSet<>();
   private final Set<StageId> sharedStages = new HashSet<>();
+  private final Map<List<Integer>, String> actors = new HashMap<>();
+
+  /** The jobs that a restore has ended. Calls that they had sent may still take effect. */
+  private final Set<String> givenUp = new HashSet<>();
+
+  /** The incarnations that restores have begun, in order. */
+  final List<String> incarnations = new ArrayList<>();
+
   private @Nullable Violation first;
 
   Promises(World world) {
@@ -90,13 +101,24 @@ final class Promises {
     String job = requireNonNull(object.owner());
     require(Arrays.equals(object.bytes(), world.recipe(job).answer()), "%s's output is wrong", job);
     require(published.add(job), "%s was published twice", job);
-    Optional.ofNullable(world.scripts).ifPresent(scripts -> scripts.tookEffect(job));
+    if (world.scripts instanceof SimScripts scripts) {
+      scripts.tookEffect(job);
+    } else {
+      acted(job, 1);
+    }
     require(!ended.containsKey(job), "%s was published after it had ended", job);
     require(
         old == null || old.etag().equals(requireNonNull(offered.get(job)).replaces()),
         "%s overwrote another writer's %s",
         job,
         url);
+  }
+
+  /** However many jobs a client's request has had, each of its statements acts once. */
+  void acted(String job, int statement) {
+    String earlier = actors.put(List.of(Recipe.numberIn(job), statement), job);
+    require(
+        earlier == null, "One request acted through %s, and again through %s", earlier + "", job);
   }
 
   void summarized(Recipe recipe, int stage, long[] rows, StageSummary summary) {
@@ -119,6 +141,9 @@ final class Promises {
   }
 
   void refused(Verdict.Refused refusal) {
+    if (refusal.code() == ErrorCode.KEY_IN_DOUBT && world.restores != null) {
+      return;
+    }
     boolean explained =
         refusal.code() == ErrorCode.OUTPUT_EXISTS
             ? world.faults.contains(Fault.KEY_TAKEN)
@@ -131,11 +156,29 @@ final class Promises {
   }
 
   /** A leader that slept through its whole term may lack jobs, but never answers a client. */
-  void tookOver(long epoch, JobLog log) {
-    if (epoch != world.consensus.group().epoch()) {
+  void tookOver(Consensus.Term term, JobLog log) {
+    if (log.settings().restore() instanceof Restore restore
+        && !incarnations.contains(restore.incarnation())) {
+      restored(restore, log);
+    }
+    if (!term.isLatest()) {
       return;
     }
+    Optional.ofNullable(world.restores).ifPresent(Restores::settled);
     acknowledged.values().forEach(job -> require(log.find(job) != null, "%s was lost", job));
+  }
+
+  /** Only now may acknowledged jobs be missing, and unfinished ones fail for no fault. */
+  private void restored(Restore restore, JobLog log) {
+    require(requireNonNull(world.restores).mayBeFound(), "A restore was needless");
+    incarnations.add(restore.incarnation());
+    require(log.unfinished() == 0, "A job goes on after a restore");
+    acknowledged.values().removeIf(job -> log.find(job) == null);
+    for (LoggedJob job : log.jobs().values()) {
+      if (requireNonNull(job.ending()).code() == ErrorCode.OUTCOME_UNKNOWN) {
+        givenUp.add(job.id());
+      }
+    }
   }
 
   void cancelling(String job) {
@@ -145,6 +188,9 @@ final class Promises {
   void reported(JobStatus status) {
     String job = status.id();
     if (!status.state().ended()) {
+      return;
+    }
+    if (givenUp.contains(job) && isInDoubt(status)) {
       return;
     }
     JobStatus earlier = ended.putIfAbsent(job, status);
@@ -188,6 +234,12 @@ final class Promises {
     if (world.scripts != null && script.equals(failure.id()) && failedThroughAStatement(failure)) {
       return true;
     }
+    if (isInDoubt(failure)
+        && world.table != null
+        && world.restores != null
+        && world.restores.stateWentBack) {
+      return true;
+    }
     Recipe.Flaw flaw = world.recipe(failure.id()).flaw();
     return switch (ErrorCode.valueOf(requireNonNull(failure.errorCode()))) {
       case UNKNOWN_NAME -> world.scripts != null && world.scripts.isWrong(script);
@@ -206,7 +258,10 @@ final class Promises {
       case UPSTREAM_FAILED ->
           requireNonNull(offered.get(failure.id())).submission().after().stream()
               .anyMatch(
-                  upstream -> !published.contains(upstream) || isInDoubt(ended.get(upstream)));
+                  upstream ->
+                      !published.contains(upstream)
+                          || givenUp.contains(upstream)
+                          || isInDoubt(ended.get(upstream)));
       default -> false;
     };
   }
@@ -241,7 +296,9 @@ final class Promises {
   // Promise 4: every job ends, and leaves nothing behind.
 
   List<String> unfinished() {
-    return acknowledged.values().stream().filter(job -> !ended.containsKey(job)).toList();
+    return acknowledged.values().stream()
+        .filter(job -> !ended.containsKey(job) && !givenUp.contains(job))
+        .toList();
   }
 
   long succeeded() {
@@ -311,7 +368,7 @@ final class Promises {
 
   /** A shared stage goes with its last reader, so after any job's end it may begin afresh. */
   private Object lifeOf(StageId stage) {
-    JobLog log = world.consensus.group().log;
+    JobLog log = world.consensus.committed();
     return sharedStages.contains(stage)
         ? List.of(stage, log.jobs().size() - log.unfinished())
         : stage;

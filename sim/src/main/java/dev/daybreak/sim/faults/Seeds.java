@@ -7,8 +7,8 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The command {@code Seeds FIRST COUNT [tables]}, which runs many seeds, or traces one if COUNT is
- * 1.
+ * The command {@code Seeds FIRST COUNT [tables|scripts|restores]}, which runs many seeds, or traces
+ * one if COUNT is 1.
  */
 public final class Seeds {
   private Seeds() {}
@@ -20,6 +20,7 @@ public final class Seeds {
         switch (arguments.length > 2 ? arguments[2] : "") {
           case "tables" -> Simulation::runTables;
           case "scripts" -> Simulation::runScripts;
+          case "restores" -> Simulation::runRestores;
           default -> Simulation::run;
         };
     if (count == 1) {
@@ -32,6 +33,8 @@ public final class Seeds {
     LongAdder sharing = new LongAdder();
     LongAdder wide = new LongAdder();
     LongAdder folding = new LongAdder();
+    LongAdder restores = new LongAdder();
+    LongAdder stuck = new LongAdder();
     LongAdder failed = new LongAdder();
     LongStream.range(first, first + count)
         .parallel()
@@ -45,6 +48,8 @@ public final class Seeds {
                 sharing.add(Long.signum(outcome.sharedRuns()));
                 wide.add(Long.signum(outcome.wideRuns()));
                 folding.add(Long.signum(outcome.folds()));
+                restores.add(outcome.restores());
+                stuck.add(outcome.neededOperator() ? 1 : 0);
               } catch (RuntimeException | AssertionError e) {
                 failed.increment();
                 System.out.println("seed " + seed + ": " + e);
@@ -56,6 +61,10 @@ public final class Seeds {
     System.out.printf(
         "%d of those ran shared stages, %d wide tasks, and %d folds.%n",
         sharing.sum(), wide.sum(), folding.sum());
+    if (restores.sum() > 0) {
+      System.out.printf(
+          "They had %d restores, and %d waited for the operator.%n", restores.sum(), stuck.sum());
+    }
     System.exit(failed.sum() == 0 ? 0 : 1);
   }
 }

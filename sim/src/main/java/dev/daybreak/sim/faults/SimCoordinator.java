@@ -18,6 +18,12 @@ final class SimCoordinator {
   /** How far its wall clock is from the truth. */
   Duration clockError = Duration.ZERO;
 
+  /** Only {@link Replicas} use it. */
+  RaftFolder folder = RaftFolder.EMPTY;
+
+  /** The highest epoch that a worker has said it obeys in place of this one's. */
+  long outrankedBy;
+
   private final World world;
   private final Map<String, Link> links = new TreeMap<>();
   private @Nullable Leadership leadership;
@@ -29,7 +35,7 @@ final class SimCoordinator {
   }
 
   void start() {
-    if (!life.alive()) {
+    if (!life.alive() && (world.restores == null || !world.restores.isUnderWay())) {
       life = new Life(world.time);
     }
   }
@@ -49,8 +55,8 @@ final class SimCoordinator {
     return leadership != null && leadership.epoch == epoch;
   }
 
-  void elected(Consensus.Group group) {
-    leadership = new Leadership(world, this, group);
+  void elected(Consensus.Term term) {
+    leadership = new Leadership(world, this, term);
     world.trace(name, "is elected in epoch " + leadership.epoch);
     leadership.begin();
   }
@@ -60,6 +66,14 @@ final class SimCoordinator {
       world.trace(name, "resigns: " + why);
       leadership = null;
     }
+  }
+
+  /** Itself if it runs, and the others that run and that it can talk with. */
+  List<SimCoordinator> reached() {
+    return world.coordinators.stream()
+        .filter(other -> other.life.running())
+        .filter(other -> other == this || world.network.connects(name, other.name))
+        .toList();
   }
 
   Set<String> connectedWorkers() {
@@ -84,6 +98,9 @@ final class SimCoordinator {
 
   void received(Link link, ToLeader message) {
     if (links.get(link.worker.name) == link) {
+      if (message instanceof ToLeader.Outranked(long epoch)) {
+        outrankedBy = Math.max(outrankedBy, epoch);
+      }
       tell(new Event.Received(link.worker.name, message));
     }
   }

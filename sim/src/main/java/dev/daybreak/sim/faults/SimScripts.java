@@ -140,6 +140,7 @@ final class SimScripts implements ScriptPlanning {
     world.promises.require(!ended.contains(script), "%s acted after its script had ended", id);
     world.promises.require(
         done.equals(actingBefore(script, number)), "%s acted after the statements %s", id, done);
+    world.promises.acted(id, number);
     done.add(number);
   }
 

@@ -7,6 +7,7 @@ import static dev.daybreak.sim.Timeline.SECOND;
 import dev.daybreak.scheduler.Tuning;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,8 @@ public final class Simulation {
       long sharedRuns,
       long wideRuns,
       long folds,
+      int restores,
+      boolean neededOperator,
       long fingerprint) {}
 
   private final World world;
@@ -84,6 +87,25 @@ public final class Simulation {
     return runTables(world, seed);
   }
 
+  /**
+   * The same, while an operator takes backups and puts them back. By the seed, the jobs write
+   * objects, append to a table, or are scripts.
+   */
+  public static Outcome runRestores(long seed, @Nullable Consumer<String> tracer) {
+    World world = new World(seed, tracer);
+    world.table = seed % 3 == 0 ? null : new SimTable(world);
+    world.scripts = seed % 3 == 2 ? new SimScripts(world) : null;
+    Simulation simulation = new Simulation(world);
+    var replicas = new Replicas(world);
+    world.consensus = replicas;
+    world.restores = new Restores(world, replicas, simulation.clients);
+    simulation.drawFaults();
+    world.faults.add(Fault.OLD_COORDINATOR_DISK);
+    Outcome outcome = simulation.run(true);
+    Optional.ofNullable(world.table).ifPresent(SimTable::poll);
+    return outcome;
+  }
+
   private static Outcome runTables(World world, long seed) {
     SimTable table = new SimTable(world);
     world.table = table;
@@ -117,10 +139,20 @@ public final class Simulation {
     long stormMicros = world.between(2 * SECOND, 20 * SECOND);
     long arrivalMicros =
         fewestJobs > 1 ? world.between(50 * MILLI, stormMicros / 2) : stormMicros / 2;
+    if (world.restores != null) {
+      stormMicros *= 4;
+      arrivalMicros = stormMicros;
+      fewestJobs = 8;
+    }
     int jobs = (int) world.between(fewestJobs, Math.max(12, 2 * fewestJobs));
+    List<Long> arrivals = new ArrayList<>();
     for (int job = 0; job < jobs; job++) {
       world.recipes.add(Recipe.draw(world, job));
-      clients.submitAfter(world.random.nextLong(arrivalMicros), world.recipes.getLast());
+      arrivals.add(world.random.nextLong(arrivalMicros));
+      clients.submitAfter(arrivals.getLast(), world.recipes.getLast());
+    }
+    if (world.restores instanceof Restores restores) {
+      restores.plan(stormMicros, arrivals);
     }
     startCluster();
     int strikes = !atRandom || world.faults.isEmpty() ? 0 : (int) world.between(1, 40);
@@ -130,6 +162,7 @@ public final class Simulation {
     world.time.runUntil(stormMicros, () -> false);
 
     nemesis.healAllButLasting();
+    boolean neededOperator = world.restores != null && world.restores.awaitService();
     boolean finished = await(TIME_TO_FINISH, () -> clients.allAnswered() && allEnded());
     world.promises.require(finished, "Jobs never ended: %s", world.promises.unfinished());
 
@@ -143,6 +176,8 @@ public final class Simulation {
         world.promises.sharedRuns,
         world.promises.wideRuns,
         world.promises.folds,
+        world.promises.incarnations.size(),
+        neededOperator,
         world.fingerprint());
   }
 
@@ -210,7 +245,7 @@ public final class Simulation {
   }
 
   private boolean allEnded() {
-    return world.promises.unfinished().isEmpty() && world.consensus.group().log.unfinished() == 0;
+    return world.promises.unfinished().isEmpty() && world.consensus.committed().unfinished() == 0;
   }
 
   private List<String> litter() {
@@ -220,8 +255,11 @@ public final class Simulation {
         litter.add(worker.disk.size() + " files and the state of " + worker.name);
       }
     }
-    world.store.uploads.forEach(
-        (id, upload) -> litter.add("upload " + id + " of " + upload.owner()));
+    // A restore deletes nothing of the jobs that it ends or forgets.
+    if (world.promises.incarnations.isEmpty()) {
+      world.store.uploads.forEach(
+          (id, upload) -> litter.add("upload " + id + " of " + upload.owner()));
+    }
     return litter;
   }
 }

@@ -32,6 +32,9 @@ final class Store {
 
   record OpenUpload(String url, String owner, Map<Integer, byte[]> parts) {}
 
+  /** How late a write to the pool's mark may arrive. */
+  static final long LATEST_MARK = SECOND / 2;
+
   final NavigableMap<String, Stored> objects = new TreeMap<>();
   final Map<String, OpenUpload> uploads = new TreeMap<>();
 
@@ -43,6 +46,9 @@ final class Store {
 
   /** Added before and after whatever a coordinator does at the store, and to tasks that use it. */
   long delayMicros;
+
+  /** Until when the pool's mark can be neither read nor written. */
+  long markAwayUntil;
 
   /** The keys whose output a reader has taken away or replaced. */
   final Set<String> consumed = new HashSet<>();
@@ -65,6 +71,17 @@ final class Store {
   /** The store as it is, for a reader that checks it. */
   ObjectStore withoutFaults() {
     return new Client(null);
+  }
+
+  /** For a witness that reads on threads of its own, which must not throw the dice. */
+  <T> T reliably(Supplier<T> calls) {
+    double before = flakiness;
+    flakiness = 0;
+    try {
+      return calls.get();
+    } finally {
+      flakiness = before;
+    }
   }
 
   String write(String url, byte[] bytes, Condition condition, @Nullable String owner) {
@@ -155,7 +172,7 @@ final class Store {
     }
   }
 
-  private static void late(Runnable call) {
+  static void late(Runnable call) {
     try {
       call.run();
     } catch (StoreException _) {
@@ -184,12 +201,21 @@ final class Store {
       return result;
     }
 
+    private void requireMarkIfAt(String url) {
+      if (machine != null
+          && url.startsWith(Consensus.MARK_URL)
+          && world.time.now() < markAwayUntil) {
+        throw new StoreException(Kind.TRY_AGAIN, "The mark's store did not answer");
+      }
+    }
+
     private boolean fails() {
       return flakiness > 0 && world.chance(flakiness);
     }
 
     @Override
     public List<ObjectInfo> list(String folderUrl, int limit) {
+      requireMarkIfAt(folderUrl);
       return call(
           () ->
               objects.subMap(folderUrl, folderUrl + Character.MAX_VALUE).entrySet().stream()
@@ -224,6 +250,14 @@ final class Store {
 
     @Override
     public String put(String url, byte[] content, Condition condition) {
+      requireMarkIfAt(url);
+      if (world.restores != null
+          && machine != null
+          && url.startsWith(Consensus.MARK_URL)
+          && world.chance(0.03)) {
+        world.time.after(world.between(1, LATEST_MARK), () -> write(url, content, condition, null));
+        throw new StoreException(Kind.DOUBTFUL, "The store has not answered in time");
+      }
       // A commit is one call among hundreds, so it fails in every seed, and not only in a flaky
       // one.
       if (SimTable.isVersion(url) && world.chance(0.2)) {

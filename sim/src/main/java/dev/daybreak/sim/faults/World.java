@@ -24,7 +24,7 @@ final class World {
   final Network network = new Network();
   final Store store = new Store(this);
   final Promises promises = new Promises(this);
-  final Consensus consensus = new Consensus(this);
+  Consensus consensus = new OneLog(this);
   final List<SimWorker> workers = new ArrayList<>();
   final List<SimCoordinator> coordinators = new ArrayList<>();
   final List<Recipe> recipes = new ArrayList<>();
@@ -48,6 +48,9 @@ final class World {
 
   /** If not null, every job is a script. */
   @Nullable SimScripts scripts;
+
+  /** If not null, backups are taken and put back. */
+  @Nullable Restores restores;
 
   final Tuning tuning;
 

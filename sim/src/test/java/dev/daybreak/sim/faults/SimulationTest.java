@@ -41,6 +41,20 @@ class SimulationTest {
   }
 
   @Test
+  void noEffectHappensTwiceAcrossRestores() {
+    List<Simulation.Outcome> outcomes =
+        LongStream.rangeClosed(1, 60)
+            .mapToObj(
+                seed ->
+                    assertDoesNotThrow(
+                        () -> Simulation.runRestores(seed, null),
+                        "scripts/simulate faults %d 1 restores".formatted(seed)))
+            .toList();
+    assertThat(outcomes).filteredOn(outcome -> outcome.restores() > 0).hasSizeGreaterThan(20);
+    assertThat(Simulation.runRestores(3, _ -> {})).isEqualTo(outcomes.get(2));
+  }
+
+  @Test
   void aSeedOfTablesReplaysExactly() {
     for (long seed = 1; seed <= 10; seed++) {
       assertThat(Simulation.runTables(seed, null)).isEqualTo(Simulation.runTables(seed, _ -> {}));

@@ -1,0 +1,271 @@
+package dev.daybreak.sim.faults;
+
+import static dev.daybreak.sim.Timeline.MILLI;
+import static dev.daybreak.sim.Timeline.SECOND;
+
+import dev.daybreak.coordinator.witness.Generation;
+import dev.daybreak.coordinator.witness.Marking;
+import dev.daybreak.coordinator.witness.Witness;
+import dev.daybreak.storage.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The operator. It takes backups, stops every coordinator, puts back any mix of state, folders and
+ * mark, and starts them again. It declares a restore only where the manual says that it must.
+ */
+final class Restores {
+  /** How long the operator waits for a healthy pool to serve, before declaring a restore. */
+  private static final long PATIENCE = 40 * SECOND;
+
+  /** The state and the mark are by the objects' names below their URLs. */
+  private record Backup(
+      Generation generation,
+      Map<String, Store.Stored> state,
+      List<RaftFolder> folders,
+      Map<String, Store.Stored> mark) {}
+
+  private enum Kind {
+    RESTART,
+    FOLDERS,
+    STATE,
+    STATE_AND_FOLDERS,
+    /** The mark goes back too, so the operator declares it. */
+    EVERYTHING,
+    MOVED_STATE,
+    LOST_MARK
+  }
+
+  /** Whether the state or the mark has been changed since a leader last took over. */
+  private boolean changed;
+
+  /** Whether the folders still have all that the state has lost, so that nothing need be. */
+  private boolean foldersMakeUp;
+
+  /** Whether the state has ever gone back. The lists of files that jobs commit are only there. */
+  boolean stateWentBack;
+
+  private final World world;
+  private final Replicas replicas;
+  private final Clients clients;
+  private final List<Backup> backups = new ArrayList<>();
+  private boolean stopped;
+  private boolean wasServing;
+
+  Restores(World world, Replicas replicas, Clients clients) {
+    this.world = world;
+    this.replicas = replicas;
+    this.clients = clients;
+  }
+
+  /** Whether the operator is keeping every coordinator down. */
+  boolean isUnderWay() {
+    return stopped;
+  }
+
+  /** Whether anything has been done that entitles the pool to begin a new incarnation. */
+  boolean mayBeFound() {
+    return changed && !foldersMakeUp;
+  }
+
+  /** A leader has testified and raised the mark, so what was done before is settled. */
+  void settled() {
+    changed = false;
+  }
+
+  /** Most stops come just after a job has arrived, with a backup from its first moments. */
+  void plan(long stormMicros, List<Long> arrivals) {
+    for (long left = world.between(1, 10); left > 0; left--) {
+      world.time.after(world.random.nextLong(stormMicros), this::backUp);
+    }
+    for (long left = world.between(2, 8); left > 0; left--) {
+      long near = world.chance(0.8) ? world.pick(arrivals) : world.random.nextLong(stormMicros);
+      long backUpAt = near + (world.chance(0.3) ? 0 : world.between(MILLI, SECOND));
+      long stopAt = Math.min(stormMicros, backUpAt + world.between(10 * MILLI, 3 * SECOND));
+      world.time.after(backUpAt, this::backUp);
+      world.time.after(stopAt, this::stopAll);
+      if (world.chance(0.4)) {
+        world.time.after(backUpAt, this::hideMark);
+      }
+    }
+    for (long left = world.random.nextInt(3); left > 0; left--) {
+      world.time.after(world.random.nextLong(stormMicros), this::hideMark);
+      world.time.after(world.random.nextLong(stormMicros), clients::reopenKeys);
+    }
+  }
+
+  private void hideMark() {
+    world.trace("!!!", "the mark cannot be reached");
+    world.store.markAwayUntil = world.time.now() + world.between(10 * MILLI, 4 * SECOND);
+  }
+
+  private void backUp() {
+    Map<String, Store.Stored> state = copyOf(replicas.stateUrl());
+    if (state.keySet().stream().anyMatch(name -> name.startsWith("/witness/"))) {
+      world.trace("!!!", "backup " + backups.size());
+      List<RaftFolder> folders = world.coordinators.stream().map(host -> host.folder).toList();
+      backups.add(new Backup(latestGeneration(), state, folders, copyOf(replicas.markUrl())));
+    }
+  }
+
+  private Generation latestGeneration() {
+    var witness = new Witness(world.store.withoutFaults(), replicas.stateUrl());
+    return witness.latest().orElseThrow().generation();
+  }
+
+  private Map<String, Store.Stored> below(String url) {
+    return world.store.objects.subMap(url + "/", url + "0");
+  }
+
+  private Map<String, Store.Stored> copyOf(String url) {
+    Map<String, Store.Stored> copy = new TreeMap<>();
+    below(url).forEach((name, object) -> copy.put(name.substring(url.length()), object));
+    return copy;
+  }
+
+  private void putBack(String url, Map<String, Store.Stored> copy) {
+    below(url).clear();
+    copy.forEach((name, object) -> world.store.objects.put(url + name, object));
+  }
+
+  private int pickBackup() {
+    return backups.size() - (int) world.between(1, backups.size() + 1L);
+  }
+
+  private void stopAll() {
+    if (stopped) {
+      return;
+    }
+    stopped = true;
+    wasServing = replicas.serves() && !changed;
+    world.trace("!!!", "every coordinator is stopped");
+    world.coordinators.forEach(SimCoordinator::kill);
+    world.time.after(
+        Store.LATEST_MARK,
+        () -> {
+          int latest = backups.size() - 1;
+          // The operator keeps what it is about to replace, and may put that back later.
+          backUp();
+          if (latest >= 0) {
+            Kind kind =
+                world.chance(0.3) ? Kind.STATE_AND_FOLDERS : world.pick(List.of(Kind.values()));
+            change(kind, world.chance(0.6) ? latest : pickBackup());
+          }
+          startAll();
+        });
+  }
+
+  private void startAll() {
+    stopped = false;
+    for (SimCoordinator host : world.coordinators) {
+      world.time.after(world.between(MILLI, 2 * SECOND), host::start);
+    }
+  }
+
+  private void change(Kind kind, int number) {
+    world.trace("!!!", kind + " from backup " + number);
+    Backup backup = backups.get(number);
+    switch (kind) {
+      case RESTART -> {}
+      case FOLDERS -> changeFolders(backup);
+      case STATE -> {
+        boolean intact = wasServing && backup.generation.equals(latestGeneration());
+        changeState(backup);
+        foldersMakeUp = intact && world.chance(0.9);
+        if (intact && !foldersMakeUp) {
+          declare();
+        }
+      }
+      case STATE_AND_FOLDERS -> {
+        changeState(backup);
+        changeFolders(backup);
+        if (world.chance(0.1)) {
+          declare();
+        }
+      }
+      case EVERYTHING -> {
+        changeState(backup);
+        changeFolders(backup);
+        putBack(replicas.markUrl(), backup.mark);
+        declare();
+      }
+      case MOVED_STATE -> {
+        replicas.moveState();
+        changeState(backup);
+        if (world.chance(0.5)) {
+          changeFolders(backup);
+        }
+      }
+      case LOST_MARK -> {
+        // The operator can vouch for the state only if it has never gone back unnoticed.
+        if (!changed && world.chance(0.5)) {
+          replicas.toldCurrent = world.pick(world.coordinators);
+        }
+        putBack(replicas.markUrl(), Map.of());
+        changed = true;
+        foldersMakeUp = false;
+      }
+    }
+  }
+
+  private void changeState(Backup backup) {
+    replicas.toldCurrent = null;
+    stateWentBack = true;
+    putBack(replicas.stateUrl(), backup.state);
+    changed = true;
+    foldersMakeUp = false;
+  }
+
+  /** All go back or are lost together, or each has a fate of its own. */
+  private void changeFolders(Backup backup) {
+    foldersMakeUp = false;
+    int common = world.random.nextInt(4);
+    for (int i = 0; i < world.coordinators.size(); i++) {
+      SimCoordinator host = world.coordinators.get(i);
+      host.folder =
+          switch (common < 2 ? common : world.random.nextInt(5)) {
+            case 0 -> RaftFolder.EMPTY;
+            case 1 -> backup.folders.get(i);
+            case 2 -> backups.get(pickBackup()).folders.get(i);
+            default -> host.folder;
+          };
+      world.trace(host.name, "has the folder " + host.folder);
+    }
+  }
+
+  /** One coordinator comes back on an image or an empty disk, while the others run. */
+  void loseDisk(SimCoordinator host) {
+    host.kill();
+    foldersMakeUp = false;
+    wasServing = false;
+    host.folder =
+        backups.isEmpty() || world.chance(0.5)
+            ? RaftFolder.EMPTY
+            : backups.get(pickBackup()).folders.get(world.coordinators.indexOf(host));
+    world.time.after(world.between(MILLI, 2 * SECOND), host::start);
+  }
+
+  private void declare() {
+    world.trace("!!!", "a restore is declared");
+    ObjectStore store = world.store.withoutFaults();
+    String state = replicas.stateUrl();
+    new Marking(store, new Witness(store, state), state, replicas.markUrl()).declareRestore();
+  }
+
+  /** Once all faults are healed. A pool that does not come up needs the operator. */
+  boolean awaitService() {
+    if (world.time.runUntil(world.time.now() + PATIENCE, () -> !stopped && replicas.serves())) {
+      return false;
+    }
+    world.promises.require(mayBeFound(), "The pool does not come up after a plain restart");
+    world.coordinators.forEach(SimCoordinator::kill);
+    declare();
+    startAll();
+    world.promises.require(
+        world.time.runUntil(world.time.now() + PATIENCE, replicas::serves),
+        "The pool does not come up after a declared restore");
+    return true;
+  }
+}
