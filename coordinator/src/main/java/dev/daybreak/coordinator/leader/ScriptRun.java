@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.core.interceptor.Context;
 
 /**
  * Drives a script. Each move is chosen from its logged {@link Cursor} and the ends of its jobs, so
@@ -32,38 +31,23 @@ import software.amazon.awssdk.core.interceptor.Context;
  * </pre>
  */
 final class ScriptRun extends JobRun {
-  /** A cancellation gives up a change of the catalog that has failed so often, over about 20 s. */
-  private static final int TRIES_AFTER_CANCEL = 11;
 
   private final int statements;
-
   private final RerunQueues.Place place;
   private final ScriptCleanup cleanup;
 
   /** Whether a change is on its way to the log, before which the next move cannot be chosen. */
   private boolean proposing;
 
-  /** The log's version when this leader logged the current turn. */
-  private long turnVersion;
-
-  /** Whether a call may have changed the catalog in this turn. */
-  private boolean inDoubt;
-
-  private int failedChanges;
-
-  /** What has come of this turn's change of the catalog. */
-  private BlockingCall.@Nullable Result changed;
+  /** It means something only in a turn that changes the catalog. */
+  private CatalogTurn change;
 
   private boolean cancelPassedOn;
-
-  /** Whether the call that is out only binds, so that a cancellation need not wait for it. */
-  private boolean binding;
 
   ScriptRun(LoggedJob job, boolean inherited, Context leader) {
     super(job, leader);
     statements = ((Action.RunScript) job.action()).statements();
-    inDoubt = inherited;
-
+    change = new CatalogTurn.Due(0, inherited, 0);
     place = leader.reruns().placeFor(id);
     cleanup = new ScriptCleanup(job, calls, leader);
   }
@@ -74,14 +58,14 @@ final class ScriptRun extends JobRun {
     if (proposing) {
       return;
     }
-
     if (job.ending() != null) {
       windUp();
       return;
     }
     Cursor cursor = requireNonNull(job.cursor());
     passOnCancel(cursor);
-    if (!calls.areOver() && !(binding && cancelled())) {
+    // A cancellation need not wait for a call that only binds.
+    if (change instanceof CatalogTurn.Sent || (!calls.areOver() && !cancelled())) {
       return;
     }
     if (!(cursor.turn() instanceof Turn turn)) {
@@ -106,24 +90,20 @@ final class ScriptRun extends JobRun {
   }
 
   private void followChange(Turn turn, Blob intent) {
-    if (changed instanceof BlockingCall.Failed cause
-        && Failed.mayRunAgain(cause.code(), attemptsOf(turn))) {
-      goOn(turn.statement(), attemptsOf(turn) + 1, null);
-    } else if (changed instanceof BlockingCall.Failed cause) {
-      failAt(turn.statement(), cause.code(), cause.message());
-    } else if (changed != null) {
-      goOn(turn.statement() + 1, 1, null);
-    } else if (turnVersion > leader.witnessed()) {
-      leader.awaitWitness(this);
-    } else {
-      calls.runAfterFailures(
-          new BlockingCall.ChangeCatalog(
-              id,
-              logged().team(),
-              intent,
-              inDoubt,
-              LoggedPlans.in(leader.log(), leader.now().wall())),
-          failedChanges);
+    switch (change) {
+      case CatalogTurn.Due due when due.version() > leader.witnessed() -> leader.awaitWitness(this);
+      case CatalogTurn.Due due -> {
+        change = new CatalogTurn.Sent(due);
+        LoggedPlans others = LoggedPlans.in(leader.log(), leader.now().wall());
+        calls.runAfterFailures(
+            new BlockingCall.ChangeCatalog(id, logged().team(), intent, due.inDoubt(), others),
+            due.failures());
+      }
+      case CatalogTurn.Sent _ -> {}
+      case CatalogTurn.Made() -> goOn(turn.statement() + 1, 1, null);
+      case CatalogTurn.Failed(var cause) when Failed.mayRunAgain(cause.code(), attemptsOf(turn)) ->
+          goOn(turn.statement(), attemptsOf(turn) + 1, null);
+      case CatalogTurn.Failed(var cause) -> failAt(turn.statement(), cause.code(), cause.message());
     }
   }
 
@@ -211,10 +191,9 @@ final class ScriptRun extends JobRun {
   }
 
   private void bind(int statement, int attempt, @Nullable Turn assigned) {
-
     LoggedJob job = logged();
     Cursor cursor = requireNonNull(job.cursor());
-    binding = true;
+
     calls.run(
         new BlockingCall.Bind(
             job.submitted(),
@@ -233,60 +212,24 @@ final class ScriptRun extends JobRun {
   @Override
   void callDone(BlockingCall call, BlockingCall.Result result) {
     calls.returned(result);
-    if (call instanceof BlockingCall.SweepCatalog) {
-      cleanup.swept(result);
-    } else if (call instanceof BlockingCall.ChangeCatalog change) {
-      cleanup.changed(change.intent(), result);
-    }
-    if (logged().ending() != null || proposing) {
-      return;
-    }
-    if (call instanceof BlockingCall.Bind bind) {
-      bound(bind, result);
-      binding &= !calls.areOver();
-    } else if (result instanceof BlockingCall.Outraced(var cause)) {
-      failedWithNoEffect(cause);
-    } else if (result instanceof BlockingCall.Failed failed
-        && failed.code().fault() != ErrorCode.Fault.USER) {
-      changeFailed(failed);
-    } else {
-      changed = result;
-    }
-  }
-
-  private void failedWithNoEffect(BlockingCall.Failed cause) {
-    calls.heldUpBy(cause.message());
-    if (!givesUp(cause)) {
-      return;
-    }
-    if (inDoubt) {
-      changed = givenUp(cause);
-    } else {
-      changed =
-          requireNonNull(logged().cursor()).cancelled() instanceof String reason
-              ? new BlockingCall.Failed(ErrorCode.CANCELLED, reason)
-              : cause;
-    }
-  }
-
-  /** Counts a failure. One that may pass is waited for, unless the script is cancelled. */
-  private boolean givesUp(BlockingCall.Failed cause) {
-    return ++failedChanges >= TRIES_AFTER_CANCEL
-        && (cancelled() || cause.code().fault() != ErrorCode.Fault.ENVIRONMENT);
-  }
-
-  private static BlockingCall.Failed givenUp(BlockingCall.Failed cause) {
-    return new BlockingCall.Failed(
-        ErrorCode.OUTCOME_UNKNOWN,
-        "Its change of the catalog was given up, and may have been made. " + cause.message());
-  }
-
-  private void changeFailed(BlockingCall.Failed failed) {
-    inDoubt = true;
-    calls.heldUpBy(failed.message());
-    boolean mayGiveUp = cancelled() || failed.code().fault() == ErrorCode.Fault.INTERNAL;
-    if (++failedChanges >= TRIES_AFTER_CANCEL && mayGiveUp) {
-      changed = givenUp(failed);
+    switch (call) {
+      case BlockingCall.SweepCatalog _ -> cleanup.swept(result);
+      case BlockingCall.ChangeCatalog sent -> {
+        cleanup.changed(sent.intent(), result);
+        change =
+            ((CatalogTurn.Sent) change)
+                .after(result, requireNonNull(logged().cursor()).cancelled());
+        if (change instanceof CatalogTurn.Due) {
+          calls.heldUpBy(
+              (result instanceof BlockingCall.Outraced(var cause)
+                      ? cause
+                      : (BlockingCall.Failed) result)
+                  .message());
+        }
+      }
+      case BlockingCall.Bind bind when logged().ending() == null && !proposing ->
+          bound(bind, result);
+      default -> {}
     }
   }
 
@@ -438,19 +381,15 @@ final class ScriptRun extends JobRun {
   }
 
   @Override
-  void applied(Change.OfJob change, boolean accepted) {
-    if (change instanceof Change.Stopped) {
+  void applied(Change.OfJob logged, boolean accepted) {
+    if (logged instanceof Change.Stopped) {
       // A job that has refused one cancellation, since it was committing, may take the next.
       cancelPassedOn = false;
       return;
     }
     proposing = false;
-    if (accepted && change instanceof Change.Turned) {
-      turnVersion = logged().version();
-
-      inDoubt = false;
-      failedChanges = 0;
-      changed = null;
+    if (accepted && logged instanceof Change.Turned) {
+      change = new CatalogTurn.Due(logged().version(), false, 0);
     }
   }
 
