@@ -6,6 +6,9 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param after the ids of jobs that must succeed before this one's inputs are pinned
  * @param write how to write an output that is a table
  * @param dialect {@code duckdb} or {@code spark}; by default the team's, or else the first
+ * @param resumes the id of a failed job, of which this is a new attempt. It is refused if that may
+ *     have acted, but a script goes on after its last statement that has
  */
 public record Submission(
     String sql,
@@ -35,12 +40,43 @@ public record Submission(
     @Nullable Instant deadline,
     List<String> after,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TableWrite write,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String dialect) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String dialect,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String resumes) {
   /** The output of a script that returns no rows. */
   public static final String NO_OUTPUT = "";
 
   public Submission {
     output = Objects.requireNonNullElse(output, NO_OUTPUT);
+  }
+
+  /** A first attempt. */
+  public Submission(
+      String sql,
+      Map<String, TableDefinition> tables,
+      Map<String, String> parameters,
+      String output,
+      boolean overwrite,
+      @Nullable String team,
+      @Nullable String name,
+      @Nullable String key,
+      @Nullable Instant deadline,
+      List<String> after,
+      @Nullable TableWrite write,
+      @Nullable String dialect) {
+    this(
+        sql,
+        tables,
+        parameters,
+        output,
+        overwrite,
+        team,
+        name,
+        key,
+        deadline,
+        after,
+        write,
+        dialect,
+        null);
   }
 
   /** A job that says nothing of how to write a table. */
@@ -76,27 +112,103 @@ public record Submission(
         deadline,
         after,
         write,
-        dialect);
+        dialect,
+        resumes);
   }
 
   public Submission withSql(String text, Map<String, String> values) {
     return new Submission(
-        text, tables, values, output, overwrite, team, name, key, deadline, after, write, dialect);
+        text, tables, values, output, overwrite, team, name, key, deadline, after, write, dialect,
+        resumes);
   }
 
   public Submission withOutput(String url) {
     return new Submission(
-        sql, tables, parameters, url, overwrite, team, name, key, deadline, after, write, dialect);
+        sql,
+        tables,
+        parameters,
+        url,
+        overwrite,
+        team,
+        name,
+        key,
+        deadline,
+        after,
+        write,
+        dialect,
+        resumes);
   }
 
   public Submission writing(@Nullable TableWrite how) {
     return new Submission(
-        sql, tables, parameters, output, overwrite, team, name, key, deadline, after, how, dialect);
+        sql,
+        tables,
+        parameters,
+        output,
+        overwrite,
+        team,
+        name,
+        key,
+        deadline,
+        after,
+        how,
+        dialect,
+        resumes);
   }
 
   public Submission inDialect(@Nullable String other) {
     return new Submission(
-        sql, tables, parameters, output, overwrite, team, name, key, deadline, after, write, other);
+        sql,
+        tables,
+        parameters,
+        output,
+        overwrite,
+        team,
+        name,
+        key,
+        deadline,
+        after,
+        write,
+        other,
+        resumes);
+  }
+
+  public Submission resuming(@Nullable String job) {
+    return new Submission(
+        sql,
+        tables,
+        parameters,
+        output,
+        overwrite,
+        team,
+        name,
+        key,
+        deadline,
+        after,
+        write,
+        dialect,
+        job);
+  }
+
+  /** A parameter or a table that the text names, and that an earlier job had another value of. */
+  public Optional<String> changedSince(Submission earlier, String text) {
+    Stream<String> values =
+        Stream.concat(parameters.keySet().stream(), earlier.parameters.keySet().stream())
+            .filter(each -> !Objects.equals(parameters.get(each), earlier.parameters.get(each)));
+    // The log keeps only the tables that a query uses.
+    Stream<String> places =
+        tables.keySet().stream()
+            .filter(
+                each ->
+                    earlier.tables.containsKey(each)
+                        && !Objects.equals(tables.get(each), earlier.tables.get(each)));
+    return Stream.concat(values, places)
+        .filter(
+            each ->
+                Pattern.compile("(?iU)(?<!\\w)" + Pattern.quote(each) + "(?!\\w)")
+                    .matcher(text)
+                    .find())
+        .findFirst();
   }
 
   /** The parts that decide its plan. */

@@ -15,7 +15,9 @@ import dev.daybreak.plan.table.IcebergUrl;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -54,6 +56,18 @@ public final class NightCommand implements Callable<Integer> {
   @Option(names = "--report", paramLabel = "FILE", description = "Write the report here, as JSON.")
   @Nullable Path reportFile;
 
+  @Option(
+      names = "--key",
+      description =
+          "The same key again resumes the night: it waits for running jobs, and gives failed ones a new attempt.")
+  @Nullable String key;
+
+  @Option(
+      names = "--param",
+      paramLabel = "NAME=VALUE",
+      description = "For every job, in place of its own of that name.")
+  Map<String, String> parameters = new LinkedHashMap<>();
+
   @Mixin ClusterOption cluster;
   @Mixin JsonOption json;
 
@@ -62,6 +76,9 @@ public final class NightCommand implements Callable<Integer> {
     if (reportFile != null && !UserFiles.canWrite(reportFile)) {
       throw UserFiles.invalid(
           "--report must be a file that you can write, in a folder that exists.");
+    }
+    if ("".equals(key)) {
+      throw UserFiles.invalid("--key cannot be empty.");
     }
     boolean tables = format == Format.ICEBERG || IcebergUrl.is(output);
     if (tables && format != null && format != Format.ICEBERG) {
@@ -77,7 +94,7 @@ public final class NightCommand implements Callable<Integer> {
                 : UserFiles.absolute(IcebergUrl.location(output)),
             Words.lowerCase(tables ? Format.ICEBERG : requireNonNullElse(format, Format.PARQUET)),
             overwrite);
-    NightRun night = new NightRun(cluster.connect(), places);
+    NightRun night = new NightRun(cluster.connect(), places, key, parameters);
     NightReport report = night.run();
     if (reportFile != null) {
       Files.writeString(reportFile, UserFiles.json(report));

@@ -36,6 +36,8 @@ public record NightFile(Map<String, JsonNode> tables, List<Job> jobs) {
    * @param sql the path of its text, relative to the night's file
    * @param after the names of the jobs that must succeed before its inputs are looked at
    * @param write how it writes its table, in a night that writes tables
+   * @param retries how many new attempts it gets in one run, if it fails or is refused
+   * @param retryDelayS the pause before each
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Job(
@@ -47,7 +49,9 @@ public record NightFile(Map<String, JsonNode> tables, List<Job> jobs) {
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> after,
       @Nullable TableWrite write,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String dialect,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> params) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> params,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int retries,
+      @JsonProperty("retry_delay_s") @Nullable Double retryDelayS) {
     public Job(
         String name,
         @Nullable String team,
@@ -55,7 +59,7 @@ public record NightFile(Map<String, JsonNode> tables, List<Job> jobs) {
         double submitAtS,
         @Nullable Double deadlineS,
         List<String> after) {
-      this(name, team, sql, submitAtS, deadlineS, after, null, null, Map.of());
+      this(name, team, sql, submitAtS, deadlineS, after, null, null, Map.of(), 0, null);
     }
   }
 
@@ -67,6 +71,10 @@ public record NightFile(Map<String, JsonNode> tables, List<Job> jobs) {
     for (Job job : jobs) {
       if (job.name == null || job.sql == null || !job.name.matches("[^/.][^/]*")) {
         throw invalid("Each job needs \"sql\", and a \"name\" that can be a file's.");
+      }
+      if (job.retries < 0 || (job.retryDelayS != null && job.retryDelayS < 0)) {
+        throw invalid(
+            "Job %s has a negative \"retries\" or \"retry_delay_s\".".formatted(job.name));
       }
       if (!names.add(job.name)) {
         throw invalid("Two jobs are named %s, and would share an output.".formatted(job.name));

@@ -1,5 +1,7 @@
 package dev.daybreak.cli.night;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.daybreak.api.Account;
 import dev.daybreak.api.Floor;
 import dev.daybreak.api.JobState;
@@ -33,13 +35,18 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Submits each job of a night at its time, and follows them all to their ends. */
 public final class NightRun {
   private static final int SUBMITTERS = 64;
+  private static final double RETRY_DELAY_S = 5;
   private static final int MAX_WATCHED = 500;
   private static final int MAX_SHOWN = 10;
   private static final Duration BETWEEN_WATCHES = Duration.ofMillis(10);
@@ -48,7 +55,16 @@ public final class NightRun {
   public record Places(
       Path nightFile, String dataUrl, String outputUrl, String extension, boolean overwrite) {}
 
-  private record Live(NightFile.Job job, double submittedS, JobStatus status) {}
+  private record Live(NightFile.Job job, JobStatus status, CompletableFuture<JobStatus> end) {}
+
+  /**
+   * What the jobs that come after one need to know of it.
+   *
+   * @param first the id of its first attempt that this run follows; empty if it never has one
+   * @param succeeded the id of the attempt that has; empty once none will
+   */
+  private record Upstream(
+      CompletableFuture<Optional<String>> first, CompletableFuture<Optional<String>> succeeded) {}
 
   private final Client client;
   private final Places places;
@@ -59,31 +75,40 @@ public final class NightRun {
   /** The names of the jobs that have no output. */
   private final Set<String> scripts = new HashSet<>();
 
-  /** By name, each job's id once it is acknowledged; empty if it never will be. */
-  private final Map<String, CompletableFuture<Optional<String>>> ids = new HashMap<>();
-
+  private final @Nullable String key;
+  private final Map<String, String> parameters;
+  private final Map<String, Upstream> byName = new HashMap<>();
+  private final Semaphore submitters = new Semaphore(SUBMITTERS, true);
   private final Progress progress = new Progress();
 
-  // Guarded by this. A job is in neither until it has been acknowledged or refused.
+  // Guarded by this. A job is in neither before an attempt, or between two.
   private final Map<String, Live> liveById = new LinkedHashMap<>();
   private final Map<String, NightReport.Job> endedByName = new HashMap<>();
   private boolean anyRefused;
 
   private long beganNanos;
 
-  /** Reads every file now, so that a mistake in one stops the night before it begins. */
-  public NightRun(Client client, Places places) {
+  /**
+   * Reads every file now, so that a mistake in one stops the night before it begins.
+   *
+   * @param key that of any earlier runs which this one resumes
+   * @param parameters for every job
+   */
+  public NightRun(
+      Client client, Places places, @Nullable String key, Map<String, String> parameters) {
+    this.key = key;
+    this.parameters = parameters;
     this.client = client;
     this.places = places;
     this.night = NightFile.read(places.nightFile());
     this.tables = night.tablesBelow(places.dataUrl());
     for (NightFile.Job job : night.jobs()) {
       var _ = Language.named(job.dialect());
-      ids.put(job.name(), new CompletableFuture<>());
+      byName.put(job.name(), new Upstream(new CompletableFuture<>(), new CompletableFuture<>()));
       String sql =
           sqlByFile.computeIfAbsent(
               job.sql(), file -> UserFiles.readText(places.nightFile().resolveSibling(file)));
-      if (ScriptTexts.isScript(sql, job.dialect(), job.params())) {
+      if (ScriptTexts.isScript(sql, job.dialect(), parametersOf(job))) {
         scripts.add(job.name());
       }
       var _ = TableWrite.of(outputOf(job), overwrites(job), job.write());
@@ -94,26 +119,17 @@ public final class NightRun {
     PoolStatus before = client.pool();
     double firstS = night.jobs().stream().mapToDouble(NightFile.Job::submitAtS).min().orElse(0);
     try (progress;
-        ScheduledExecutorService submitters =
-            Executors.newScheduledThreadPool(SUBMITTERS, Thread.ofVirtual().factory())) {
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       progress.event("Submitting %d jobs.".formatted(night.jobs().size()));
       beganNanos = System.nanoTime();
       Instant began = Instant.now();
       for (NightFile.Job job : night.jobs()) {
-        Runnable schedule =
-            () -> {
-              long delayNanos = nanos(job.submitAtS() - firstS - elapsedS());
-              var _ =
-                  submitters.schedule(() -> submit(job, began), delayNanos, TimeUnit.NANOSECONDS);
-            };
-        // The cluster does the waiting, so a job needs only the ids of those that it comes after.
-        var earlier = job.after().stream().map(this::idOf).toArray(CompletableFuture<?>[]::new);
-        var _ = CompletableFuture.allOf(earlier).thenRun(schedule);
+        threads.execute(() -> see(job, job.submitAtS() - firstS, began));
       }
       try {
         follow();
       } finally {
-        submitters.shutdownNow();
+        threads.shutdownNow();
       }
     }
     List<NightReport.Job> jobs =
@@ -170,49 +186,151 @@ public final class NightRun {
     return writesTables() ? IcebergUrl.of(url) : url + "." + places.extension();
   }
 
-  private void submit(NightFile.Job job, Instant began) {
+  private Map<String, String> parametersOf(NightFile.Job job) {
+    Map<String, String> all = new LinkedHashMap<>(job.params());
+    all.putAll(parameters);
+    return all;
+  }
+
+  /** Sees one job through its attempts, on a thread of its own. */
+  private void see(NightFile.Job job, double dueS, Instant began) {
     double submittedS = elapsedS();
+    Optional<String> succeeded = Optional.empty();
     try {
-      Submission submission =
-          new Submission(
-              Objects.requireNonNull(sqlByFile.get(job.sql())),
-              tables,
-              job.params(),
-              outputOf(job),
-              overwrites(job),
-              job.team(),
-              job.name(),
-              null,
-              job.deadlineS() == null ? null : began.plusNanos(nanos(job.deadlineS())),
-              job.after().stream().distinct().map(this::acknowledgedId).toList(),
-              job.write(),
-              job.dialect());
-      JobStatus status = client.submit(submission);
-      update(new Live(job, submittedS, status));
-      idOf(job.name()).complete(Optional.of(status.id()));
-    } catch (RuntimeException e) {
+      var attempts = new Attempts(client, key, job);
+      if (!inTurn(attempts::findEarlier)) {
+        Thread.sleep(Duration.ofNanos(nanos(Math.max(0, dueS - elapsedS()))));
+      }
+      // The cluster does the waiting, so a job needs only the ids of those that it comes after.
+      List<String> after = idsBefore(job, Upstream::first);
+      submittedS = elapsedS();
+      JobStatus last = lastAttempt(job, attempts, after, began);
+      succeeded = Optional.of(last.id()).filter(_ -> last.state() == JobState.SUCCEEDED);
+      end(
+          new NightReport.Job(
+              job.name(), last.id(), last.state(), last.reason(), submittedS, elapsedS()));
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException | RuntimeException e) {
       synchronized (this) {
-        anyRefused |= e instanceof RefusedException refusal && refusal.blamesRequest();
+        anyRefused |=
+            (e instanceof RefusedException refusal && refusal.blamesRequest())
+                || (e instanceof JobException own && own.code() == ErrorCode.INVALID_ARGUMENT);
         end(
             new NightReport.Job(
                 job.name(), null, JobState.FAILED, e.getMessage(), submittedS, elapsedS()));
       }
-      idOf(job.name()).complete(Optional.empty());
+    } finally {
+      upstream(job.name()).first().complete(Optional.empty());
+      upstream(job.name()).succeeded().complete(succeeded);
     }
   }
 
-  private CompletableFuture<Optional<String>> idOf(String name) {
-    return Objects.requireNonNull(ids.get(name));
+  private JobStatus lastAttempt(
+      NightFile.Job job, Attempts attempts, List<String> firstAfter, Instant began)
+      throws InterruptedException, ExecutionException {
+    List<String> after = firstAfter;
+    for (int retries = job.retries(); ; ) {
+      String trouble;
+      try {
+        Submission submission = submissionOf(job, after, began);
+        JobStatus ended = endOf(job, inTurn(() -> attempts.next(submission)));
+        attempts.ended(ended);
+        if (ErrorCode.UPSTREAM_FAILED.name().equals(ended.errorCode())) {
+          // That is no failure of its own, and the jobs before it may yet succeed.
+          if (!allSucceedBefore(job)) {
+            return ended;
+          }
+          after = idsBefore(job, Upstream::succeeded);
+          continue;
+        }
+        if (retries == 0 || ended.state() != JobState.FAILED || !Attempts.mayBeRepeated(ended)) {
+          return ended;
+        }
+        trouble = ended.reason();
+      } catch (RefusedException e) {
+        if (retries == 0 || e.code().equals(ErrorCode.KEY_IN_DOUBT.name())) {
+          throw e;
+        }
+        trouble = e.getMessage();
+      }
+      retries--;
+      progress.event(
+          "%8s  %s is tried again: %s".formatted(Words.seconds(elapsedS()), job.name(), trouble));
+      Thread.sleep(Duration.ofNanos(nanos(requireNonNullElse(job.retryDelayS(), RETRY_DELAY_S))));
+    }
   }
 
-  private String acknowledgedId(String name) {
-    return idOf(name)
-        .join()
-        .orElseThrow(
-            () ->
-                new JobException(
-                    ErrorCode.UPSTREAM_FAILED,
-                    "Job %s, which this one comes after, was not accepted.".formatted(name)));
+  private Submission submissionOf(NightFile.Job job, List<String> after, Instant began) {
+    return new Submission(
+        Objects.requireNonNull(sqlByFile.get(job.sql())),
+        tables,
+        parametersOf(job),
+        outputOf(job),
+        overwrites(job),
+        job.team(),
+        job.name(),
+        null,
+        job.deadlineS() == null ? null : began.plusNanos(nanos(job.deadlineS())),
+        after,
+        job.write(),
+        job.dialect());
+  }
+
+  private <T> T inTurn(Supplier<T> request) throws InterruptedException {
+    submitters.acquire();
+    try {
+      return request.get();
+    } finally {
+      submitters.release();
+    }
+  }
+
+  private JobStatus endOf(NightFile.Job job, JobStatus attempt)
+      throws InterruptedException, ExecutionException {
+    var live = new Live(job, attempt, new CompletableFuture<>());
+    update(live);
+    upstream(job.name()).first().complete(Optional.of(attempt.id()));
+    return live.end().get();
+  }
+
+  private Upstream upstream(String name) {
+    return Objects.requireNonNull(byName.get(name));
+  }
+
+  private List<String> idsBefore(
+      NightFile.Job job, Function<Upstream, CompletableFuture<Optional<String>>> which)
+      throws InterruptedException, ExecutionException {
+    List<String> ids = new ArrayList<>();
+    for (String name : job.after().stream().distinct().toList()) {
+      ids.add(
+          which
+              .apply(upstream(name))
+              .get()
+              .orElseThrow(
+                  () ->
+                      new JobException(
+                          ErrorCode.UPSTREAM_FAILED,
+                          "Job %s, which this one comes after, was not accepted."
+                              .formatted(name))));
+    }
+    return ids;
+  }
+
+  /** It waits for them all, unless one fails for good. */
+  private boolean allSucceedBefore(NightFile.Job job)
+      throws InterruptedException, ExecutionException {
+    var verdict = new CompletableFuture<Boolean>();
+    CompletableFuture<?>[] ends =
+        job.after().stream()
+            .map(
+                name ->
+                    upstream(name)
+                        .succeeded()
+                        .thenApply(id -> id.isPresent() || verdict.complete(false)))
+            .toArray(CompletableFuture<?>[]::new);
+    var _ = CompletableFuture.allOf(ends).thenRun(() -> verdict.complete(true));
+    return verdict.get();
   }
 
   private void follow() throws InterruptedException {
@@ -222,7 +340,7 @@ public final class NightRun {
         try {
           for (JobStatus status : client.watch(List.copyOf(watched.keySet()), Progress.REFRESH)) {
             Live last = Objects.requireNonNull(watched.get(status.id()));
-            update(new Live(last.job(), last.submittedS(), status));
+            update(new Live(last.job(), status, last.end()));
           }
         } catch (UnreachableException e) {
           progress.event(e.getMessage() + "\nThe jobs are safe. Still waiting for them.");
@@ -248,10 +366,7 @@ public final class NightRun {
     liveById.put(status.id(), live);
     if (status.state().ended()) {
       liveById.remove(status.id());
-      String name = live.job().name();
-      end(
-          new NightReport.Job(
-              name, status.id(), status.state(), status.reason(), live.submittedS(), elapsedS()));
+      live.end().complete(status);
     }
   }
 

@@ -6,6 +6,7 @@ import dev.daybreak.plan.JobException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,7 +27,7 @@ class NightRunTest {
                 .formatted(write));
     var places = new NightRun.Places(night, "s3://lake/in", "s3://lake/out", "csv", true);
 
-    assertThatThrownBy(() -> new NightRun(null, places))
+    assertThatThrownBy(() -> new NightRun(null, places, null, Map.of()))
         .isInstanceOf(JobException.class)
         .hasMessageContaining("s3://lake/out/ledger.csv is one object");
   }

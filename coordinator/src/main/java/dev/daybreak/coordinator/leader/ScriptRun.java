@@ -33,6 +33,10 @@ import org.jspecify.annotations.Nullable;
 final class ScriptRun extends JobRun {
 
   private final int statements;
+
+  /** Those before it ran in an earlier attempt. */
+  private final int firstStatement;
+
   private final RerunQueues.Place place;
   private final ScriptCleanup cleanup;
 
@@ -47,6 +51,7 @@ final class ScriptRun extends JobRun {
   ScriptRun(LoggedJob job, boolean inherited, Context leader) {
     super(job, leader);
     statements = ((Action.RunScript) job.action()).statements();
+    firstStatement = requireNonNull(job.submitted().script()).from();
     change = new CatalogTurn.Due(0, inherited, 0);
     place = leader.reruns().placeFor(id);
     cleanup = new ScriptCleanup(job, calls, leader);
@@ -69,7 +74,7 @@ final class ScriptRun extends JobRun {
       return;
     }
     if (!(cursor.turn() instanceof Turn turn)) {
-      goOn(0, 1, null);
+      goOn(firstStatement, 1, null);
     } else if (turn.intent() instanceof Blob intent) {
       followChange(turn, intent);
     } else if (turn.acts()) {
@@ -179,7 +184,7 @@ final class ScriptRun extends JobRun {
         cursor.cancelled() instanceof String reason
             ? new Failure(ErrorCode.CANCELLED, reason, -1)
             : failure;
-    if (statement == statements && assigned == null && statements > 0) {
+    if (statement == statements && assigned == null && statements > firstStatement) {
       succeed(null);
     } else if (stop != null) {
       failAt(assigned == null ? statement : assigned.statement(), stop.code(), stop.message());
@@ -326,8 +331,9 @@ final class ScriptRun extends JobRun {
   }
 
   private boolean mayHaveActedBefore(int statement) {
-    return requireNonNull(logged().cursor()).turns().stream()
-        .anyMatch(turn -> turn.statement() < statement && !onlyReads(turn));
+    return firstStatement > 0
+        || requireNonNull(logged().cursor()).turns().stream()
+            .anyMatch(turn -> turn.statement() < statement && !onlyReads(turn));
   }
 
   private boolean onlyReads(Turn turn) {
@@ -372,7 +378,14 @@ final class ScriptRun extends JobRun {
         requireNonNull(logged().cursor()).turns().size(),
         session,
         turn,
-        cleanup.coversLastTurn(logged()));
+        cleanup.coversLastTurn(logged()),
+        requireNonNull(logged().cursor()).turn() instanceof Turn last && hasHadEffect(last));
+  }
+
+  private boolean hasHadEffect(Turn turn) {
+    return turn.intent() != null
+        ? change instanceof CatalogTurn.Made
+        : turn.acts() && succeededIn(turn) == turn.jobs().size() && !onlyReads(turn);
   }
 
   private void propose(Change first, List<Change> more, Precondition precondition) {

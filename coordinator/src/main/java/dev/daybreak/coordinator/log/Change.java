@@ -83,8 +83,17 @@ public sealed interface Change {
      * What a script starts with.
      *
      * @param session null if it is a new one
+     * @param from its first statement, from 0. Those before it ran in an earlier attempt
      */
-    public record Script(int statements, @Nullable Blob session) {}
+    public record Script(
+        int statements,
+        @Nullable Blob session,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            int from) {
+      public Script(int statements, @Nullable Blob session) {
+        this(statements, session, 0);
+      }
+    }
 
     /**
      * Whose statement a job is.
@@ -163,6 +172,7 @@ public sealed interface Change {
    *
    * @param session null if it has not changed
    * @param unswept whether the change of the catalog in the turn before needs sweeping
+   * @param afterEffect whether the turn before has changed stored data, and succeeded
    */
   record Turned(
       String job,
@@ -170,10 +180,12 @@ public sealed interface Change {
       @Nullable Blob session,
       Turn turn,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-          boolean unswept)
+          boolean unswept,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          boolean afterEffect)
       implements OfJob {
     public Turned(String job, int number, @Nullable Blob session, Turn turn) {
-      this(job, number, session, turn, false);
+      this(job, number, session, turn, false, false);
     }
   }
 

@@ -19,10 +19,22 @@ import org.jspecify.annotations.Nullable;
  * @param turns none for the statements that only change the session, and several for one that is
  *     run again
  * @param cancelled why no further statement may begin
+ * @param resumption where a new attempt would begin; null if that is where this one did
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-public record Cursor(@Nullable Blob session, List<Turn> turns, @Nullable String cancelled) {
-  static final Cursor START = new Cursor(null, List.of(), null);
+public record Cursor(
+    @Nullable Blob session,
+    List<Turn> turns,
+    @Nullable String cancelled,
+    @Nullable Resumption resumption) {
+  /**
+   * The point after the last statement that has changed stored data.
+   *
+   * @param session null if it is still the one that was submitted
+   */
+  public record Resumption(int statement, @Nullable Blob session) {}
+
+  static final Cursor START = new Cursor(null, List.of(), null, null);
 
   public @Nullable Turn turn() {
     return turns.isEmpty() ? null : turns.getLast();
@@ -57,11 +69,12 @@ public record Cursor(@Nullable Blob session, List<Turn> turns, @Nullable String 
     return new Cursor(
         change.session() == null ? session : change.session(),
         Stream.concat(past, Stream.of(change.turn())).toList(),
-        cancelled);
+        cancelled,
+        change.afterEffect() ? new Resumption(done() + 1, session) : resumption);
   }
 
   Cursor cancelledFor(String reason) {
-    return new Cursor(session, turns, reason);
+    return new Cursor(session, turns, reason, resumption);
   }
 
   boolean mayEnd(Ending how, int statements) {

@@ -2,8 +2,10 @@ package dev.daybreak.coordinator.results;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.daybreak.api.JobState;
 import dev.daybreak.api.Rows;
 import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.Cursor;
 import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.storage.store.ObjectInfo;
@@ -71,7 +73,10 @@ public final class Expiry {
         .toList();
   }
 
-  /** A cached view's rows outlive their job. A client takes them over as it fetches its session. */
+  /**
+   * A cached view's rows outlive their job. A client takes them over as it fetches its session, and
+   * so does a new attempt at a script that has acted and failed.
+   */
   private static boolean isNeededByItsScript(@Nullable LoggedJob job, JobLog log, Instant now) {
     if (job == null || job.ending() == null) {
       return job != null;
@@ -80,6 +85,10 @@ public final class Expiry {
         && job.parent() instanceof String parent
         && log.find(parent) instanceof LoggedJob script
         && (script.ending() == null
+            || (script.state() != JobState.SUCCEEDED
+                && script.cursor() instanceof Cursor cursor
+                && cursor.resumption() != null
+                && endOf(script).plus(RowFolders.HELD_FOR).isAfter(now))
             || (script.submitted().script() instanceof Change.Submitted.Script start
                 && start.session() != null
                 && endOf(script).plus(Rows.KEPT_FOR).isAfter(now)));

@@ -52,6 +52,7 @@ record ScriptIntake(SqlScripts scripts, BlockingCalls calls, Sessions sessions) 
       Sender sender,
       Submission request,
       Terms terms,
+      @Nullable Resuming resuming,
       String fingerprint,
       Instant now) {
     Requests.require(
@@ -76,19 +77,21 @@ record ScriptIntake(SqlScripts scripts, BlockingCalls calls, Sessions sessions) 
     StatementBinder.Checked checked = scripts.check(job, session);
     List<StatementText> statements = checked.statements();
     Requests.require(!statements.isEmpty() || terms.takesAnswer(), "The script has no statement.");
+    var start = new Change.Submitted.Script(statements.size(), packed);
+    if (resuming != null && resuming.statement() > 0) {
+      start =
+          new Change.Submitted.Script(statements.size(), resuming.session(), resuming.statement());
+      List<String> cached = ScriptCalls.unpack(resuming.session(), script.dialect()).rowFolders();
+      scripts.results().rowFolders().handOver(List.of(), cached, now);
+    }
     var whole =
         new Change.Submitted(
-            id,
-            script,
-            fingerprint,
-            null,
-            now,
-            sender.grants() != null,
-            null,
-            null,
-            new Change.Submitted.Script(statements.size(), packed),
-            null);
-    boolean atOnce = !script.output().isEmpty() && script.after().isEmpty() && !checked.writes();
+            id, script, fingerprint, null, now, sender.grants() != null, null, null, start, null);
+    boolean atOnce =
+        start.from() == 0
+            && !script.output().isEmpty()
+            && script.after().isEmpty()
+            && !checked.writes();
     Optional<Prepared> bound =
         atOnce ? bind(whole, job, statements, session, terms) : Optional.empty();
     return bound.orElse(new Prepared.Job(List.of(whole)));

@@ -249,15 +249,36 @@ public final class Submitter {
   }
 
   private Prepared prepare(Leadership leader, String job, Sender sender, Asked asked, Instant now) {
+    Resuming resuming =
+        asked.request().resumes() instanceof String earlier
+            ? resuming(leader, asked, earlier)
+            : null;
     return Requests.isOfStatements(asked.request())
         ? HeapBudget.OF_PROCESS.keeping(
             sender.team(),
             () ->
                 scripts.prepare(
-                    leader, job, sender, asked.request(), asked.terms(), asked.fingerprint(), now))
+                    leader,
+                    job,
+                    sender,
+                    asked.request(),
+                    asked.terms(),
+                    resuming,
+                    asked.fingerprint(),
+                    now))
         : new Prepared.Job(
             List.of(
                 queries.prepare(leader, job, sender, asked.request(), asked.fingerprint(), now)));
+  }
+
+  private Resuming resuming(Leadership leader, Asked asked, String earlier) {
+    Requests.require(!asked.terms().takesAnswer(), "Statements in a session cannot resume a job.");
+    Resuming resuming = leader.ask(reports -> Resuming.of(reports.log(), asked.team(), earlier));
+    return planning.aside(
+        () -> {
+          resuming.requireSameStart(asked.request());
+          return resuming;
+        });
   }
 
   /**

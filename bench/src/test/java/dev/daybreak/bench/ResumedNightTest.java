@@ -1,0 +1,160 @@
+package dev.daybreak.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.api.JobState;
+import dev.daybreak.api.JobStatus;
+import dev.daybreak.api.NodeStatus.Role;
+import dev.daybreak.bench.cluster.RealCluster;
+import dev.daybreak.bench.cluster.RealCluster.Result;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nights fail or lose their client, and are run again under their key. */
+@Timeout(300)
+class ResumedNightTest {
+  @TempDir static Path root;
+  private static RealCluster cluster;
+  @TempDir private Path night;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = new RealCluster(root.resolve("cluster"), Map.of());
+    cluster.up(
+        "--coordinators",
+        1,
+        "--workers",
+        1,
+        "--memory",
+        "512m",
+        "--warehouse",
+        root.resolve("lake"));
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    cluster.close();
+  }
+
+  private static List<String> rows(String sql) throws Exception {
+    return cluster.run("sql", "--dialect", "spark", sql).orThrow().lines().skip(1).toList();
+  }
+
+  /** The job {@code next} counts what the script has written. */
+  private void write(String table, String script, String options) throws IOException {
+    Files.writeString(night.resolve("load.sql"), script);
+    Files.writeString(night.resolve("next.sql"), "SELECT count(*) AS n FROM default." + table);
+    Files.writeString(
+        night.resolve("night.json"),
+        """
+        {"tables": {}, "jobs": [
+          {"name": "load", "team": "%1$s", "sql": "load.sql", "dialect": "spark", "submit_at_s": 0%2$s},
+          {"name": "next", "team": "%1$s", "sql": "next.sql", "dialect": "spark", "submit_at_s": 0, "after": ["load"]}]}
+        """
+            .formatted(table, options));
+  }
+
+  private Object[] command(String day) {
+    return new Object[] {
+      "night",
+      night.resolve("night.json"),
+      "--data",
+      night,
+      "--output",
+      night.resolve("out"),
+      "--format",
+      "csv",
+      "--key",
+      "monday",
+      "--param",
+      "day=" + day
+    };
+  }
+
+  private static List<JobStatus> attempts(String team) {
+    return cluster.client().jobs(Map.of("team", team, "name", "load")).jobs();
+  }
+
+  @Test
+  void aScriptGoesOnAfterItsLastEffectWithItsSession() throws Exception {
+    String start =
+        """
+        CREATE TABLE a (n INT);
+        DECLARE VARIABLE had INT;
+        SET VAR had = (SELECT count(*) FROM a);
+        CACHE TABLE kept AS SELECT 7 AS n;
+        INSERT INTO a VALUES (${day});
+        """;
+    String end = "INSERT INTO a SELECT n + had FROM v UNION ALL SELECT n FROM kept";
+    write("a", start + "CREATE TEMPORARY VIEW v AS SELECT 1 DIV 0 AS n;" + end, "");
+    assertThat(cluster.run(command("1")).exitCode()).isOne();
+
+    write(
+        "a",
+        start.replace("(${day})", "(5)") + "CREATE TEMPORARY VIEW v AS SELECT 20 AS n;" + end,
+        "");
+    assertRefused(cluster.run(command("1")), "statement 5 has run, and has been changed");
+    write("a", start + "CREATE TEMPORARY VIEW v AS SELECT 20 AS n;" + end, "");
+    assertRefused(cluster.run(command("2")), "another value of day");
+
+    cluster.run(command("1")).orThrow();
+    cluster.run(command("1")).orThrow();
+    assertRefused(cluster.run(command("2")), "whose day was different");
+    assertThat(rows("SELECT n FROM a")).containsExactlyInAnyOrder("1", "7", "20");
+    assertThat(night.resolve("out/next.csv")).hasContent("n\n3");
+    assertThat(attempts("a")).hasSize(2);
+  }
+
+  private static void assertRefused(Result run, String why) {
+    assertThat(run.err()).contains(why);
+    assertThat(run.exitCode()).isEqualTo(2);
+  }
+
+  @Test
+  void eachRetryRunsOnlyWhatIsLeft() throws Exception {
+    write(
+        "b",
+        "CREATE TABLE b (n INT); INSERT INTO b VALUES (1); INSERT INTO b SELECT n FROM late; INSERT INTO b SELECT n FROM later",
+        ", \"retries\": 2, \"retry_delay_s\": 0");
+    assertThat(cluster.run(command("1")).exitCode()).isOne();
+    assertThat(attempts("b")).hasSize(3);
+
+    rows("CREATE TABLE late AS SELECT 2 AS n");
+    Files.writeString(
+        night.resolve("night.json"),
+        Files.readString(night.resolve("night.json"))
+            .replace("2, \"retry_delay_s\": 0", "500, \"retry_delay_s\": 0.2"));
+    Process running = cluster.command(command("1")).start();
+    while (attempts("b").size() < 5) {
+      Thread.sleep(50);
+    }
+    rows("CREATE TABLE later AS SELECT 3 AS n");
+    assertThat(running.waitFor()).isZero();
+    assertThat(rows("SELECT n FROM b")).containsExactlyInAnyOrder("1", "2", "3");
+    assertThat(night.resolve("out/next.csv")).hasContent("n\n3");
+  }
+
+  @Test
+  void aSecondRunWaitsForTheJobsOfOneThatDied() throws Exception {
+    write("c", "CREATE TABLE c (n INT); INSERT INTO c SELECT id FROM range(4)", "");
+    cluster.kill(cluster.nodes(Role.WORKER).getFirst());
+    Process first = cluster.command(command("1")).start();
+    while (attempts("c").isEmpty()) {
+      Thread.sleep(50);
+    }
+    first.destroyForcibly().waitFor();
+    Process second = cluster.command(command("1")).start();
+    cluster.up();
+    assertThat(second.waitFor()).isZero();
+    assertThat(attempts("c")).extracting(JobStatus::state).containsExactly(JobState.SUCCEEDED);
+    assertThat(night.resolve("out/next.csv")).hasContent("n\n4");
+  }
+}
