@@ -151,12 +151,23 @@ public final class Client {
         if (!e.code().equals(ErrorCode.KEY_IN_DOUBT.name())) {
           throw e;
         }
-        incarnation = lastRestore().incarnation();
-        if (key.incarnation(incarnation).equals(named)) {
+        if (key.incarnation(incarnation()).equals(named)) {
           throw e;
         }
       }
     }
+  }
+
+  /** The pool's at this moment. Empty if it has never been restored. */
+  public String incarnation() {
+    try {
+      incarnation = lastRestore().incarnation();
+    } catch (RefusedException e) {
+      if (!e.code().equals(ErrorCode.UNKNOWN_NAME.name())) {
+        throw e;
+      }
+    }
+    return incarnation;
   }
 
   /** It is refused if the pool has never been restored. */

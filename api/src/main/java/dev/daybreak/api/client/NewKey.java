@@ -8,10 +8,20 @@ import org.jspecify.annotations.Nullable;
  * takes it, though it refuses other keys that it does not know.
  */
 public final class NewKey {
-  private final String text = UUID.randomUUID().toString();
+  private final String text;
 
   /** The pool's incarnation that a try has named, once one may have acted. Empty for the first. */
   private volatile @Nullable String sentUnder;
+
+  public NewKey() {
+    text = UUID.randomUUID().toString();
+  }
+
+  /** One that cannot be older than this {@link Client#incarnation}, as a session's is not. */
+  public NewKey(String text, String incarnation) {
+    this.text = text;
+    sentUnder = incarnation;
+  }
 
   public String text() {
     return text;
