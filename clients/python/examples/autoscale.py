@@ -1,9 +1,9 @@
 """Keeps a pool at the size that its deadlines need, by starting and stopping workers.
 
-    autoscale.py MOST daybreak worker --config pool.json --name {name} --dir /var/tmp/{name}
+    autoscale.py MOST daybreak worker --config pool.json --host HOST --name {name} --dir /var/tmp/{name}
 
 It runs the command for each worker that it adds, up to MOST of them, and ends one with SIGTERM, which drains it.
-In a cloud, set the size of a group of machines instead.
+The pool may begin with no workers. In a cloud, set the size of a group of machines instead.
 """
 
 import signal

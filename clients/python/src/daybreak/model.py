@@ -36,7 +36,7 @@ class Table:
 
 @dataclass(frozen=True)
 class Pool:
-    """`workers_needed` is 0 if no job has a deadline. `jobs_beyond_help` would be late on any pool."""
+    """`workers_needed` is 0 if no job is unfinished. `jobs_beyond_help` would be late on any pool."""
 
     workers: int
     workers_needed: int

@@ -12,7 +12,7 @@ const TONES = { ok: "succeeded", warning: "late", failing: "failed" };
 /** @param {Outlook["needed"]} needed */
 function workersNeeded({ workers, jobs_beyond_help }) {
   const beyondHelp = jobs_beyond_help ? `. More would not help ${some(jobs_beyond_help, "late job")}` : "";
-  return workers ? count(workers) + beyondHelp : "No job has a deadline";
+  return workers ? count(workers) + beyondHelp : "None: no job is unfinished";
 }
 
 /** @type {Page} */

@@ -4,7 +4,8 @@ package dev.daybreak.api;
  * The size of pool that the unfinished jobs' deadlines call for.
  *
  * @param workers the fewest on which they are forecast to be met, with some time to spare. It is 0
- *     if no job has a deadline, and no less than today's while one that has cannot be forecast
+ *     only if no job is unfinished, and no less than today's while one with a deadline cannot be
+ *     forecast
  * @param jobsBeyondHelp those that would be late on any pool. They count only for the workers that
  *     keep them from being later still
  */

@@ -10,6 +10,7 @@ import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.wire.Link;
 import dev.daybreak.worker.control.Command;
 import dev.daybreak.worker.control.Event;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,9 @@ public final class LeaderLinks implements Link.Listener<ToWorker, ToLeader> {
   /** An order that outlasts these is stuck, and the leader should work round this worker. */
   private static final int SIGNS_FOR_AN_ORDER = 60;
 
+  /** It outlasts a change of leader, so that a pool's probes do not all fail at each. */
+  private static final Duration LED_FOR = Duration.ofSeconds(10);
+
   /** Only the link's own thread uses its peers. */
   private record Opened(long number, Map<Integer, Peer> peers) {}
 
@@ -46,6 +50,7 @@ public final class LeaderLinks implements Link.Listener<ToWorker, ToLeader> {
   private final Function<List<PinnedFile>, List<byte[]>> footers;
   private final Supplier<String> stalls;
   private final AtomicLong lastTerm = new AtomicLong(Long.MIN_VALUE);
+  private volatile long pingedNanos = System.nanoTime() - LED_FOR.toNanos();
   private final AtomicLong lastNumber = new AtomicLong();
   private final Map<Link<ToLeader>, Opened> opened = new ConcurrentHashMap<>();
   private final Map<Long, Link<ToLeader>> links = new ConcurrentHashMap<>();
@@ -73,6 +78,11 @@ public final class LeaderLinks implements Link.Listener<ToWorker, ToLeader> {
     this.events = events;
   }
 
+  /** Whether a leader has lately treated this worker as one of its own. */
+  boolean isLed() {
+    return System.nanoTime() - pingedNanos < LED_FOR.toNanos();
+  }
+
   public void send(Command.Send send) {
     if (links.get(send.link()) instanceof Link<ToLeader> link) {
       link.send(send.message());
@@ -90,6 +100,9 @@ public final class LeaderLinks implements Link.Listener<ToWorker, ToLeader> {
   public void received(Link<ToLeader> link, ToWorker message) {
     if (!(opened.get(link) instanceof Opened known)) {
       return;
+    }
+    if (message instanceof ToWorker.Ping) {
+      pingedNanos = System.nanoTime();
     }
     switch (message) {
       case ToWorker.ReadFooters(long request, List<PinnedFile> files) ->

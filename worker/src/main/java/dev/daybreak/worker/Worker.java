@@ -187,6 +187,11 @@ public final class Worker implements AutoCloseable {
     return slots.isBusy();
   }
 
+  /** False while the coordinators refuse it, or it reaches no leader. */
+  public boolean isLed() {
+    return leader.isLed();
+  }
+
   /** Waits until it is closed, or throws if it has stopped because of a fault of its own. */
   public void awaitClosed() {
     ended.join();

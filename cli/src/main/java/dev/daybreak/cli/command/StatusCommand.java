@@ -86,7 +86,7 @@ public final class StatusCommand implements Runnable {
       Terminal.print("Expected end: " + Words.time(outlook.forecast()));
     }
     if (outlook.needed() instanceof WorkersNeeded(int workers, int beyondHelp) && workers > 0) {
-      Terminal.print("Workers that the deadlines need: " + workers);
+      Terminal.print("Workers needed: " + workers);
       if (beyondHelp > 0) {
         Terminal.print("Late jobs that more workers would not help: " + beyondHelp);
       }

@@ -1,5 +1,6 @@
 package dev.daybreak.cli.command;
 
+import dev.daybreak.cli.io.UserFiles;
 import dev.daybreak.cli.node.NodeJvm;
 import dev.daybreak.cli.node.PoolConfig;
 import java.io.IOException;
@@ -27,14 +28,21 @@ public final class WorkerCommand implements Callable<Integer> {
       description = "Its machine may be taken back. Its costly runs are copied to steady ones.")
   boolean spot;
 
+  @Option(names = "--probe-port", description = "Serve /healthz and /readyz there, in plain HTTP.")
+  int probePort;
+
   @Mixin WorkerOptions worker;
 
   @Override
   public Integer call() throws IOException {
+    if (probePort < 0 || probePort > Character.MAX_VALUE) {
+      throw UserFiles.invalid("--probe-port must be up to 65535.");
+    }
     var asked = PoolConfig.read(node.config()).workers().with(worker.slots(), worker.memory());
     var settings = NodeJvm.fit(asked.on(rack, spot), 1);
     boolean preTouch = NodeJvm.affordsPreTouch(settings, 1);
     return NodeOptions.become(
-        NodeJvm.worker(node.config(), node.name(), node.dir(), host, settings, preTouch, true));
+        NodeJvm.worker(
+            node.config(), node.name(), node.dir(), host, settings, preTouch, true, probePort));
   }
 }

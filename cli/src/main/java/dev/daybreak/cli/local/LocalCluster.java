@@ -154,13 +154,12 @@ public final class LocalCluster {
     List<Node> before = nodes();
     int had = (int) before.stream().filter(node -> node.role() == Role.WORKER).count();
     int workers = shape.workers() == null ? had : shape.workers();
-    if (workers < Math.max(1, had) || workers > MAX_WORKERS) {
-      throw invalid(
-          "--workers must be from %d to %d here.".formatted(Math.max(1, had), MAX_WORKERS));
+    if (workers < had || workers > MAX_WORKERS) {
+      throw invalid("--workers must be from %d to %d here.".formatted(had, MAX_WORKERS));
     }
     List<Node> running = RunningNodes.in(dir);
     PoolConfig asked = configure(shape, !running.isEmpty(), ports);
-    PoolConfig pool = asked.with(NodeJvm.fit(asked.workers(), workers));
+    PoolConfig pool = asked.with(NodeJvm.fit(asked.workers(), Math.max(1, workers)));
     List<Node> wanted = new ArrayList<>();
     pool.coordinators().forEach(member -> wanted.add(unstarted(member.name(), Role.COORDINATOR)));
     for (int i = 1; i <= workers; i++) {
@@ -202,7 +201,8 @@ public final class LocalCluster {
         switch (node.role()) {
           case COORDINATOR -> NodeJvm.coordinator(poolFile(), node.name(), home, stateIsCurrent);
           case WORKER ->
-              NodeJvm.worker(poolFile(), node.name(), home, HOST, pool.workers(), preTouch, false);
+              NodeJvm.worker(
+                  poolFile(), node.name(), home, HOST, pool.workers(), preTouch, false, 0);
         };
     // nohup becomes the JVM, under the same pid, and lets it outlive this terminal.
     Process process =

@@ -24,6 +24,11 @@ public final class NodeJvm {
           // A cache would hold adapters as machine code for one CPU, which crashes an older one.
           "-XX:+UnlockDiagnosticVMOptions",
           "-XX:-AOTAdapterCaching",
+          // A coordinator may return at a new address. The JDK and Ratis's gRPC would each keep the
+          // old for 30 s.
+          "-Dsun.net.inetaddr.ttl=2",
+          "-Dsun.net.inetaddr.negative.ttl=1",
+          "-Dnetworkaddress.cache.ttl=2",
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",
           "-Dorg.slf4j.simpleLogger.log.dev.daybreak=info");
@@ -66,10 +71,15 @@ public final class NodeJvm {
 
   public static List<String> coordinator(
       Path config, String name, Path dir, boolean stateIsCurrent) {
+    long heapMib = coordinatorHeapBytes(machineBytes()) >> 20;
     // Planning's memory is seen only once it has survived a collection, so eden stays small.
     List<String> options =
         List.of(
-            "-XX:+UseG1GC", "-Xms256m", "-Xmx4g", "-XX:MaxNewSize=512m", "-XX:ParallelGCThreads=4");
+            "-XX:+UseG1GC",
+            "-Xms256m",
+            "-Xmx" + heapMib + "m",
+            "-XX:MaxNewSize=" + Math.min(512, heapMib / 4) + "m",
+            "-XX:ParallelGCThreads=4");
     return command(
         Stream.of(COMPILER_OPTIONS, options, CrashMain.coordinatorHooks(dir))
             .flatMap(List::stream)
@@ -78,12 +88,18 @@ public final class NodeJvm {
         List.of(config, name, dir, stateIsCurrent));
   }
 
+  /** It leaves room for code, classes, threads and network buffers. */
+  static long coordinatorHeapBytes(long machineBytes) {
+    return Math.clamp(machineBytes - Math.max(640L << 20, machineBytes / 4), 256L << 20, 4L << 30);
+  }
+
   /**
    * A worker whose resident memory stays within the settings' {@code memory}.
    *
    * @param preTouch whether it takes its memory from the system before it joins, which can take
    *     seconds, rather than page by page in its first tasks. A small one never does
    * @param alone whether it has its cores to itself, and so may warm up on them while it is idle
+   * @param probePort 0 for none
    */
   public static List<String> worker(
       Path config,
@@ -92,7 +108,8 @@ public final class NodeJvm {
       String host,
       PoolConfig.Workers settings,
       boolean preTouch,
-      boolean alone) {
+      boolean alone,
+      int probePort) {
     WorkerMemory memory = new WorkerMemory(settings.memory());
     // Several workers may share a machine. Collectors that outnumber the cores spin for each other.
     int cores = Math.min(settings.slots(), Runtime.getRuntime().availableProcessors());
@@ -132,7 +149,8 @@ public final class NodeJvm {
             settings.slots(),
             settings.memory(),
             Objects.requireNonNullElse(settings.rack(), ""),
-            settings.spot()));
+            settings.spot(),
+            probePort));
   }
 
   /** The classes and profiles that {@code bin/make-caches} records for nodes of a role. */

@@ -68,6 +68,11 @@ public final class NodeMain {
                 .on(args[7].isEmpty() ? null : args[7], Boolean.parseBoolean(args[8]));
         WorkerConfig config = worker(pool.with(settings), name, dir, args[4]);
         Worker worker = Worker.start(config, ObjectStores.forWorker());
+        if (args.length > 9 && Integer.parseInt(args[9]) > 0) {
+          var _ =
+              WorkerProbes.serve(
+                  new InetSocketAddress(args[4], Integer.parseInt(args[9])), worker::isLed);
+        }
         Runtime.getRuntime().addShutdownHook(new Thread(() -> drain(worker, settings.grace())));
         Terminal.note(started);
         if (Boolean.getBoolean(Practice.PROPERTY)) {

@@ -2,6 +2,7 @@ package dev.daybreak.coordinator.forecast;
 
 import dev.daybreak.api.WorkersNeeded;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
 /** Finds the fewest workers on which the unfinished jobs meet their deadlines. */
@@ -9,22 +10,32 @@ public final class PoolSizing {
   /** Jobs are to end within this part of the time that is left, since forecasts err. */
   private static final double USABLE = 0.85;
 
+  /** A job with no deadline is to end so long after its submission, if that wastes few slots. */
+  private static final double UNHURRIED_S = 3600;
+
+  /** Or so long from now, so that an old one causes no rush. */
+  private static final double LEAST_UNHURRIED_S = 900;
+
   private PoolSizing() {}
 
-  /** Takes every worker to have as many slots as today's have on average. */
-  public static WorkersNeeded of(Playback night, int workers, int slots) {
-    double slotsEach = (double) slots / workers;
+  /**
+   * A pool with no workers is taken to have one, since any job needs that.
+   *
+   * @param ageS by position, how long ago each job was submitted
+   */
+  public static WorkersNeeded of(
+      Playback night, int workers, double slotsEach, IntToDoubleFunction ageS) {
     List<Playback.Job> jobs = night.jobs();
-    if (jobs.stream().allMatch(job -> Double.isInfinite(job.dueS()))) {
-      return WorkersNeeded.NONE;
-    }
-    double[] today = night.endsOn(slots);
+    double[] today = night.endsOn((int) Math.round(Math.max(1, workers) * slotsEach));
     double[] best = night.endsOn((int) (WorkersNeeded.MOST * slotsEach));
     double[] targets = new double[jobs.size()];
     int beyondHelp = 0;
     for (int i = 0; i < targets.length; i++) {
       double due = jobs.get(i).dueS();
-      if (best[i] > due) {
+      if (Double.isInfinite(due)) {
+        targets[i] =
+            Math.max(Math.max(UNHURRIED_S - ageS.applyAsDouble(i), LEAST_UNHURRIED_S), 2 * best[i]);
+      } else if (best[i] > due) {
         // It asks for no more workers, but must not lose those that it is using.
         beyondHelp += jobs.get(i).statement() ? 0 : 1;
         targets[i] = Math.max(today[i], best[i] / USABLE);

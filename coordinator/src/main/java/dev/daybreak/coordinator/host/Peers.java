@@ -67,6 +67,13 @@ public final class Peers {
     return folder.name().toLowerCase(Locale.ROOT);
   }
 
+  /** The most workers that any of them has links to. It may take seconds. */
+  int mostWorkersOf(List<Member> others) {
+    return others.stream()
+        .gather(Gatherers.mapConcurrent(Math.max(1, others.size()), this::workersOf))
+        .reduce(0, Math::max);
+  }
+
   private int workersOf(Member member) {
     try {
       return clientOf(member, "").health().workers();

@@ -40,6 +40,9 @@ public final class Supervisor implements AutoCloseable {
   private static final long RETRY_MILLIS = 1000;
   private static final int CHECKS_BETWEEN_LOOKS = 10;
 
+  /** A worker that has not linked by then may never, and must not hold up a rolling restart. */
+  private static final Duration WORKERS_LINK_WITHIN = Duration.ofMinutes(2);
+
   private final Member self;
   private final RaftDisk disk;
   private final NodeCredentials credentials;
@@ -66,6 +69,7 @@ public final class Supervisor implements AutoCloseable {
   private volatile long storeSeenNanos = System.nanoTime();
   private volatile @Nullable String trouble;
   private volatile boolean closed;
+  private volatile boolean workersHaveLinked;
 
   public Supervisor(
       Member self,
@@ -122,6 +126,7 @@ public final class Supervisor implements AutoCloseable {
     }
     thread.start();
     Thread.ofPlatform().name("lookout").daemon().start(this::lookOut);
+    Thread.ofPlatform().name("linking").daemon().start(this::awaitWorkers);
     Thread.ofPlatform().name("notes").daemon().start(this::followWitness);
   }
 
@@ -331,6 +336,34 @@ public final class Supervisor implements AutoCloseable {
       }
       lastOutranking = obeyed;
     }
+  }
+
+  /**
+   * Until the workers of the other coordinators have found this one too, it could not lead them.
+   */
+  private void awaitWorkers() {
+    long giveUpNanos = System.nanoTime() + WORKERS_LINK_WITHIN.toNanos();
+    while (!closed && System.nanoTime() - giveUpNanos < 0 && !hasAllWorkers()) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(CHECK_MILLIS * 2));
+    }
+    workersHaveLinked = true;
+  }
+
+  private boolean hasAllWorkers() {
+    return raft instanceof RaftNode node
+        && leader().isPresent()
+        && tools
+                .peers()
+                .mostWorkersOf(
+                    node.generation().members().stream()
+                        .filter(each -> !each.equals(self))
+                        .toList())
+            <= workers();
+  }
+
+  /** Whether the next coordinator may be restarted. */
+  public boolean isReady() {
+    return workersHaveLinked && leader().isPresent();
   }
 
   private boolean hasLeader(RaftNode node) {

@@ -42,7 +42,8 @@ final class PoolRoutes {
         Route.of("GET", Api.HEALTH, ANYONE, "Answers as long as this coordinator runs")
             .gives(Health.class)
             .by(_ -> directory.health()),
-        Route.of("GET", Api.READY, ANYONE, "Answers 503 unless this coordinator knows a leader")
+        Route.of(
+                "GET", Api.READY, ANYONE, "Answers 503 until it knows a leader and has its workers")
             .gives(Health.class)
             .by(_ -> ready()));
   }
@@ -82,6 +83,6 @@ final class PoolRoutes {
 
   private Route.Raw ready() {
     Health health = directory.health();
-    return Route.Raw.json(health.leader() == null ? 503 : 200, health);
+    return Route.Raw.json(supervisor.isReady() ? 200 : 503, health);
   }
 }

@@ -1,6 +1,7 @@
 package dev.daybreak.coordinator.leader;
 
 import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.function.Function.identity;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
@@ -62,6 +63,9 @@ final class Forecasts {
 
   private static final double FURTHEST_S = 1e10;
 
+  /** The next workers are taken to be like so many of the last. */
+  private static final int TYPICAL_WORKERS = 16;
+
   /**
    * When a job will end.
    *
@@ -115,6 +119,10 @@ final class Forecasts {
 
   private NightPace ofEndedJobs = new NightPace();
   private Playback night = new Playback(List.of(), 0);
+
+  /** Of the jobs in that, by position. */
+  private List<Instant> submittedAt = List.of();
+
   private @Nullable WorkersNeeded needed;
   private long playedMicros = Long.MIN_VALUE / 2;
   private long costMicros;
@@ -198,19 +206,34 @@ final class Forecasts {
   }
 
   WorkersNeeded workersNeeded(Moment now) {
-    List<End> ends =
-        unfinished()
-            .filter(run -> run.deadline() != null)
-            .map(run -> endOf(run, pool.job(run.id()), now))
-            .toList();
-    if (ends.isEmpty() || !(pool.shape() instanceof PoolShape shape)) {
-      return WorkersNeeded.NONE.atLeast(ends.isEmpty() ? 0 : 1);
+    List<JobRun> all = unfinished().toList();
+    if (all.isEmpty()) {
+      return WorkersNeeded.NONE;
     }
-    if (needed == null) {
-      needed = PoolSizing.of(night, shape.workers(), shape.slots());
+    boolean known =
+        all.stream()
+            .filter(run -> !endOf(run, pool.job(run.id()), now).known())
+            .noneMatch(run -> run.deadline() != null);
+    // With no workers, or while they register with a new leader, the ledger says what they are
+    // like.
+    List<Entry.Worker> noted = pool.shape() == null ? log.ledger().workers() : List.of();
+    int workers =
+        pool.shape() instanceof PoolShape shape
+            ? shape.workers()
+            : (int) noted.stream().filter(worker -> worker.goneAt() == null).count();
+    double slotsEach =
+        pool.shape() instanceof PoolShape shape
+            ? (double) shape.slots() / shape.workers()
+            : noted.reversed().stream()
+                .limit(TYPICAL_WORKERS)
+                .mapToInt(Entry.Worker::slots)
+                .average()
+                .orElse(0);
+    if (needed == null && slotsEach > 0) {
+      needed = PoolSizing.of(night, workers, slotsEach, i -> -secondsTo(submittedAt.get(i), now));
       costMicros *= 4;
     }
-    return needed.atLeast(ends.stream().allMatch(End::known) ? 1 : shape.workers());
+    return requireNonNullElse(needed, WorkersNeeded.NONE).atLeast(known ? 1 : Math.max(1, workers));
   }
 
   private Stream<JobRun> unfinished() {
@@ -288,6 +311,7 @@ final class Forecasts {
           (view == null ? MICROS_A_JOB : MICROS_A_PLANNED_JOB) + MICROS_A_LINK * links.size();
     }
     night = new Playback(jobs, slots);
+    submittedAt = all.stream().map(run -> run.logged().submitted().at()).toList();
     followPastNight(all, asUsual, slots, now);
     double[] ends =
         slots > 0

@@ -27,7 +27,7 @@ class PlaybackTest {
   void aChainAndAJobThatEachFitAloneAreLateTogether() {
     Playback night = night(even(8, 40), even(8, 40, 0), even(8, 40, 1), even(39, 40));
     assertThat(night.endsOn(SLOTS)).containsExactly(8, 16, 24, 63);
-    assertThat(PoolSizing.of(night, 2, SLOTS)).isEqualTo(new WorkersNeeded(4, 0));
+    assertThat(PoolSizing.of(night, 2, SLOTS / 2.0, _ -> 0)).isEqualTo(new WorkersNeeded(4, 0));
   }
 
   @Test
@@ -63,17 +63,34 @@ class PlaybackTest {
 
   @Test
   void noWorkersAreAskedForATaskThatIsLongerThanItsDeadline() {
-    assertThat(PoolSizing.of(night(oneTask(45, 31)), 2, SLOTS)).isEqualTo(new WorkersNeeded(1, 1));
+    assertThat(PoolSizing.of(night(oneTask(45, 31)), 2, SLOTS / 2.0, _ -> 0))
+        .isEqualTo(new WorkersNeeded(1, 1));
   }
 
   @Test
   void aJobThatIsAlreadyLateKeepsItsWorkers() {
-    assertThat(PoolSizing.of(night(even(45, -1)), 2, SLOTS)).isEqualTo(new WorkersNeeded(2, 1));
+    assertThat(PoolSizing.of(night(even(45, -1)), 2, SLOTS / 2.0, _ -> 0))
+        .isEqualTo(new WorkersNeeded(2, 1));
   }
 
   @Test
-  void aFarDeadlineNeedsOneWorkerAndNoDeadlineNone() {
-    assertThat(PoolSizing.of(night(even(9, 999)), 2, SLOTS).workers()).isEqualTo(1);
-    assertThat(PoolSizing.of(night(even(9, NEVER)), 2, SLOTS).workers()).isZero();
+  void aFarDeadlineNeedsOneWorkerAndSoDoesNoDeadline() {
+    assertThat(PoolSizing.of(night(even(9, 999)), 2, SLOTS / 2.0, _ -> 0).workers()).isEqualTo(1);
+    assertThat(PoolSizing.of(night(even(9, NEVER)), 2, SLOTS / 2.0, _ -> 0).workers()).isOne();
+  }
+
+  @Test
+  void aPoolWithNoWorkersIsSizedLikeAnyOther() {
+    var night = new Playback(List.of(even(400, 100)), 0);
+    assertThat(PoolSizing.of(night, 0, SLOTS / 2.0, _ -> 0))
+        .isEqualTo(PoolSizing.of(night, 7, SLOTS / 2.0, _ -> 0))
+        .isEqualTo(new WorkersNeeded(10, 0));
+  }
+
+  @Test
+  void aJobWithNoDeadlineGetsAnHourButNoRush() {
+    var night = night(even(8000, Double.POSITIVE_INFINITY));
+    assertThat(PoolSizing.of(night, 0, SLOTS / 2.0, _ -> 0).workers()).isEqualTo(5);
+    assertThat(PoolSizing.of(night, 0, SLOTS / 2.0, _ -> 86_400).workers()).isEqualTo(18);
   }
 }
