@@ -18,6 +18,7 @@ import dev.daybreak.sql.syntax.Substitution;
 import dev.daybreak.storage.store.StoreException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiFunction;
 
 /** The way into this module. */
@@ -98,14 +99,12 @@ public final class StatementBinder {
       Environment environment,
       Resources resources,
       OutputFormat format) {
-    return bindWith(
-        written,
-        session,
-        environment,
-        resources,
-        format,
-        (statement, binding) ->
-            CachedRows.dueBefore(statement, binding).orElseGet(() -> bind(statement, binding)));
+    return bindWith(written, session, environment, resources, format, StatementBinder::fillOrBind);
+  }
+
+  private static Bound fillOrBind(Statement statement, Binding binding) {
+    Optional<Bound> fill = CachedRows.dueBefore(statement, binding);
+    return fill.isPresent() ? fill.get() : bind(statement, binding);
   }
 
   /** The session in which to bind a statement, and which to keep if that succeeds. */
