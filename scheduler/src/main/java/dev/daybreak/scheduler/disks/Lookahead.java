@@ -16,7 +16,12 @@ import java.util.Set;
  */
 public final class Lookahead {
   /** Set by {@link DiskPressure}. */
-  public double poolBytes;
+  double poolBytes;
+
+  /** Whether it holds so much that it cannot count on keeping the stages that it has read. */
+  public boolean isOverBudget(Job job) {
+    return Tuning.FAR * (double) job.heldBytes > poolBytes;
+  }
 
   /** The stages that must wait for earlier ones, though they may have their inputs. */
   public Set<StageState> tooEarly(Job job) {

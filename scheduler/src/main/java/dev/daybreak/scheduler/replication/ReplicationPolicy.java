@@ -109,8 +109,8 @@ public final class ReplicationPolicy {
   }
 
   /**
-   * What has been deleted is made again whole, for the loss of any one worker. A shared stage is
-   * weighed for itself, and not again for each of its readers.
+   * What has been deleted, or may soon be for lack of room, is made again whole, for the loss of
+   * any one worker. A shared stage is weighed for itself, and not again for each of its readers.
    */
   private double uncopiedMicrosBehind(StageState last) {
     Set<StageState> seen = new HashSet<>();
@@ -121,7 +121,10 @@ public final class ReplicationPolicy {
           && (stage.job == last.job || last.job.shared != null)
           && stage.copies.checkpoint == null
           && 2 * stage.copiedRuns <= stage.runs.size()) {
-        double deleted = 1 - (double) stage.splits.coveredCount() / stage.splits.count();
+        double deleted =
+            state.jobs.lookahead.isOverBudget(last.job)
+                ? 1
+                : 1 - (double) stage.splits.coveredCount() / stage.splits.count();
         micros += stage.totalMicros() * Math.max(1, deleted * crewWidth(last.job));
         open.addAll(stage.inputs);
       }

@@ -51,7 +51,7 @@ final class RunCollector {
   }
 
   private void review(Job job) {
-    boolean overBudget = Tuning.FAR * (double) job.heldBytes > state.jobs.lookahead.poolBytes;
+    boolean overBudget = state.jobs.lookahead.isOverBudget(job);
     // For each stage, the fewest whole checkpoints between it and work that is still to come.
     Map<StageState, Integer> shields = new HashMap<>();
     Set<StageState> inUse = new HashSet<>();
