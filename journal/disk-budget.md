@@ -1,0 +1,52 @@
+# The disks as a budget
+
+## The problem
+
+A chain of 36 joins and windows (110 stages, of 0.8 GB each) took 350 s on six workers with 1.5 GB of disk each. With one of them wiped every 25 s it made no progress.
+It first wrote all 37 side scans, 70% of the disks. Each loss repaired those at once, and no checkpoint had room.
+
+## Where the order of stages is decided
+
+| Option | Why not, or why |
+|---|---|
+| The planner cuts a stage only when its reader is near | It knows neither the disks nor which joins will be copies. Ten copied sides are ten joins deep and all needed at once, so it would add barriers to clean jobs. Repairs would need a second rule |
+| The planner says how many barriers away each reader is | The same guess, with a new stored field |
+| **The planner lists wanted stages in order of need; the scheduler has a window of bytes (kept)** | Under the window nothing changes, so small jobs are as before. First runs and repairs share one list |
+
+Only the last was built. The window counts the stages *between* the first unfinished one and the candidate, so the next always runs and fills the first one's tail.
+A finished stage stays first until the planner has answered. Otherwise each barrier would let one more scan through.
+
+## What each change gained
+
+The long job of `scripts/simulate contest steady`, nine seeds, in seconds. A clean run takes 204. Stages are 1.05 GB there, so its disks are tighter than the real ones.
+
+| Change, on top of those above | A wipe every 25 s | Every 15 s |
+|---|---|---|
+| The window; checkpoints known by their copies; an over-budget job deletes read stages | 271 to never, median 573 | 809 to never, median never |
+| A refused write evicts the last checkpoint only if no disk has room | 263 to 694, median 344 | 416 to never, median never |
+| A stage whose first run is worth a copy becomes a checkpoint | 271 to 2,083, median 319 | 326 to never, median 896 |
+| Stages that are made again are judged again; deleted stages count in full; no copies of far stages | 257 to 309, median 292 | 261 to 517, median 278 |
+| All stages behind an over-budget job count in full (eight seeds; the last column is every 17 s) | 253 to 277, median 259 | 259 to 266 |
+
+The traces showed three ways to lose everything. A full disk evicted the checkpoint together with spent runs. A job that had gone back to its start took no checkpoint on the way, so the next loss sent it back again.
+And several half-copied checkpoints shared the room that one needed; the least whole is now given up first.
+
+The last row came from real processes. Without it the model was content, but the real job was at 80% after 900 s, with 2,204 slot-seconds redone. The rule assumed that a loss costs one worker's share of the stages since the checkpoint.
+They were evicted before the next loss, which then cost all of them.
+
+## Peak disk
+
+The goal was a third of 8.7 GB, which is 3.5 stages. A stage's input and output are two, and a checkpoint on peers is two more. While the next is taken there are five.
+Only checkpoints in the store could reach the goal; [checkpoints](checkpoints.md) models them.
+
+| Clean, on real processes | Peak, GB | Between checkpoints, GB | Written, GB |
+|---|--:|--:|--:|
+| Before | 8.7 | | 104 |
+| The window alone (first 100 s) | 6.6 | 4 to 6 | |
+| Also deleting read stages of up to a fifth of the job | 6.6 | 3.5 | 78 |
+
+With ample disks a deep job now holds more than it did (20% of what it writes, against 13%), since stages stay until two checkpoints shield them. Its times in `contest deep` are the same to three digits.
+
+## Rules that went
+
+The pressed checkpoint and its constant, the second kind of copied stage, the interval that went with the root of the rate of loss, and the second, "trusted" estimate of that rate.

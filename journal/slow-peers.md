@@ -1,0 +1,44 @@
+# Waiting for a slow machine, or making its runs again
+
+## The problem
+
+One disk that read at 2 MB/s made a night three to seven times as long, and nothing reported it. Losing half of the pool cost less. Nothing weighed a wait against making the run again.
+
+## How to tell slow from busy
+
+Only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| Give up once the wait has cost as much as making the runs again | In any exchange that disks bound, the fullest holder is the last for every task. It would be given up, and then the next |
+| Compare waits for each byte held | The same: a queue forms at whoever is slowest, even by a tenth |
+| Each holder times its own replies | One slow reader makes all holders look slow, and a stopped process times nothing |
+| **Bytes moved while others waited, against what the median worker has shown (kept)** | A busy holder moves much. Where all disks are slow, the median is too |
+
+Pings are the clock, so the worker's control logic stays pure. A sample names three holders at most, so nothing is readers times holders.
+A broadcast is not sampled, since a slow relay would be charged to its holder.
+
+## What the model showed
+
+`scripts/simulate contest grey`: time over the ideal for losing those workers, and the seconds until one is named.
+
+| Fault | A night of 17 s on 6 workers, three seeds | Ten minutes on 20 workers, two or three seeds |
+|---|---|---|
+| A disk reads at 2 MB/s | 1.26 to 1.34; 8 to 10 s | 0.98 to 1.08; 7 to 8 s |
+| A link sends at 20 Mbit/s | 1.19 to 1.24; 6 s | 0.95 to 1.09; 7 to 8 s |
+| A link receives 5 MB/s | 1.00 to 1.04; 8 to 10 s | 0.95 to 1.08; 7 to 249 s |
+| A worker runs a tenth of the time | 1.02 to 1.07; 11 to 12 s | 1.04 to 1.12; 49 to 57 s |
+| Two cannot fetch from two others | 0.97 to 1.02; a reader after 4 s | 1.04 to 1.11; a reader after 5 s, a holder after 14 to 87 |
+
+The first two cost 11 times the ideal or more before, and the last 1.8.
+
+Three first guesses accused sound machines.
+
+- A slow reader that waited for a single holder was put down to that holder. A wait between just two is now no evidence, unless the holder's disk is busy.
+- Three slow tasks in 10 s took four sound workers out of a clean night that its disks bound. It now takes three for each slot and three more, less the time in which peers had the disk. That made naming slower, from 13 to 23 s to about 50.
+- The term after a failed fetch went by the task's age, which includes its time in the queue. It now goes by the sampled waits.
+
+## Left as it was
+
+A fetch that *fails* still has its own rules (`MissingInputs`), which know about pools where no worker reaches another. They share the action, and their first term is now ten times the wait.
+A worker returns when its term ends, untested. A copy of one of its runs would be a test, but the page cache would pass it.
