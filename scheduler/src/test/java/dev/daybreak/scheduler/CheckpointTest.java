@@ -13,6 +13,7 @@ import dev.daybreak.protocol.ToWorker;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,17 @@ class CheckpointTest {
     assertThat(copiedStages()).containsExactly(9, 19, 29);
     assertThat(heldStages()).contains(29, 34, 35).hasSizeLessThan(8);
     assertThat(redoneAfterLosing("w1")).isNotEmpty().allMatch(stage -> stage > 29);
+  }
+
+  @Test
+  void aFullDiskKeepsTheLastCheckpointUntilNothingElseHelps() {
+    advanceTo(33);
+    addStage();
+    rig.forEachTask(8, task -> rig.refuse(task, Map.of()));
+    assertThat(heldStages()).containsExactly(29, 32);
+
+    rig.forEachTask(20, task -> rig.refuse(task, Map.of()));
+    assertThat(heldStages()).containsExactly(32);
   }
 
   @Test

@@ -119,7 +119,7 @@ public final class DiskPressure {
     }
     measurePool();
     job.disk.failed(state.now);
-    if (tryGiveUpCheckpoint(attempt)) {
+    if (tryGiveUpCheckpoint(attempt, false)) {
       return true;
     }
     worker.gauge.fullAt = state.now;
@@ -156,10 +156,15 @@ public final class DiskPressure {
       makeRoomOrKeepOff(worker, job);
       return true;
     }
+    if (wholePool.isPresent()
+        && job.disk.isStuck(state.now)
+        && tryGiveUpCheckpoint(attempt, true)) {
+      return true;
+    }
     keepOff(worker, job, Tuning.RETRY_MICROS);
     boolean filledAlone =
         use.of(job) >= (1 - Tuning.NEGLIGIBLE) * Math.max(use.total, worker.disk.limitBytes());
-    if (filledAlone) {
+    if (filledAlone && worker.runs.stream().noneMatch(run -> isSpare(run, worker))) {
       job.disk.exhausted.add(worker);
     }
     long aloneSince = Objects.requireNonNullElse(job.disk.aloneSince, state.now);
@@ -196,11 +201,11 @@ public final class DiskPressure {
   }
 
   /** The one that is least whole goes first, and is not copied again. */
-  private boolean tryGiveUpCheckpoint(Attempt refused) {
+  private boolean tryGiveUpCheckpoint(Attempt refused, boolean lastResort) {
     Worker worker = refused.worker;
     StageState weakest =
         worker.runs.stream()
-            .filter(run -> isSpare(run, worker))
+            .filter(run -> isSpare(run, worker) && run.stage.copies.isLastResort() == lastResort)
             .map(run -> run.stage)
             .min(Comparator.comparingDouble(stage -> (double) stage.copiedRuns / stage.runs.size()))
             .orElse(null);

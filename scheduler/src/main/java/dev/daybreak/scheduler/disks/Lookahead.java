@@ -18,9 +18,9 @@ public final class Lookahead {
   /** Set by {@link DiskPressure}. */
   double poolBytes;
 
-  /** Whether it holds so much that it cannot count on keeping the stages that it has read. */
+  /** Whether it has held so much that it cannot count on keeping the stages that it has read. */
   public boolean isOverBudget(Job job) {
-    return Tuning.FAR * (double) job.heldBytes > poolBytes;
+    return Tuning.FAR * (double) job.mostHeldBytes > poolBytes;
   }
 
   /** The stages that must wait for earlier ones, though they may have their inputs. */

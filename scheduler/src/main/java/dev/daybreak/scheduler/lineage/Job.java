@@ -64,6 +64,8 @@ public final class Job {
   /** Of all its runs, with their copies. */
   public long heldBytes;
 
+  public long mostHeldBytes;
+
   public long laterCostMicros;
 
   public boolean ended;

@@ -35,6 +35,7 @@ public final class Runs {
       holding.runs++;
       holding.bytes += run.bytes;
       stage.job.heldBytes += run.bytes;
+      stage.job.mostHeldBytes = Math.max(stage.job.mostHeldBytes, stage.job.heldBytes);
       holding.version = ++stage.version;
       stage.job.keptOn(worker);
       state.jobs.touch(stage.job);

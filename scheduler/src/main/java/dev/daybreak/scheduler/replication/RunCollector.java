@@ -39,9 +39,14 @@ final class RunCollector {
   void review() {
     for (Job job : state.jobs.all()) {
       if (job.shared == null) {
-        job.stages.values().stream()
-            .filter(stage -> stage.copies.checkpoint == null && isAsGoodAsCheckpoint(stage))
-            .forEach(stage -> stage.copies.makeCheckpoint(job));
+        for (StageState stage : job.stages.values()) {
+          if (isAsGoodAsCheckpoint(stage)) {
+            if (stage.copies.checkpoint == null) {
+              stage.copies.makeCheckpoint(job);
+            }
+            stage.copies.established = true;
+          }
+        }
         // A job that wants nothing is committing, or looking into a failure, and may yet go back.
         if (!job.lineageStale && job.stages.values().stream().anyMatch(stage -> stage.wanted)) {
           review(job);

@@ -18,6 +18,9 @@ public final class StageCopies {
   /** It stays set once the checkpoint's runs have been deleted. */
   boolean wasCheckpoint;
 
+  /** Whether it has been whole, so that what lay behind it may be gone. */
+  boolean established;
+
   /** Whether a later checkpoint has shielded it. Its lost copies are then not made again. */
   boolean superseded;
 
@@ -49,6 +52,11 @@ public final class StageCopies {
     return run.stage.copies.isLastCheckpoint() && run.holders.size() == 1;
   }
 
+  /** Whether it is all that keeps a loss from taking its job back to the start. */
+  public boolean isLastResort() {
+    return isLastCheckpoint() && established;
+  }
+
   public boolean isLastCheckpoint() {
     return checkpoint != null && !superseded;
   }
@@ -62,6 +70,7 @@ public final class StageCopies {
     checkpoint = new Checkpoint(job.crew.members(), checkpointsOf(job));
     wasCheckpoint = true;
     superseded = false;
+    established = false;
   }
 
   /** The stage, and those of its job that a loss of it may reach. */
