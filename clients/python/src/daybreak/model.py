@@ -28,7 +28,7 @@ class Table:
     """
 
     path: str
-    format: Literal["parquet", "csv", "jsonl"] | None = None
+    format: Literal["parquet", "orc", "avro", "csv", "jsonl", "text"] | None = None
     columns: Mapping[str, str] = field(default_factory=dict)
     partition_columns: Mapping[str, str] = field(default_factory=dict)
     options: Mapping[str, str | bool | Sequence[str]] | None = None

@@ -85,6 +85,30 @@ class PathTablesTest extends TextTableTests {
     assertThat(spark("SELECT count(*) FROM text.`$D/app.log`")).isEqualTo("4");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      SELECT _c0, _metadata.file_name, v._metadata.file_size FROM v | 1,a%20b.csv,4 2,a%20b.csv,4 3,c.csv,2
+      SELECT replace(input_file_name(), '$D', ''), count(*) FROM v GROUP BY 1 | file:///a%20b.csv,2 file:///c.csv,1
+      SELECT replace(_metadata.file_path, '$D', '') FROM (SELECT _c0 + 1 n FROM v WHERE _c0 > 2) | file:/c.csv
+      SELECT count(*) FROM v WHERE _metadata.file_name = 'c.csv' AND _metadata IS NOT NULL | 1
+      SELECT a._metadata.file_size, b._metadata.file_size FROM v a JOIN v b ON a._c0 = b._c0 + 1 | 2,4 4,4
+      SELECT sum(_metadata.file_size) FROM (TABLE v UNION ALL TABLE v) | 20
+      SELECT _metadata FROM (SELECT 7 AS _metadata FROM v LIMIT 1) | 7
+      """)
+  void aRowKnowsItsFile(String query, String rows) throws IOException {
+    write("a b.csv", "1\n2\n");
+    write("c.csv", "3\n");
+    assertThat(spark("CREATE TEMPORARY VIEW v USING csv OPTIONS (path '$D');" + query))
+        .isEqualTo(rows);
+    assertThatThrownBy(
+            () -> spark("SELECT input_file_name() FROM (SELECT DISTINCT * FROM csv.`$D`)"))
+        .hasMessageContaining("before they are grouped");
+  }
+
   @Test
   void foldersCountAsInSpark() throws IOException {
     write("p/day=1/hub=a/x.csv", "1\n");

@@ -63,7 +63,11 @@ final class CatalogStatements {
    * in its folder for it to take in would be left out.
    */
   static Bound bind(Statement.Repair repair, Binding binding) {
-    if (!CatalogNames.isTemporary(repair.table(), binding)) {
+    // An external table's folders are listed at each use.
+    if (!CatalogNames.isTemporary(repair.table(), binding)
+        && StoredDefinitions.external(
+                binding.tableName(repair.table()), CatalogNames.forShowing(binding.resources()))
+            .isEmpty()) {
       Resources resources = binding.resources();
       String name = binding.tableName(repair.table());
       TableInfo table =
@@ -252,7 +256,14 @@ final class CatalogStatements {
     Optional<CatalogIntent> intent =
         switch (drop.kind()) {
           case SCHEMA -> lookup.schema(name).map(schema -> dropOf(schema, drop.cascade()));
-          case TABLE -> lookup.table(name).map(table -> dropOf(table, drop.purge()));
+          case TABLE ->
+              lookup
+                  .table(name)
+                  .map(table -> dropOf(table, drop.purge()))
+                  .or(
+                      () ->
+                          StoredDefinitions.external(name, lookup)
+                              .map(table -> dropOf(StoredSql.Kind.VIEW, table)));
           case VIEW ->
               lookup
                   .stored(StoredSql.Kind.VIEW, name)

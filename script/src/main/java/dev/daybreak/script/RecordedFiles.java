@@ -64,7 +64,7 @@ final class RecordedFiles {
   /** Parquet declares its own types, and a column with no value has none yet. */
   private static List<Field> typesOf(PinnedTable table) {
     TableSchema schema = table.schema();
-    boolean typed = schema.origin() != TableSchema.Origin.DECLARED && FileKind.areAllParquet(table);
+    boolean typed = schema.origin() != TableSchema.Origin.DECLARED && FileKind.areAllTyped(table);
     return (typed ? schema.partitionColumns() : schema.columns())
         .stream()
             .filter(
@@ -160,7 +160,7 @@ final class RecordedFiles {
 
   private static boolean isInferred(TableSpec given, PinnedTable table) {
     List<String> declared = declaredIn(given).map(Field::name).toList();
-    return (given.columns().isEmpty() && !FileKind.areAllParquet(table))
+    return (given.columns().isEmpty() && !FileKind.areAllTyped(table))
         || table.schema().partitionColumns().stream()
             .anyMatch(column -> declared.stream().noneMatch(NameCase.sameAs(column.name())));
   }

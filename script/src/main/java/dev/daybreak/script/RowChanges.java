@@ -112,11 +112,12 @@ record RowChanges(Binding binding) {
             .sorted()
             .findFirst()
             .orElse(null);
-    String url = given == null ? binding.locate(name) : locate(resources.table(given).url());
+    String url = given == null ? locate(name) : locate(resources.table(given).url());
     Resources rights = given == null ? resources : resources.forWriting(given, url);
     var _ = Catalog.checkFolder(url, "write", () -> rights.writable(url));
     DescribedTarget found =
         DescribedTarget.look(resources.store(), resources.catalog(), url, rights::checkWrite);
+
     if (found == null) {
       throw new JobException(
           ErrorCode.TABLE_NOT_FOUND,
@@ -130,6 +131,23 @@ record RowChanges(Binding binding) {
         found.properties(),
         found.repartitioned(),
         found.formatVersion());
+  }
+
+  /** Only a name that is no table's costs a look for an external one. */
+  private String locate(Name name) {
+    try {
+      return binding.locate(name);
+    } catch (JobException e) {
+      if (e.code() == ErrorCode.OUTPUT_EXISTS
+          && StoredDefinitions.external(
+                  binding.tableName(name), CatalogNames.forReading(binding.resources()))
+              .isPresent()) {
+        throw new JobException(
+            ErrorCode.NOT_SUPPORTED,
+            "An external table is only read. Write its folder with INSERT OVERWRITE DIRECTORY, or copy it with CREATE TABLE AS.");
+      }
+      throw e;
+    }
   }
 
   private String locate(String given) {

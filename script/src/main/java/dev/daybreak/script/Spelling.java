@@ -103,6 +103,9 @@ record Spelling(boolean spark) {
 
   /** Its query stays in its own dialect. */
   String creation(CatalogLookup.Stored view) {
+    if (StoredDefinitions.isExternal(view.sql())) {
+      return "CREATE EXTERNAL TABLE %s %s".formatted(path(view.name()), view.sql().sql());
+    }
     return "CREATE VIEW "
         + path(view.name())
         + list(view.sql().columns().stream().map(column -> name(column.name()) + comment(column)))

@@ -6,8 +6,11 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.sql.FileTables;
 import dev.daybreak.sql.bind.BuiltIns;
 import dev.daybreak.sql.syntax.CatalogStatement;
 import dev.daybreak.sql.syntax.Expression;
@@ -34,6 +37,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -59,6 +63,9 @@ final class StoredDefinitions {
    */
   private static final String TABLES = "tables";
 
+  /** It is an external table, and its text is what follows the name in CREATE TABLE. */
+  private static final String EXTERNAL = "external";
+
   /** The name under which a function is checked. */
   private static final String CHECKED = "the function";
 
@@ -73,7 +80,17 @@ final class StoredDefinitions {
     String name = binding.tableName(create.name());
     Script script = alone.scriptOf(create.query());
     requireNoUseOf(name, Statement.View.class, script, create, binding);
-    List<Field> fields = alone.check(script).fields();
+    TableSpec files =
+        create.external() == null ? null : FileTables.specOf(create.external(), binding.text());
+    // An external table's files may be yet to come.
+    boolean declared = files != null && !files.columns().isEmpty();
+    if (files != null) {
+      binding.resources().checkRead(files.url());
+    }
+    List<Field> fields =
+        files != null && declared
+            ? Nodes.concat(files.columns(), files.partitionColumns())
+            : alone.check(script).fields();
     List<CatalogStatement.ViewColumn> named = create.columns();
     if (!named.isEmpty() && named.size() != fields.size()) {
       throw binding
@@ -99,7 +116,10 @@ final class StoredDefinitions {
               ErrorCode.INVALID_ARGUMENT, create.query(), "A view's columns need different names.");
     }
     // The catalog's list of names has commas between them.
-    Map<String, String> settings = withFileTypes(bare, alone.pin(script));
+    Map<String, String> settings = withFileTypes(bare, declared ? Map.of() : alone.pin(script));
+    if (files != null) {
+      settings.put(EXTERNAL, "true");
+    }
     List<String> sources = new ArrayList<>();
     for (Field field : fields) {
       if (field.name().contains(",")) {
@@ -231,7 +251,9 @@ final class StoredDefinitions {
                     .with("spark.sql.session.timeZone", settings.getOrDefault(ZONE, "UTC"))
                 : null;
     String text =
-        kind == StoredSql.Kind.VIEW ? sql.sql() : "CREATE TEMPORARY FUNCTION f" + sql.sql();
+        isExternal(sql)
+            ? "CREATE TABLE t " + sql.sql()
+            : kind == StoredSql.Kind.VIEW ? sql.sql() : "CREATE TEMPORARY FUNCTION f" + sql.sql();
     var source =
         new StatementText(isLenient(sql) ? LenientText.strict(text, language) : text, 1, 1);
     var origin =
@@ -253,6 +275,8 @@ final class StoredDefinitions {
                   "%s looks its tables up in another catalog, %s."
                       .formatted(stored.name(), settings.get(StoredSql.CATALOG)));
           case Query query -> viewOf(name, query, sql);
+          case CatalogStatement.CreateView table when isExternal(sql) ->
+              viewOf(name, table.query(), sql);
           case Statement.Temporary function when kind == StoredSql.Kind.FUNCTION ->
               named(function, name);
           default -> throw new JobException(ErrorCode.BAD_DATA, stored.name() + " is no query.");
@@ -281,6 +305,15 @@ final class StoredDefinitions {
         sql.columns().stream().map(column -> new Name(START, column.name())).toList(),
         query,
         new Statement.Shape(sql.columns().size(), sources, types, isForeign(sql)));
+  }
+
+  static boolean isExternal(StoredSql sql) {
+    return sql.settings().containsKey(EXTERNAL);
+  }
+
+  /** The external table of this name, if there is one. It is kept as a view. */
+  static Optional<CatalogLookup.Stored> external(String name, CatalogLookup lookup) {
+    return lookup.stored(StoredSql.Kind.VIEW, name).filter(view -> isExternal(view.sql()));
   }
 
   private static boolean isLenient(StoredSql sql) {

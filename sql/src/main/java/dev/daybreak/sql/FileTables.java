@@ -24,6 +24,7 @@ import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.Origin;
 import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.Source;
+import dev.daybreak.sql.syntax.SparkSettings;
 import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.Syntax;
 import dev.daybreak.sql.syntax.SyntaxTrees;
@@ -54,7 +55,11 @@ public final class FileTables {
           "json",
           TableFormat.JSONL,
           "text",
-          TableFormat.TEXT);
+          TableFormat.TEXT,
+          "orc",
+          TableFormat.ORC,
+          "avro",
+          TableFormat.AVRO);
 
   private static final String FLAG = "(?i)true|false";
   private static final String OFF = "(?i)false";
@@ -120,14 +125,18 @@ public final class FileTables {
     BiConsumer<Syntax, Origin> add =
         (user, origin) ->
             SyntaxTrees.find(user, Source.Files.class)
-                .forEach(files -> tables.put(nameOf(files), specOf(files, origin.text())));
+                .forEach(
+                    files ->
+                        tables.put(
+                            nameOf(files, origin), specOf(inZoneOf(origin, files), origin.text())));
     script.defined().forEach(each -> add.accept(each.statement(), each.origin()));
     add.accept(script.query(), script.origin());
     return tables;
   }
 
   /** Files that are read alike have one name, and so one listing. */
-  public static String nameOf(Source.Files files) {
+  public static String nameOf(Source.Files written, Origin origin) {
+    Source.Files files = inZoneOf(origin, written);
     String name =
         "%s.`%s`"
             .formatted(
@@ -142,6 +151,19 @@ public final class FileTables {
     new TreeMap<>(files.options()).entrySet().forEach(add);
     add.accept(files.schema() + " " + files.partitionBy());
     return name + "#" + digest.hash().toString().substring(0, 16);
+  }
+
+  /** A stored definition reads times in its own zone, whoever uses it. */
+  private static Source.Files inZoneOf(Origin origin, Source.Files files) {
+    if (origin.outside() == null
+        || files.options().keySet().stream().anyMatch(NameCase.sameAs("timezone"))) {
+      return files;
+    }
+    Map<String, String> options = new TreeMap<>(files.options());
+    options.put(
+        "timezone", origin.spark() instanceof SparkSettings spark ? spark.zone().getId() : "UTC");
+    return new Source.Files(
+        files.at(), files.format(), files.paths(), options, files.schema(), files.partitionBy());
   }
 
   public static TableSpec specOf(Source.Files files, SqlText text) {

@@ -4,6 +4,7 @@ import dev.daybreak.plan.Select;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.plan.table.TextOptions;
+import dev.daybreak.sql.bind.FileColumns;
 import dev.daybreak.sql.bind.ValuelessColumns;
 import dev.daybreak.sql.bind.WrittenForms;
 import dev.daybreak.sql.scalar.Coercion;
@@ -75,7 +76,7 @@ public final class SqlCompiler {
       DoubtfulHeaders.check(script, tables);
       MixedUnits.check(select, tables);
       WrittenForms.check(select, tables);
-      return DoubtfulColumns.check(select, tables);
+      return FileColumns.supply(DoubtfulColumns.check(select, tables));
     } catch (SqlException e) {
       UnusableColumns.blame(e, script, tables.values());
       throw e;

@@ -73,12 +73,11 @@ class SparkTextTest {
       change of a table's rows => SELECT 1; DELETE FROM t WHERE k IN (SELECT 1)
       Java => CREATE TEMPORARY FUNCTION f AS 'a.B'
       format csv => CREATE TABLE t (a INT) USING csv
-      over files => CREATE EXTERNAL TABLE t (a INT) STORED AS PARQUET LOCATION '/a'
       NOT NULL => ALTER TABLE t ALTER COLUMN a SET NOT NULL
       LOCATION => ALTER TABLE t ADD PARTITION (a = 1) LOCATION '/a'
       Partition by => CREATE TABLE t (a DATE) PARTITIONED BY (weeks(a))
       SHOW => SHOW GRANTS
-      anything but a query => CREATE TEMP VIEW v (a INT) USING csv OPTIONS (path 'x')
+      anything but a query => CREATE TEMP VIEW v (a INT)
       spark.sql.legacy.timeParserPolicy => SET spark.sql.legacy.timeParserPolicy=LEGACY; SELECT 1
       after a view => CREATE TEMP VIEW v AS SELECT 1; SET TIME ZONE 'Asia/Tokyo'; SELECT 1
       after the job's query => SELECT 1; SELECT 2

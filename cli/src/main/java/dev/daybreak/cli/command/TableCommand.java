@@ -32,7 +32,8 @@ public final class TableCommand {
   void set(
       @Parameters(index = "0", paramLabel = "NAME") String name,
       @Parameters(index = "1", paramLabel = "URL") String url,
-      @Option(names = "--format", paramLabel = "parquet|csv|jsonl") @Nullable TableFormat format,
+      @Option(names = "--format", paramLabel = "parquet|orc|avro|csv|jsonl|text")
+          @Nullable TableFormat format,
       @Option(names = "--column", paramLabel = "NAME=TYPE") @Nullable Map<String, String> columns,
       @Option(names = "--partition-column", paramLabel = "NAME=TYPE")
           @Nullable Map<String, String> partitionColumns,

@@ -6,5 +6,12 @@ public enum TableFormat {
   CSV,
   JSONL,
   /** Each line is a row of one column. */
-  TEXT
+  TEXT,
+  ORC,
+  AVRO;
+
+  /** Whether its files have no types of their own, and may be compressed as a whole. */
+  public boolean isText() {
+    return this == CSV || this == JSONL || this == TEXT;
+  }
 }

@@ -200,8 +200,10 @@ public record TableSchema(
     }
   }
 
+  /** Whether a row has its value from where its file lies, and not from what that holds. */
   public boolean isPartition(String column) {
-    return partitionColumns().stream().anyMatch(field -> field.name().equals(column));
+    return column.equals(FileMetadata.NAME)
+        || partitionColumns().stream().anyMatch(field -> field.name().equals(column));
   }
 
   public List<Field> partitionColumns() {

@@ -113,6 +113,9 @@ final class CallBinder {
     if (ofList.isPresent()) {
       return ofList.get();
     }
+    if (FileColumns.bind(call, exprs.scope().columns()).orElse(null) instanceof Expr file) {
+      return file;
+    }
     if (Generators.generates(call)) {
       List<Column> columns = generate(call);
       if (columns.size() > 1) {

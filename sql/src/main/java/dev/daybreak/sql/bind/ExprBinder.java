@@ -247,6 +247,10 @@ final class ExprBinder {
         : column.value();
   }
 
+  Scope scope() {
+    return scope;
+  }
+
   boolean seesKeys() {
     return aggregateDepth == 0 && !aggregation.keys().isEmpty();
   }

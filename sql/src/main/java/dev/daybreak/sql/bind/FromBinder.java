@@ -181,7 +181,7 @@ final class FromBinder {
           aliased(item(source, scope), alias.last(), columns, context);
       case Source.Join join -> bind(join, scope);
       case Source.Files files -> {
-        String table = FileTables.nameOf(files);
+        String table = FileTables.nameOf(files, context.origin);
         if (!context.tables.containsKey(table)) {
           throw text.unsupported(files, "A path in this place");
         }

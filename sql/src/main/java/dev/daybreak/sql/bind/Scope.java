@@ -102,6 +102,13 @@ record Scope(List<Column> columns, Map<String, WithQuery> withQueries, @Nullable
    * @param spark whether a list has the fields of its items
    */
   Expression withFields(Name name, Predicate<Name> isOwn, boolean spark) {
+    if (FileColumns.named(name) instanceof Expression metadata
+        && !has(name)
+        && !isOwn.test(name)
+        && (name.isSimple()
+            || columns.stream().anyMatch(column -> column.isIn(name.qualifier())))) {
+      return metadata;
+    }
     if (name.isSimple()) {
       return name;
     }

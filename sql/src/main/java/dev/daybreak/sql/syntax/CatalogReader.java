@@ -41,6 +41,12 @@ import org.jspecify.annotations.Nullable;
 record CatalogReader(Terminals terminals, QueryReader queries) {
   Statement createTable(CreateTableContext rule) {
     Position at = Position.of(rule);
+    var clauses = new FileClauses(terminals, queries);
+    if (clauses.areExternal(rule)) {
+      Token first = rule.OPEN() == null ? rule.tableOption(0).getStart() : rule.OPEN().getSymbol();
+      return clauses.external(
+          rule, ifTaken(at, rule.REPLACE(), rule.ifNotExists()), stored(first, rule));
+    }
     TableOptions options = options(rule.tableOption());
     if (rule.TEMP() != null || rule.TEMPORARY() != null) {
       throw terminals.text().unsupported(at, "A temporary table (write CREATE TEMPORARY VIEW)");
@@ -113,7 +119,7 @@ record CatalogReader(Terminals terminals, QueryReader queries) {
         rule.REPLACE() != null,
         List.of(),
         QueryReader.allOf(
-            new FileClauses(terminals, queries).files(at, rule.tableOption(), schema)));
+            new FileClauses(terminals, queries).files(at, rule.tableOption(), schema, List.of())));
   }
 
   Statement createView(CreateViewContext rule) {
@@ -133,7 +139,8 @@ record CatalogReader(Terminals terminals, QueryReader queries) {
             .toList(),
         options.properties,
         queries.query(rule.query()),
-        stored(rule.query().getStart(), rule));
+        stored(rule.query().getStart(), rule),
+        null);
   }
 
   Statement createFunction(CreateFunctionContext rule, Statement.Temporary definition) {
@@ -217,7 +224,8 @@ record CatalogReader(Terminals terminals, QueryReader queries) {
               List.of(),
               Map.of(),
               queries.query(view.query()),
-              stored(view.query().getStart(), view));
+              stored(view.query().getStart(), view),
+              null);
 
       case AddPartitionsContext add when add.LOCATION().isEmpty() -> new Statement.Repair(at, name);
       case RecoverPartitionsContext _ -> new Statement.Repair(at, name);

@@ -91,7 +91,8 @@ public sealed interface CatalogStatement extends Statement {
       List<ViewColumn> columns,
       Map<String, String> properties,
       Query query,
-      String sql)
+      String sql,
+      Source.@Nullable Files external)
       implements CatalogStatement {}
 
   record ViewColumn(Name name, @Nullable String comment) {}

@@ -1,37 +1,151 @@
 package dev.daybreak.sql.syntax;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.table.Transform;
+import dev.daybreak.sql.grammar.SqlParser.CreateTableContext;
 import dev.daybreak.sql.grammar.SqlParser.TableOptionContext;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /** Reads the clauses that name files: USING or STORED AS, OPTIONS, and LOCATION. */
 record FileClauses(Terminals terminals, QueryReader queries) {
-  /** A schema of no columns leaves them to be found. */
-  Source.Files files(Position at, List<TableOptionContext> clauses, TypeName.StructOf schema) {
-    var values = new TableOptions(terminals, queries, List.of());
-    String format = "";
-    List<String> paths = new ArrayList<>();
-    Map<String, String> options = new LinkedHashMap<>();
-    for (TableOptionContext clause : clauses) {
-      if (clause.USING() != null) {
-        format = Names.fold(terminals.path(clause.path()).last());
-      } else if (clause.OPTIONS() != null) {
-        for (var property : clause.properties().property()) {
-          if (NameCase.same(values.key(property), "path")) {
-            paths.add(values.value(property));
-          } else {
-            options.put(values.key(property), values.value(property));
-          }
-        }
+  /** Whether the statement gives a name to files that are there, or that others will write. */
+  boolean areExternal(CreateTableContext rule) {
+    List<TableOptionContext> clauses = rule.tableOption();
+    return rule.query() == null
+        && rule.LIKE() == null
+        && rule.TEMP() == null
+        && rule.TEMPORARY() == null
+        && !pathsIn(clauses).isEmpty()
+        && !formatIn(clauses).matches("iceberg|");
+  }
+
+  /** An external table is kept as a view of its files, with what follows its name as its text. */
+  Statement external(CreateTableContext rule, CatalogStatement.IfTaken ifTaken, String sql) {
+    Position at = Position.of(rule);
+    for (TableOptionContext clause : rule.tableOption()) {
+      if (clause.CLUSTERED() != null
+          || clause.DELIMITED() != null
+          || clause.SERDEPROPERTIES() != null) {
+        throw terminals
+            .text()
+            .unsupported(
+                Position.of(clause), "This clause of an external table (write USING and OPTIONS)");
       }
     }
+    var table =
+        new TableOptions(
+            terminals,
+            queries,
+            rule.tableOption().stream()
+                .filter(
+                    clause ->
+                        clause.USING() == null
+                            && clause.OPTIONS() == null
+                            && (clause.STORED() == null || clause.INPUTFORMAT() != null))
+                .toList());
+    List<CatalogStatement.ColumnDefinition> columns = new ArrayList<>();
+    if (rule.columnDefinitions() != null) {
+      rule.columnDefinitions()
+          .columnDefinition()
+          .forEach(column -> columns.add(table.column(column)));
+    }
+    columns.addAll(table.columns);
+    if (columns.stream().anyMatch(column -> column.required() || column.otherwise() != null)
+        || table.partitioning.stream()
+            .anyMatch(field -> !field.transform().equals(Transform.IDENTITY))) {
+      throw terminals
+          .text()
+          .unsupported(at, "NOT NULL, DEFAULT or a transform in an external table");
+    }
+    List<String> partitions =
+        table.partitioning.stream().map(field -> field.column().last()).toList();
+    var schema =
+        new TypeName.StructOf(
+            columns.stream().map(column -> column.name().last()).toList(),
+            columns.stream().map(CatalogStatement.ColumnDefinition::type).toList());
+    Source.Files files = files(at, rule.tableOption(), schema, partitions);
+    return new CatalogStatement.CreateView(
+        at,
+        queries.target(rule.target()),
+        ifTaken,
+        false,
+        columns.stream()
+            .sorted(
+                Comparator.comparing(
+                    column ->
+                        Iterables.indexOf(
+                            partitions, name -> NameCase.same(name, column.name().last()))))
+            .map(column -> new CatalogStatement.ViewColumn(column.name(), column.comment()))
+            .toList(),
+        table.properties,
+        QueryReader.allOf(files),
+        sql,
+        files);
+  }
+
+  /** A schema of no columns leaves them to be found. */
+  Source.Files files(
+      Position at,
+      List<TableOptionContext> clauses,
+      TypeName.StructOf schema,
+      List<String> partitions) {
+    List<String> paths = pathsIn(clauses);
     if (paths.size() != 1) {
       throw terminals.text().malformed(at, "This needs one path.");
     }
+    Map<String, String> options = optionsIn(clauses);
+    options.keySet().removeIf(NameCase.sameAs("path"));
     return new Source.Files(
-        at, format, paths, options, schema.names().isEmpty() ? null : schema, List.of());
+        at,
+        formatIn(clauses),
+        paths,
+        options,
+        schema.names().isEmpty() ? null : schema,
+        partitions);
+  }
+
+  /** Empty if there is none. Hive's SHOW CREATE TABLE names a format by its classes. */
+  private String formatIn(List<TableOptionContext> clauses) {
+    return clauses.stream()
+        .filter(clause -> clause.USING() != null || clause.STORED() != null)
+        .map(
+            clause ->
+                clause.INPUTFORMAT() != null
+                    ? terminals
+                        .string(clause.string(0))
+                        .value()
+                        .replaceFirst(".*\\.ql\\.io\\.(\\w+)\\..*", "$1")
+                    : clause.USING() != null
+                        ? terminals.path(clause.path()).last()
+                        : clause.getStop().getText())
+        .map(format -> Names.fold(format).replace("parquetfile", "parquet"))
+        .findFirst()
+        .orElse("");
+  }
+
+  private List<String> pathsIn(List<TableOptionContext> clauses) {
+    List<String> paths =
+        new ArrayList<>(
+            Maps.filterKeys(optionsIn(clauses), key -> NameCase.same(key, "path")).values());
+    clauses.stream()
+        .filter(clause -> clause.LOCATION() != null)
+        .forEach(clause -> paths.add(terminals.string(clause.string(0)).value()));
+    return paths;
+  }
+
+  private Map<String, String> optionsIn(List<TableOptionContext> clauses) {
+    var values = new TableOptions(terminals, queries, List.of());
+    Map<String, String> options = new LinkedHashMap<>();
+    clauses.stream()
+        .filter(clause -> clause.OPTIONS() != null)
+        .flatMap(clause -> clause.properties().property().stream())
+        .forEach(property -> options.put(values.key(property), values.value(property)));
+    return options;
   }
 }

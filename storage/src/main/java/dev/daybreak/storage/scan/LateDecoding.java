@@ -5,6 +5,7 @@ import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.column.Gatherer;
 import dev.daybreak.engine.column.Sieve;
+import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.engine.expr.Predicate;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.Expr;
@@ -12,6 +13,8 @@ import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.table.FileMetadata;
+import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.storage.source.ConstantColumns;
 import dev.daybreak.storage.source.Partitions;
 import dev.daybreak.storage.source.RowSource;
@@ -46,6 +49,7 @@ final class LateDecoding {
   private final List<Symbol> symbols;
   private final int[] left = new int[Batch.MAX_ROWS];
   private final int[] passed = new int[Batch.MAX_ROWS];
+  private @Nullable String folder;
 
   /** The key filters come after the scan's own. */
   LateDecoding(Node.Scan scan, ScanRequest request, List<Sieve> keyFilters, TaskContext task) {
@@ -88,10 +92,14 @@ final class LateDecoding {
     steps.forEach(Sieve::release);
   }
 
-  /** The rows to come are from files in this folder. */
-  void enter(String folder) {
+  /** The rows to come are from this file. */
+  void enter(PinnedFile file) {
+    String before = folder;
+    folder = Partitions.folderOf(file.url());
     for (int i = 0; i < inSource.length; i++) {
-      if (inSource[i] < 0) {
+      if (symbols.get(i).name().equals(FileMetadata.NAME)) {
+        partitionValues[i] = ConstantColumns.of(Constants.evaluate(FileMetadata.of(file)));
+      } else if (inSource[i] < 0 && !folder.equals(before)) {
         partitionValues[i] = ConstantColumns.of(Partitions.valueOf(symbols.get(i), folder));
       }
     }

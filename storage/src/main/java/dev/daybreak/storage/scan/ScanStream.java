@@ -9,7 +9,6 @@ import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.TableFormat;
 import dev.daybreak.storage.source.FileKind;
-import dev.daybreak.storage.source.Partitions;
 import dev.daybreak.storage.source.RowSource;
 import dev.daybreak.storage.source.ScanRequest;
 import dev.daybreak.storage.store.ObjectStore;
@@ -34,7 +33,6 @@ final class ScanStream implements BatchStream {
 
   private @Nullable RowSource source;
   private @Nullable PinnedFile file;
-  private @Nullable String folder;
 
   ScanStream(
       LateDecoding decoding,
@@ -84,10 +82,7 @@ final class ScanStream implements BatchStream {
     String url = file.url();
     source = sources.computeIfAbsent(FileKind.of(url, declaredFormat).format(), sourceFactory);
     source.open(piece);
-    if (!Partitions.folderOf(url).equals(folder)) {
-      folder = Partitions.folderOf(url);
-      decoding.enter(folder);
-    }
+    decoding.enter(file);
   }
 
   @Override

@@ -17,6 +17,7 @@ import dev.daybreak.storage.parquet.ChunkShelf;
 import dev.daybreak.storage.parquet.Footers;
 import dev.daybreak.storage.parquet.ParquetSource;
 import dev.daybreak.storage.parquet.ReadAhead;
+import dev.daybreak.storage.records.RecordSource;
 import dev.daybreak.storage.source.FileKind;
 import dev.daybreak.storage.source.RowSource;
 import dev.daybreak.storage.source.ScanRequest;
@@ -71,9 +72,13 @@ public final class Scanner {
         store,
         task,
         format ->
-            format == TableFormat.PARQUET
-                ? undeleted(new ParquetSource(stored, readAhead, task), job, request, pieces, task)
-                : TextSource.of(store, request, piecesIn(format, schema, pieces), task));
+            switch (format) {
+              case PARQUET ->
+                  undeleted(new ParquetSource(stored, readAhead, task), job, request, pieces, task);
+              case ORC, AVRO -> new RecordSource(store, request, format, task);
+              case CSV, JSONL, TEXT ->
+                  TextSource.of(store, request, piecesIn(format, schema, pieces), task);
+            });
   }
 
   private RowSource undeleted(

@@ -25,9 +25,9 @@ public record FileKind(TableFormat format, Compression compression, boolean tabs
     BZIP2
   }
 
-  public static boolean areAllParquet(PinnedTable table) {
+  public static boolean areAllTyped(PinnedTable table) {
     return table.files().stream()
-        .allMatch(file -> of(file.url(), table.schema().format()).format == TableFormat.PARQUET);
+        .noneMatch(file -> of(file.url(), table.schema().format()).format.isText());
   }
 
   /** The declared format, or else the one that the file's extension gives. */
@@ -45,7 +45,7 @@ public record FileKind(TableFormat format, Compression compression, boolean tabs
         };
     if (compression != Compression.NONE) {
       extension = name.substring(name.lastIndexOf('.', dot - 1) + 1, dot);
-    } else if (OTHER_COMPRESSIONS.contains(extension) && declared != TableFormat.PARQUET) {
+    } else if (OTHER_COMPRESSIONS.contains(extension) && (declared == null || declared.isText())) {
       throw new JobException(
           ErrorCode.NOT_SUPPORTED,
           "Cannot read %s: text may be compressed with gzip, zstd or bzip2, but not as .%s."
@@ -54,21 +54,21 @@ public record FileKind(TableFormat format, Compression compression, boolean tabs
     TableFormat format = declared != null ? declared : formatOf(extension, url);
     // A name such as x.parquet.gz is given to files whose pages are gzipped.
     return new FileKind(
-        format,
-        format == TableFormat.PARQUET ? Compression.NONE : compression,
-        extension.equals("tsv"));
+        format, format.isText() ? compression : Compression.NONE, extension.equals("tsv"));
   }
 
   private static TableFormat formatOf(String extension, String url) {
     return switch (extension) {
       case "parquet", "parq" -> TableFormat.PARQUET;
+      case "orc" -> TableFormat.ORC;
+      case "avro" -> TableFormat.AVRO;
       case "csv", "tsv" -> TableFormat.CSV;
       case "jsonl", "ndjson", "json" -> TableFormat.JSONL;
       default ->
           throw new JobException(
               ErrorCode.NOT_SUPPORTED,
               """
-              Cannot tell the format of %s: its name does not end in .parquet, .csv or \
+              Cannot tell the format of %s: its name does not end in .parquet, .orc, .avro, .csv or \
               .jsonl. Leave it out with a glob such as *.parquet, or declare the format."""
                   .formatted(url));
     };

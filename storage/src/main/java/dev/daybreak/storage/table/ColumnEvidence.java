@@ -99,6 +99,18 @@ final class ColumnEvidence {
     }
   }
 
+  /** Takes the type that a file of ORC or Avro gives it. */
+  void add(Type type, String url) {
+    if (type.equals(Type.UNTYPED)) {
+      refuse(
+          ErrorCode.NOT_SUPPORTED,
+          "Column \"%s\" of %s is or holds a type that cannot be read, such as a union or an interval. Leave it out of the query."
+              .formatted(name, url));
+    } else {
+      types.putIfAbsent(type, url);
+    }
+  }
+
   private Type typeIn(Footer footer, int position) {
     return footer.evidentType(position, spark ? FileColumn::sparksType : FileColumn::type);
   }

@@ -41,7 +41,7 @@ record Listing(List<String> roots, Set<String> bases, List<PinnedFile> files, bo
 
   /** Parts in formats that always have some bytes. Hive and Trino give theirs no extension. */
   private static final Pattern NEVER_EMPTY =
-      Pattern.compile("(?is).*\\.(parquet|parq|gz|gzip|zst|zstd|bz2)");
+      Pattern.compile("(?is).*\\.(parquet|parq|avro|gz|gzip|zst|zstd|bz2)");
 
   private static final Pattern BARE_PART = Pattern.compile("(part|\\d)[^.=$]*");
 

@@ -7,6 +7,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.table.FileMetadata;
 import dev.daybreak.plan.table.FolderCheck;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.storage.source.Bounds;
@@ -26,7 +27,9 @@ final class PartitionFilter {
   PartitionFilter(TableSchema schema, Node.Scan scan) {
     columns =
         scan.columns().stream()
-            .filter(column -> schema.isPartition(column.name()))
+            .filter(
+                column ->
+                    schema.isPartition(column.name()) && !column.name().equals(FileMetadata.NAME))
             .filter(column -> schema.folderChecks().get(column.name()) != FolderCheck.EVERYWHERE)
             .toList();
     filters =

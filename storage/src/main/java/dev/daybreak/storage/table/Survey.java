@@ -17,6 +17,7 @@ import dev.daybreak.plan.table.WrittenForm;
 import dev.daybreak.storage.parquet.Footer;
 import dev.daybreak.storage.parquet.RangeIndex;
 import dev.daybreak.storage.parquet.page.FileColumn;
+import dev.daybreak.storage.records.RecordSource;
 import dev.daybreak.storage.source.Bounds;
 import dev.daybreak.storage.source.ColumnUnits;
 import dev.daybreak.storage.source.Inferred;
@@ -139,6 +140,19 @@ final class Survey {
     if (sample.estimatedRows() > 0) {
       addKin(file, SchemaGroups.Form.of(sample), sample.columns().keySet());
     }
+  }
+
+  void add(int file, RecordSource.Summary summary) {
+    wholeSchemas.set(file);
+    wholeFiles++;
+    onlyJson = false;
+    examinedBytes += files.get(file).size();
+    examinedRows += summary.rows();
+    Set<String> folders = folderColumns(file);
+    summary
+        .columns()
+        .forEach(
+            column -> seen(column.name(), file, folders).add(column.type(), files.get(file).url()));
   }
 
   /** The whole table is read with the escape that some file shows. */

@@ -13,6 +13,7 @@ import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.parquet.Footer;
 import dev.daybreak.storage.parquet.Footers;
+import dev.daybreak.storage.records.RecordSource;
 import dev.daybreak.storage.source.BackgroundReads;
 import dev.daybreak.storage.source.FileKind;
 import dev.daybreak.storage.source.FileMemo;
@@ -95,6 +96,9 @@ public final class Tables {
   private final long littleBytes;
   private final FileMemo<SampleKey, TextSample> samples =
       new FileMemo<>(CACHE_BYTES, TextSample::retainedBytes);
+
+  private final FileMemo<SampleKey, RecordSource.Summary> summaries =
+      new FileMemo<>(CACHE_BYTES / 4, Tables::bytesOf);
 
   public Tables(ObjectStore store) {
     this(store, Catalog.NONE);
@@ -309,10 +313,14 @@ public final class Tables {
         : spec.format();
   }
 
+  private static int bytesOf(RecordSource.Summary summary) {
+    return 512 + 4 * summary.columns().toString().length();
+  }
+
   /** An estimate, for compressed files. */
   private static long textBytes(List<PinnedFile> files, List<FileKind> kinds) {
     return IntStream.range(0, files.size())
-        .filter(i -> kinds.get(i).format() != TableFormat.PARQUET)
+        .filter(i -> kinds.get(i).format().isText())
         .mapToLong(i -> files.get(i).size() * (kinds.get(i).compressed() ? USUAL_COMPRESSION : 1))
         .sum();
   }
@@ -378,6 +386,17 @@ public final class Tables {
               footer ->
                   new Finding(
                       survey -> survey.add(position, footer), footer.retainedBytes(), footer));
+    }
+    if (!kind.format().isText()) {
+      return summaries
+          .get(
+              new SampleKey(file, kind, declared, 0),
+              () ->
+                  RecordSource.summaryOf(
+                      store, file, kind.format(), declared.options().readBySpark()))
+          .thenApply(
+              summary ->
+                  new Finding(survey -> survey.add(position, summary), bytesOf(summary), null));
     }
     return samples
         .get(

@@ -8,15 +8,33 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.plan.table.TableFormat;
+import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.storage.Reading;
+import dev.daybreak.storage.store.ObjectStores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.avro.Schema;
+import org.apache.avro.SchemaBuilder;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.generic.GenericRecordBuilder;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.FilterFileSystem;
+import org.apache.orc.OrcFile;
+import org.apache.orc.TypeDescription;
+import org.apache.orc.impl.PhysicalFsWriter;
+import org.apache.orc.impl.writer.WriterEncryptionVariant;
+import org.apache.orc.storage.ql.exec.vector.LongColumnVector;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -68,6 +86,69 @@ class SplitEdgeTest {
             .as("seed %d, step %d", seed, step)
             .isEqualTo(String.join("\n", lines) + "\n");
       }
+    }
+  }
+
+  @Test
+  void linesOfText() throws IOException {
+    Path file = Files.writeString(folder.resolve("a.log"), "\uFEFFa\r\n\r\nb\r\ré\n\n\r\nc");
+    Reading reading =
+        new Reading(
+            ObjectStores.fromEnvironment(),
+            new TableSpec(file.toString(), TableFormat.TEXT, List.of(), List.of()));
+    for (int step = 1; step < 20; step++) {
+      assertThat(reading.csv(cutEvery(reading, step)))
+          .isEqualTo("value\na\n\"\"\nb\n\"\"\né\n\"\"\n\"\"\nc\n");
+    }
+  }
+
+  @Test
+  void blocksOfAvro() throws IOException {
+    Schema schema = SchemaBuilder.record("r").fields().requiredLong("id").endRecord();
+    Path file = folder.resolve("a.avro");
+    try (var writer = new DataFileWriter<>(new GenericDatumWriter<GenericRecord>(schema))) {
+      writer.create(schema, file.toFile());
+      for (long id = 0; id < 20; id++) {
+        writer.append(new GenericRecordBuilder(schema).set("id", id).build());
+        if (id % 3 == 0) {
+          writer.sync();
+        }
+      }
+    }
+    assertEveryCutHasTheIds(file);
+  }
+
+  @Test
+  void stripesOfOrc() throws IOException {
+    TypeDescription schema = TypeDescription.fromString("struct<id:bigint>");
+    Path file = folder.resolve("a.orc");
+    var sink = new FSDataOutputStream(Files.newOutputStream(file), null);
+    var options = OrcFile.writerOptions(new Configuration(false)).setSchema(schema);
+    options.physicalWriter(new PhysicalFsWriter(sink, options, new WriterEncryptionVariant[0]));
+    try (var writer =
+        OrcFile.createWriter(
+            new org.apache.hadoop.fs.Path("a"), options.fileSystem(new FilterFileSystem()))) {
+      var batch = schema.createRowBatch(1);
+      for (long id = 0; id < 20; id++) {
+        batch.size = 1;
+        ((LongColumnVector) batch.cols[0]).vector[0] = id;
+        writer.addRowBatch(batch);
+        if (id % 3 == 0) {
+          writer.writeIntermediateFooter();
+        }
+      }
+    }
+    assertEveryCutHasTheIds(file);
+  }
+
+  private static void assertEveryCutHasTheIds(Path file) {
+    Reading reading = Reading.of(file);
+    String ids =
+        IntStream.range(0, 20)
+            .mapToObj(id -> id + "\n")
+            .collect(Collectors.joining("", "id\n", ""));
+    for (int step : new int[] {1, 7, 16, 41, 10_000}) {
+      assertThat(reading.csv(cutEvery(reading, step))).as("step %d", step).isEqualTo(ids);
     }
   }
 

@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
  * Reads Avro's snappy blocks. Avro's own codec unpacks native code into the temporary folder, and
  * is gone until a restart if that fails.
  */
-final class AvroSnappy extends Codec {
+public final class AvroSnappy extends Codec {
   private static final int WINDOW_BYTES = 1 << 16;
 
-  static void register() {
+  public static void register() {
     CodecFactory.addCodec(
         DataFileConstants.SNAPPY_CODEC,
         new CodecFactory() {

@@ -1,0 +1,28 @@
+# Tables that a statement defines by their paths
+
+Of 18 public pipelines, 12 named files in SQL or through Spark's reader, and Daybreak took files only from `--table`.
+
+## One node, and the usual pin
+
+`Source.Files` holds a format, paths, options and a schema. `FileTables` makes a `TableSpec` of it, which is granted, listed and pinned like any other. Its name in the plan is the path and a digest of the rest,
+so two mentions share a listing. Putting the whole definition in the name was weighed, since no map would then have to travel. Every scan and message would have carried the schema.
+
+## Bad records
+
+The plan was a second converter of cells, with Spark's rules for each type. `from_csv` and `from_json` turned out to have all of them already, with modes and the corrupt column, and to be checked against Spark.
+So a table with such options is read as lines, which go through those kernels (`SparkRecords`). Without them it takes the usual readers, which decode late and box nothing.
+
+Binding the kernels in SQL, over a scan of lines, would have been shorter. An error could then not name its line.
+
+Spark judges a record only by the columns that its plan reads, so `count(*)` under `DROPMALFORMED` counts bad records. That was not copied: a check and a load must see the same rows.
+
+A mode is refused beside inferred types. Types come from a sample, so a late `2.5` among whole numbers would be set aside, where Spark infers a wider type.
+
+## External tables are views
+
+A new kind of catalog entry would have needed its own creation, drop and receipts, in a warehouse and in REST. A view has those, with their tests. Its text is the rest of the `CREATE TABLE`. The cost is that Spark cannot read it through a shared catalog.
+
+## ORC and Avro
+
+Both libraries give Java values, of which `ValueColumn` makes columns, only for the rows that earlier filters have left. ORC's needs Hadoop's `FileSystem` and `Configuration`, which are 50 MB of jars, for one method, `open`.
+Avro's reader takes a file that is cut short for one that has ended, so the last mark is compared with the file's size. Neither has been timed beside Spark.

@@ -1,0 +1,173 @@
+package dev.daybreak.storage.records;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.FilePiece;
+import dev.daybreak.storage.source.MalformedException;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.orc.OrcFile;
+import org.apache.orc.Reader;
+import org.apache.orc.RecordReader;
+import org.apache.orc.StripeInformation;
+import org.apache.orc.TypeDescription;
+import org.apache.orc.storage.ql.exec.vector.BytesColumnVector;
+import org.apache.orc.storage.ql.exec.vector.ColumnVector;
+import org.apache.orc.storage.ql.exec.vector.DecimalColumnVector;
+import org.apache.orc.storage.ql.exec.vector.DoubleColumnVector;
+import org.apache.orc.storage.ql.exec.vector.ListColumnVector;
+import org.apache.orc.storage.ql.exec.vector.LongColumnVector;
+import org.apache.orc.storage.ql.exec.vector.MapColumnVector;
+import org.apache.orc.storage.ql.exec.vector.StructColumnVector;
+import org.apache.orc.storage.ql.exec.vector.TimestampColumnVector;
+import org.apache.orc.storage.ql.exec.vector.VectorizedRowBatch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An ORC file. A plain timestamp is its writer's clock, which to Spark's dialect is that of UTC.
+ */
+final class OrcRecords implements RecordFile {
+  private final Reader file;
+  private final List<Field> columns;
+  private final VectorizedRowBatch batch;
+  private @Nullable RecordReader stripes;
+
+  OrcRecords(FileInput input, boolean spark) throws IOException {
+    file =
+        OrcFile.createReader(
+            OneFileSystem.PATH,
+            OrcFile.readerOptions(new Configuration(false))
+                .filesystem(new OneFileSystem(input))
+                .maxLength(input.size())
+                .useUTCTimestamp(true)
+                .convertToProlepticGregorian(true));
+    MalformedException.require(
+        file.getSchema().getCategory() == TypeDescription.Category.STRUCT,
+        "its values are no records");
+    columns = fieldsOf(file.getSchema(), spark);
+    batch = file.getSchema().createRowBatch(Batch.MAX_ROWS);
+  }
+
+  private static List<Field> fieldsOf(TypeDescription struct, boolean spark) {
+    return IntStream.range(0, struct.getChildren().size())
+        .mapToObj(
+            i ->
+                new Field(
+                    struct.getFieldNames().get(i), typeOf(struct.getChildren().get(i), spark)))
+        .toList();
+  }
+
+  private static Type typeOf(TypeDescription type, boolean spark) {
+    String sparks = Objects.toString(type.getAttributeValue("spark.sql.catalyst.type"), "");
+    if (sparks.startsWith("interval") || sparks.startsWith("time(")) {
+      return Type.UNTYPED;
+    }
+    List<TypeDescription> parts = type.getChildren();
+    return switch (type.getCategory()) {
+      case BOOLEAN -> Type.BOOLEAN;
+      case BYTE -> Type.TINYINT;
+      case SHORT -> Type.SMALLINT;
+      case INT -> Type.INTEGER;
+      case LONG -> sparks.equals("timestamp_ntz") ? Type.TIMESTAMP : Type.BIGINT;
+      case FLOAT -> Type.FLOAT;
+      case DOUBLE -> Type.DOUBLE;
+      case DECIMAL -> Type.decimal(type.getPrecision(), type.getScale());
+      case STRING, VARCHAR, CHAR -> Type.VARCHAR;
+      case BINARY -> Type.BINARY;
+      case DATE -> Type.DATE;
+      case TIMESTAMP -> Type.timestamp(spark, false);
+      case TIMESTAMP_INSTANT -> Type.TIMESTAMPTZ;
+      case LIST -> RecordFile.whole(Type.array(typeOf(parts.getFirst(), spark)));
+      case MAP ->
+          RecordFile.whole(
+              Type.map(typeOf(parts.getFirst(), spark), typeOf(parts.getLast(), spark)));
+      case STRUCT -> RecordFile.whole(Type.struct(fieldsOf(type, spark)));
+      default -> Type.UNTYPED;
+    };
+  }
+
+  @Override
+  public List<Field> columns() {
+    return columns;
+  }
+
+  @Override
+  public long rows() {
+    return file.getNumberOfRows();
+  }
+
+  @Override
+  public long start(FilePiece piece, BitSet wanted) throws IOException {
+    boolean[] included = new boolean[file.getSchema().getMaximumId() + 1];
+    included[0] = true;
+    wanted.stream()
+        .mapToObj(file.getSchema().getChildren()::get)
+        .forEach(column -> Arrays.fill(included, column.getId(), column.getMaximumId() + 1, true));
+    stripes = file.rows(file.options().include(included).range(piece.offset(), piece.length()));
+    long longest =
+        file.getStripes().stream().mapToLong(StripeInformation::getLength).max().orElse(0);
+    return longest * wanted.cardinality() / Math.max(1, columns.size())
+        + 2L * wanted.cardinality() * file.getCompressionSize();
+  }
+
+  @Override
+  public int advance() throws IOException {
+    return requireNonNull(stripes).nextBatch(batch) ? batch.size : 0;
+  }
+
+  @Override
+  public @Nullable Object value(int column, int row) {
+    return valueIn(batch.cols[column], row);
+  }
+
+  private static @Nullable Object valueIn(ColumnVector column, int position) {
+    int row = column.isRepeating ? 0 : position;
+    if (!column.noNulls && column.isNull[row]) {
+      return null;
+    }
+    return switch (column) {
+      case LongColumnVector whole -> Long.valueOf(whole.vector[row]);
+      case BytesColumnVector text ->
+          text.length[row] == 0
+              ? new byte[0]
+              : Arrays.copyOfRange(
+                  text.vector[row], text.start[row], text.start[row] + text.length[row]);
+      case DoubleColumnVector real -> Double.valueOf(real.vector[row]);
+      case DecimalColumnVector decimal -> decimal.vector[row].getHiveDecimal().bigDecimalValue();
+      case TimestampColumnVector time ->
+          Long.valueOf(Math.floorDiv(time.time[row], 1000) * 1_000_000 + time.nanos[row] / 1000);
+      case StructColumnVector struct ->
+          Stream.of(struct.fields).<@Nullable Object>map(field -> valueIn(field, row)).toList();
+      case ListColumnVector list ->
+          places(list.offsets[row], list.lengths[row])
+              .<@Nullable Object>mapToObj(i -> valueIn(list.child, i))
+              .toList();
+      case MapColumnVector map ->
+          places(map.offsets[row], map.lengths[row])
+              .mapToObj(i -> Arrays.asList(valueIn(map.keys, i), valueIn(map.values, i)))
+              .toList();
+      default -> throw new IllegalStateException("No type has a " + column.getClass());
+    };
+  }
+
+  private static IntStream places(long offset, long length) {
+    return IntStream.range((int) offset, (int) (offset + length));
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (var _ = file;
+        var _ = stripes) {
+      stripes = null;
+    }
+  }
+}

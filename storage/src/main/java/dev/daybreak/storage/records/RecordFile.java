@@ -1,0 +1,44 @@
+package dev.daybreak.storage.records;
+
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.FilePiece;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An open file of a format whose library decodes the values. */
+sealed interface RecordFile extends Closeable permits AvroRecords, OrcRecords {
+  /** A column that holds a type which cannot be read is {@link Type#UNTYPED}. */
+  List<Field> columns();
+
+  /** An estimate. It may read on, so nothing else can follow it. */
+  long rows() throws IOException;
+
+  /**
+   * Starts on the rows of the blocks that begin in a piece.
+   *
+   * @return about how many bytes the library will hold
+   */
+  long start(FilePiece piece, BitSet columns) throws IOException;
+
+  /** Moves to the next rows, and says how many they are: at most a batch, and 0 at the end. */
+  int advance() throws IOException;
+
+  /** As {@link dev.daybreak.engine.spark.JavaValues} writes it. A string may be its bytes. */
+  @Nullable Object value(int column, int row);
+
+  /** The type of a list, a map or a struct, which cannot be read if any part cannot. */
+  static Type whole(Type nested) {
+    return nested.children().isEmpty()
+            || nested.children().stream().anyMatch(child -> whole(child).equals(Type.UNTYPED))
+        ? Type.UNTYPED
+        : nested;
+  }
+
+  private static Type whole(Field part) {
+    return part.type().nested() ? whole(part.type()) : part.type();
+  }
+}

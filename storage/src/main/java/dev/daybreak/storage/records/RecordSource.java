@@ -1,0 +1,173 @@
+package dev.daybreak.storage.records;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.memory.Reservation;
+import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.table.FilePiece;
+import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.plan.table.TableFormat;
+import dev.daybreak.storage.source.FolderValue;
+import dev.daybreak.storage.source.MalformedException;
+import dev.daybreak.storage.source.RowSource;
+import dev.daybreak.storage.source.ScanRequest;
+import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.StoreException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of ORC or Avro pieces. Columns match by name, and one that a file lacks is null. */
+public final class RecordSource implements RowSource {
+  /** What a file says of itself. The rows are an estimate. */
+  public record Summary(List<Field> columns, long rows) {}
+
+  private final ObjectStore store;
+  private final ScanRequest request;
+  private final TableFormat format;
+  private final TaskContext task;
+  private final Reservation memory;
+  private final List<ValueColumn> columns;
+  private final int[] positions;
+  private @Nullable RecordFile file;
+  private String url = "";
+
+  public RecordSource(
+      ObjectStore store, ScanRequest request, TableFormat format, TaskContext task) {
+    this.store = store;
+    this.request = request;
+    this.format = format;
+    this.task = task;
+    columns = request.columns().stream().map(column -> new ValueColumn(column.type())).toList();
+    positions = new int[columns.size()];
+    memory = task.newReservation();
+  }
+
+  public static Summary summaryOf(
+      ObjectStore store, PinnedFile pinned, TableFormat format, boolean spark) {
+    return reading(
+        pinned.url(),
+        () -> {
+          try (RecordFile file = open(new FileInput(store, pinned, null), format, spark)) {
+            return new Summary(file.columns(), file.rows());
+          }
+        });
+  }
+
+  private static RecordFile open(FileInput input, TableFormat format, boolean spark)
+      throws IOException {
+    return format == TableFormat.ORC ? new OrcRecords(input, spark) : new AvroRecords(input);
+  }
+
+  /** The libraries report damage by any exception, and wrap those of the store. */
+  private static <T> T reading(String url, Callable<T> work) {
+    try {
+      return work.call();
+    } catch (Exception e) {
+      Throwable last = e;
+      for (Throwable cause = e; cause != null; cause = cause.getCause()) {
+        last = cause;
+        switch (cause) {
+          case MalformedException malformed -> throw malformed.at(url);
+          case StoreException failure -> throw failure;
+          case JobException failure -> throw failure;
+          default -> {}
+        }
+      }
+      throw new MalformedException("it is damaged, or of another format (%s)".formatted(last))
+          .at(url);
+    }
+  }
+
+  @Override
+  public void open(FilePiece piece) {
+    closeFile();
+    url = piece.file().url();
+    memory.resize(
+        reading(
+            url,
+            () -> {
+              file =
+                  open(
+                      new FileInput(store, piece.file(), task),
+                      format,
+                      request.schema().text().options().readBySpark());
+              return file.start(piece, match(file.columns()));
+            }));
+  }
+
+  private BitSet match(List<Field> stored) {
+    stored.forEach(column -> request.checkKnown(column.name(), url));
+    List<String> keys = stored.stream().map(column -> ScanRequest.keyOf(column.name())).toList();
+    for (Symbol partition : request.checked()) {
+      MalformedException.require(
+          !keys.contains(ScanRequest.keyOf(partition.name())),
+          "it holds the partition column \"%s\" itself. %s"
+              .formatted(partition.name(), FolderValue.REMEDY));
+    }
+    // Old releases of Hive numbered the columns of ORC, which then go by position.
+    boolean numbered =
+        !request.inferred() && keys.stream().allMatch(key -> key.matches("_col\\d+"));
+    List<String> declared = request.schema().columns().stream().map(Field::name).toList();
+    BitSet wanted = new BitSet();
+    for (int i = 0; i < positions.length; i++) {
+      Symbol column = request.columns().get(i);
+      String key = ScanRequest.keyOf(column.name());
+      key = numbered && !keys.contains(key) ? "_col" + declared.indexOf(column.name()) : key;
+      positions[i] = keys.indexOf(key);
+      if (positions[i] >= 0) {
+        MalformedException.require(
+            positions[i] == keys.lastIndexOf(key),
+            "several of its columns are named \"%s\", if case is ignored".formatted(column.name()));
+        columns.get(i).expect(stored.get(positions[i]), request.inferred());
+        wanted.set(positions[i]);
+      }
+    }
+    return wanted;
+  }
+
+  @Override
+  public int advance() {
+    return reading(url, requireNonNull(file)::advance);
+  }
+
+  @Override
+  public boolean allPass() {
+    return false;
+  }
+
+  @Override
+  public Column read(int column, int @Nullable [] rows, int count) {
+    RecordFile from = requireNonNull(file);
+    int position = positions[column];
+    return reading(
+        url,
+        () ->
+            columns
+                .get(column)
+                .of(
+                    count,
+                    i -> position < 0 ? null : from.value(position, rows == null ? i : rows[i])));
+  }
+
+  private void closeFile() {
+    try (var _ = file) {
+      file = null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    memory.close();
+    closeFile();
+  }
+}
