@@ -72,8 +72,7 @@ public final class ReplicationPolicy {
   public void consider(Run run) {
     StageState stage = run.stage;
     if (stage.copies.timesOwnWork == 0 && !run.holders.isEmpty()) {
-      stage.copies.timesOwnWork =
-          1 + uncopiedMicrosBehind(stage) / Math.max(1, stage.totalMicros());
+      weigh(stage);
       if (stage.copies.checkpoint == null && mayBeCheckpoint(stage) && startsCheckpoint(run)) {
         stage.copies.makeCheckpoint(stage.job);
       }
@@ -112,7 +111,8 @@ public final class ReplicationPolicy {
    * What has been deleted, or may soon be for lack of room, is made again whole, for the loss of
    * any one worker. A shared stage is weighed for itself, and not again for each of its readers.
    */
-  private double uncopiedMicrosBehind(StageState last) {
+  private void weigh(StageState last) {
+    last.copies.summedUpMicros = last.totalMicros();
     Set<StageState> seen = new HashSet<>();
     Deque<StageState> open = new ArrayDeque<>(last.inputs);
     double micros = 0;
@@ -126,17 +126,19 @@ public final class ReplicationPolicy {
                 ? 1
                 : 1 - (double) stage.splits.coveredCount() / stage.splits.count();
         micros += stage.totalMicros() * Math.max(1, deleted * crewWidth(last.job));
+        last.copies.summedUpMicros += stage.totalMicros();
         open.addAll(stage.inputs);
       }
     }
-    return micros;
+    last.copies.timesOwnWork = 1 + micros / Math.max(1, last.totalMicros());
   }
 
   /**
    * Judges a stage by its first run, so that the rest are copied while they are still in memory. A
    * checkpoint is due after a minute of the crew's work. A stage that sums up a tenth of that, as
    * the totals of a large scan do, is one if it costs next to nothing. So is any stage of which
-   * every run would be worth copying.
+   * every run would be worth copying, or whose repair could well be cut short by the next loss,
+   * again and again.
    */
   private boolean startsCheckpoint(Run first) {
     StageState stage = first.stage;
@@ -169,7 +171,15 @@ public final class ReplicationPolicy {
                 <= Tuning.NEGLIGIBLE * micros;
     boolean isSafestClass =
         !first.holders.getFirst().peer.spot() || state.pool.spotWorkers == state.pool.live.size();
-    return due || sumsUp || (isSafestClass && isWorthCopying(first));
+    double lossesWhileRemade =
+        rates.perMicro(first.holders.getFirst())
+            * (stage.copies.timesOwnWork - 1)
+            * stage.totalMicros()
+            / state.pool.slots();
+    return due
+        || sumsUp
+        || lossesWhileRemade >= Tuning.SIGNIFICANT
+        || (isSafestClass && isWorthCopying(first));
   }
 
   private int crewWidth(Job job) {
@@ -194,9 +204,10 @@ public final class ReplicationPolicy {
     if (stage.job.shared instanceof SharedStage shared && !stage.inputs.isEmpty()) {
       return Rebalancing.microsNeeded(shared, state.now);
     }
-    double summedUp = stage.copies.timesOwnWork * stage.totalMicros();
+
     return Math.max(0, stage.job.estimate.forecastMicros - state.now)
-        * Math.min(0.5, summedUp / Math.max(1, stage.job.estimate.remainingMicros));
+        * Math.min(
+            0.5, stage.copies.summedUpMicros / Math.max(1, stage.job.estimate.remainingMicros));
   }
 
   /**

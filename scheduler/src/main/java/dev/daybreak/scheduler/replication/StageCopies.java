@@ -44,6 +44,9 @@ public final class StageCopies {
   /** The work that a loss of its runs repeats, over their own; 0 until it is worked out. */
   public double timesOwnWork;
 
+  /** Its own slot time, and that of the uncopied stages behind it. */
+  double summedUpMicros;
+
   /** When its runs may next be searched for those that lack a copy. */
   long nextSearchMicros = Long.MIN_VALUE;
 
