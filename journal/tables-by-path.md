@@ -26,3 +26,10 @@ A new kind of catalog entry would have needed its own creation, drop and receipt
 
 Both libraries give Java values, of which `ValueColumn` makes columns, only for the rows that earlier filters have left. ORC's needs Hadoop's `FileSystem` and `Configuration`, which are 50 MB of jars, for one method, `open`.
 Avro's reader takes a file that is cut short for one that has ended, so the last mark is compared with the file's size. Neither has been timed beside Spark.
+
+## Delta Lake
+
+Delta Kernel replays the log, over one listing of the folder (`DeltaFolder`). Its own reader of data was not used: the result is put in the form of an Iceberg snapshot, so the usual scan reads the files.
+Partition values and renamed columns were there already, and Iceberg's deletion vectors are Delta's, byte for byte. Only one thing was new: without `id` mapping, a file's own field ids must be ignored.
+
+Kernel's reader of checkpoints brings `parquet-hadoop` and `snappy-java`. `TIMESTAMP AS OF` goes by the log files' times of modification, which a listing does not carry here.

@@ -61,6 +61,6 @@ class ExternalTablesTest {
     assertThat(rig.run("TABLE lake.e")).containsExactly("1", "2");
     assertThat(rig.run("SELECT unix_timestamp(ts) FROM lake.z")).containsExactly("0");
     rig.refuses("CREATE TABLE lake.h (a INT) STORED AS TEXTFILE LOCATION '/x'", "textfile");
-    rig.refuses("CREATE TABLE lake.h (a INT) USING delta LOCATION '/x'", "delta");
+    rig.refuses("CREATE TABLE lake.h (a INT) USING hudi LOCATION '/x'", "hudi");
   }
 }

@@ -162,7 +162,7 @@ record TableFormats(Binding binding) {
     Resources resources = binding.resources();
     Map<String, DeclaredFormat> sources = new HashMap<>();
     Set<String> ofIceberg =
-        Maps.filterValues(binding.pin(query), table -> table.schema().fieldIds() != null).keySet();
+        Maps.filterValues(binding.pin(query), table -> table.read() != null).keySet();
     for (String table : Sets.difference(ofIceberg, resources.tableNames())) {
       if (AsOf.in(table) == null) {
         CatalogNames.forReading(resources)

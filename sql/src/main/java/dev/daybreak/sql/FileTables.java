@@ -30,6 +30,7 @@ import dev.daybreak.sql.syntax.Syntax;
 import dev.daybreak.sql.syntax.SyntaxTrees;
 import java.nio.charset.Charset;
 import java.time.ZoneOffset;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -59,7 +60,9 @@ public final class FileTables {
           "orc",
           TableFormat.ORC,
           "avro",
-          TableFormat.AVRO);
+          TableFormat.AVRO,
+          "delta",
+          TableFormat.DELTA);
 
   private static final String FLAG = "(?i)true|false";
   private static final String OFF = "(?i)false";
@@ -78,8 +81,12 @@ public final class FileTables {
   static {
     TableFormat csv = TableFormat.CSV;
     TableFormat json = TableFormat.JSONL;
-    define("basepath pathglobfilter timezone", ANY, false);
-    define("recursivefilelookup may_be_empty", FLAG, false);
+    TableFormat[] listed =
+        EnumSet.complementOf(EnumSet.of(TableFormat.DELTA)).toArray(TableFormat[]::new);
+    define("basepath pathglobfilter", ANY, false, listed);
+    define("recursivefilelookup may_be_empty", FLAG, false, listed);
+    define("timezone", ANY, false);
+    define("versionasof", "\\d{1,18}", false, TableFormat.DELTA);
     define("ignorecorruptfiles ignoremissingfiles", OFF, false);
     // These are for writing, or ask for what is always done.
     define("compression codec mergeschema", ANY, false);

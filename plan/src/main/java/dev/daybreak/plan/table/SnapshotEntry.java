@@ -60,6 +60,9 @@ public record SnapshotEntry(
   public record Import(List<Long> counted, int lastId) {
     public static final Import UNKNOWN = new Import(List.of(), Integer.MAX_VALUE);
 
+    /** The mapping alone finds its columns, in any case, whatever ids the file has. */
+    public static final Import BY_NAME = new Import(List.of(), -1);
+
     /** Stands for any id that is in neither the table's schemas nor its mapping. */
     public static final int FORGOTTEN = 0;
 

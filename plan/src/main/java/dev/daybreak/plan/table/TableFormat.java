@@ -8,7 +8,9 @@ public enum TableFormat {
   /** Each line is a row of one column. */
   TEXT,
   ORC,
-  AVRO;
+  AVRO,
+  /** A table of Delta Lake, whose log names its Parquet files. */
+  DELTA;
 
   /** Whether its files have no types of their own, and may be compressed as a whole. */
   public boolean isText() {

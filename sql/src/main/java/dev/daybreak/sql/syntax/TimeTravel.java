@@ -14,6 +14,7 @@ import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /** Gives a table's earlier snapshot a name of its own, which ends as {@link AsOf} reads it. */
 final class TimeTravel {
@@ -36,6 +37,19 @@ final class TimeTravel {
     boolean time = kind.matches("(?i)timestamp|system_time");
     if (!time && !kind.matches("(?i)(system_)?version")) {
       throw text.malformed(value.at(), "Write VERSION or TIMESTAMP before this.");
+    }
+    if (Source.Files.named(table.at(), table) instanceof Source.Files files) {
+      String written =
+          value instanceof Expression.Numeral number
+              ? number.written()
+              : value instanceof Expression.Text given ? given.value() : "";
+      return new Source.Files(
+          files.at(),
+          files.format(),
+          files.paths(),
+          Map.of(time ? "timestampAsOf" : "versionAsOf", written),
+          null,
+          List.of());
     }
     String suffix =
         switch (value instanceof Expression.Cast cast && cast.literal() && time

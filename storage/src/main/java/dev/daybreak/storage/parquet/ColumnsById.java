@@ -3,6 +3,7 @@ package dev.daybreak.storage.parquet;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.FieldIds;
@@ -110,13 +111,17 @@ final class ColumnsById {
   /** A field that is dropped, or is not to be read, gets a name that no other has. */
   private List<String> namesOf(
       List<Stored> fields, FieldIds ids, List<Field> used, Set<String> constants) {
+    boolean byName = file.imported().equals(SnapshotEntry.Import.BY_NAME);
     ImportedNames imported =
-        fields.stream().anyMatch(field -> field.id != null)
+        byName || fields.stream().anyMatch(field -> field.id != null)
             ? null
             : imported(fields, ids, used, constants);
     List<String> names = new ArrayList<>();
     for (Stored field : fields) {
-      Integer id = imported == null ? field.id : imported.idOf(field.name);
+      Integer id =
+          byName
+              ? ids.mapping().get(NameCase.fold(field.name))
+              : imported == null ? field.id : imported.idOf(field.name);
       String name = id == null ? null : ids.columns().get(id);
       names.add(name == null || constants.contains(name) ? "\0" + names.size() : name);
     }

@@ -7,6 +7,7 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.storage.iceberg.metadata.AvroSnappy;
 import dev.daybreak.storage.source.MalformedException;
+import dev.daybreak.storage.source.PinnedInput;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -36,7 +37,7 @@ final class AvroRecords implements RecordFile {
   private static final int MAX_BATCH_BYTES = 1 << 20;
   private static final long YEAR_1900_DAYS = -25_567;
 
-  private final FileInput input;
+  private final PinnedInput input;
   private final GenericDatumReader<GenericRecord> decoder =
       new GenericDatumReader<>(null, null, new GenericData().setFastReaderEnabled(false));
   private final DataFileReader<GenericRecord> file;
@@ -46,7 +47,7 @@ final class AvroRecords implements RecordFile {
   private int[] places = {};
   private long end;
 
-  AvroRecords(FileInput input) throws IOException {
+  AvroRecords(PinnedInput input) throws IOException {
     this.input = input;
     AvroSnappy.register();
     file = new DataFileReader<>(new Seekable(input), decoder);
@@ -56,7 +57,7 @@ final class AvroRecords implements RecordFile {
     oldCalendar = file.getMeta("org.apache.spark.legacyDateTime") != null;
   }
 
-  private record Seekable(FileInput input) implements SeekableInput {
+  private record Seekable(PinnedInput input) implements SeekableInput {
     @Override
     public void seek(long offset) {
       input.seek(offset);

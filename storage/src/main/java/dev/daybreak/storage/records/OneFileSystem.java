@@ -1,5 +1,6 @@
 package dev.daybreak.storage.records;
 
+import dev.daybreak.storage.source.PinnedInput;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSInputStream;
 import org.apache.hadoop.fs.FilterFileSystem;
@@ -9,9 +10,9 @@ import org.apache.hadoop.fs.Path;
 final class OneFileSystem extends FilterFileSystem {
   static final Path PATH = new Path("pinned:/file");
 
-  private final FileInput input;
+  private final PinnedInput input;
 
-  OneFileSystem(FileInput input) {
+  OneFileSystem(PinnedInput input) {
     this.input = input;
   }
 

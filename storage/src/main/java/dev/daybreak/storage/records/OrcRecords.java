@@ -7,6 +7,7 @@ import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.storage.source.MalformedException;
+import dev.daybreak.storage.source.PinnedInput;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -41,7 +42,7 @@ final class OrcRecords implements RecordFile {
   private final VectorizedRowBatch batch;
   private @Nullable RecordReader stripes;
 
-  OrcRecords(FileInput input, boolean spark) throws IOException {
+  OrcRecords(PinnedInput input, boolean spark) throws IOException {
     file =
         OrcFile.createReader(
             OneFileSystem.PATH,

@@ -1,27 +1,26 @@
 package dev.daybreak.storage.records;
 
+import static dev.daybreak.storage.source.LibraryFailures.reading;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.Field;
-import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.TableFormat;
 import dev.daybreak.storage.source.FolderValue;
 import dev.daybreak.storage.source.MalformedException;
+import dev.daybreak.storage.source.PinnedInput;
 import dev.daybreak.storage.source.RowSource;
 import dev.daybreak.storage.source.ScanRequest;
 import dev.daybreak.storage.store.ObjectStore;
-import dev.daybreak.storage.store.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of ORC or Avro pieces. Columns match by name, and one that a file lacks is null. */
@@ -55,35 +54,15 @@ public final class RecordSource implements RowSource {
     return reading(
         pinned.url(),
         () -> {
-          try (RecordFile file = open(new FileInput(store, pinned, null), format, spark)) {
+          try (RecordFile file = open(new PinnedInput(store, pinned, null), format, spark)) {
             return new Summary(file.columns(), file.rows());
           }
         });
   }
 
-  private static RecordFile open(FileInput input, TableFormat format, boolean spark)
+  private static RecordFile open(PinnedInput input, TableFormat format, boolean spark)
       throws IOException {
     return format == TableFormat.ORC ? new OrcRecords(input, spark) : new AvroRecords(input);
-  }
-
-  /** The libraries report damage by any exception, and wrap those of the store. */
-  private static <T> T reading(String url, Callable<T> work) {
-    try {
-      return work.call();
-    } catch (Exception e) {
-      Throwable last = e;
-      for (Throwable cause = e; cause != null; cause = cause.getCause()) {
-        last = cause;
-        switch (cause) {
-          case MalformedException malformed -> throw malformed.at(url);
-          case StoreException failure -> throw failure;
-          case JobException failure -> throw failure;
-          default -> {}
-        }
-      }
-      throw new MalformedException("it is damaged, or of another format (%s)".formatted(last))
-          .at(url);
-    }
   }
 
   @Override
@@ -96,7 +75,7 @@ public final class RecordSource implements RowSource {
             () -> {
               file =
                   open(
-                      new FileInput(store, piece.file(), task),
+                      new PinnedInput(store, piece.file(), task),
                       format,
                       request.schema().text().options().readBySpark());
               return file.start(piece, match(file.columns()));

@@ -73,7 +73,7 @@ public final class Scanner {
         task,
         format ->
             switch (format) {
-              case PARQUET ->
+              case PARQUET, DELTA ->
                   undeleted(new ParquetSource(stored, readAhead, task), job, request, pieces, task);
               case ORC, AVRO -> new RecordSource(store, request, format, task);
               case CSV, JSONL, TEXT ->

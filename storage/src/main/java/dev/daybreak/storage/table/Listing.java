@@ -289,8 +289,7 @@ record Listing(List<String> roots, Set<String> bases, List<PinnedFile> files, bo
     }
   }
 
-  private static List<ObjectInfo> list(
-      ObjectStore store, String folder, Runnable beforeLongListing) {
+  static List<ObjectInfo> list(ObjectStore store, String folder, Runnable beforeLongListing) {
     List<ObjectInfo> few = listIfFew(store, folder);
     if (few != null) {
       return few;

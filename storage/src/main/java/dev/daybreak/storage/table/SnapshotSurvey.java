@@ -108,7 +108,7 @@ final class SnapshotSurvey {
   }
 
   /** In the layout, each file is one group. */
-  private static PinnedTable pin(LiveFiles live) {
+  static PinnedTable pin(LiveFiles live) {
     List<LiveFiles.Entry> files = live.files();
     long rows = files.stream().mapToLong(LiveFiles.Entry::rows).sum();
     Map<String, ColumnStats> stats = new LinkedHashMap<>();

@@ -251,7 +251,9 @@ final class TableLogs {
         String advice =
             format == Format.ICEBERG
                 ? "Name the table as %s.".formatted(IcebergUrl.of(table))
-                : "Export the table to another folder as plain Parquet, with an engine that reads its log.";
+                : format == Format.DELTA
+                    ? "In SQL, name the table as delta.`%s`.".formatted(table)
+                    : "Export the table to another folder as plain Parquet, with an engine that reads its log.";
         throw new JobException(
             ErrorCode.NOT_SUPPORTED,
             """

@@ -10,7 +10,10 @@ import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.SparkReader;
 import dev.daybreak.plan.table.TableFormat;
 import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.storage.delta.DeltaFolder;
+import dev.daybreak.storage.delta.DeltaSnapshot;
 import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.iceberg.read.LiveFiles;
 import dev.daybreak.storage.parquet.Footer;
 import dev.daybreak.storage.parquet.Footers;
 import dev.daybreak.storage.records.RecordSource;
@@ -164,6 +167,9 @@ public final class Tables {
             beforeLongListing.run();
           }
         };
+    if (spec.format() == TableFormat.DELTA) {
+      return earlier != null ? earlier : pinDelta(spec, allowed, beforeReading, awaitTurn);
+    }
     Listing found;
     try {
       found =
@@ -182,6 +188,32 @@ public final class Tables {
     }
     return BackgroundReads.await(
         recent.get(new Listed(spec, listing), () -> describe(spec, listing)), null);
+  }
+
+  private PinnedTable pinDelta(
+      TableSpec spec,
+      Predicate<String> allowed,
+      Consumer<PinnedFile> beforeReading,
+      Runnable beforeLongListing) {
+    String root =
+        (ObjectStores.isLocal(spec.url()) ? Listing.absolute(spec.url()) : spec.url())
+            .replaceFirst("/?$", "/");
+    Listing.check(allowed, root);
+    try {
+      var folder =
+          new DeltaFolder(
+              store,
+              root,
+              Listing.list(store, root, beforeLongListing),
+              url -> Listing.check(allowed, url),
+              beforeReading);
+      LiveFiles live = DeltaSnapshot.read(folder, spec);
+      Versions.awaitSettled(
+          live.files().stream().flatMap(entry -> entry.file().withDeleteFiles()).toList());
+      return SnapshotSurvey.pin(live);
+    } catch (StoreException e) {
+      throw e.asJobException();
+    }
   }
 
   static JobException notFound(String url) {

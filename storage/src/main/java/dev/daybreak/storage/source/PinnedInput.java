@@ -1,15 +1,14 @@
-package dev.daybreak.storage.records;
+package dev.daybreak.storage.source;
 
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.table.PinnedFile;
-import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.store.ObjectStore;
 import java.io.InputStream;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A pinned file's bytes, for a library that seeks in a stream. */
-final class FileInput extends InputStream {
+public final class PinnedInput extends InputStream {
   private static final int BLOCK_BYTES = 1 << 20;
 
   private final ObjectStore store;
@@ -19,21 +18,21 @@ final class FileInput extends InputStream {
   private long blockStart;
   private long position;
 
-  FileInput(ObjectStore store, PinnedFile file, @Nullable TaskContext task) {
+  public PinnedInput(ObjectStore store, PinnedFile file, @Nullable TaskContext task) {
     this.store = store;
     this.file = file;
     this.task = task;
   }
 
-  long size() {
+  public long size() {
     return file.size();
   }
 
-  long position() {
+  public long position() {
     return position;
   }
 
-  void seek(long offset) {
+  public void seek(long offset) {
     position = offset;
   }
 
@@ -55,7 +54,7 @@ final class FileInput extends InputStream {
   }
 
   /** Fetches just these bytes, and leaves the position alone. */
-  void readAt(long offset, byte[] into, int at, int length) {
+  public void readAt(long offset, byte[] into, int at, int length) {
     MalformedException.require(offset >= 0 && length <= size() - offset, "it ends too early");
     Supplier<Integer> read =
         () -> {

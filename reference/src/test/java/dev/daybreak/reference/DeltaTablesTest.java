@@ -1,0 +1,67 @@
+package dev.daybreak.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.sql.syntax.Language;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Delta 4.4 wrote the sample tables on Spark 4.1. Each began as ids 0 to 99, partitioned by day and
+ * hub, and had every tenth row deleted by a vector. Those with a column mapping then had kg dropped
+ * and added again, and p.x renamed as y. Last came the row 100, after a checkpoint.
+ */
+class DeltaTablesTest extends TextTableTests {
+  @BeforeEach
+  void unpack() throws IOException {
+    try (var zip = new ZipInputStream(getClass().getResourceAsStream("spark/delta.zip"))) {
+      for (var entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+        Path file = table.resolve(entry.getName());
+        Files.createDirectories(file.getParent());
+        Files.copy(zip, file);
+      }
+    }
+  }
+
+  private String spark(String mode, String query) throws IOException {
+    return run(Language.SPARK, query.replace("$T", "delta.`%s/%s`".formatted(table, mode)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"none, x, 91", "name, y, 1", "id, y, 1"})
+  void itHasTheRowsThatItsLogSays(String mode, String field, int weights) throws IOException {
+    assertThat(
+            spark(
+                mode,
+                "SELECT count(*), sum(id), count(kg), sum(p.%s), sum(l[0].n), sum(m['k'].n), max(ts) FROM $T"
+                    .formatted(field)))
+        .isEqualTo("91,4600,%d,4600,4600,4600,1970-01-01 00:01:40+00".formatted(weights));
+    assertThat(spark(mode, "SELECT hub, count(*) FROM $T WHERE day = '2026-01-02' GROUP BY hub"))
+        .isEqualTo("a/b c,25 ,25");
+    assertThat(spark(mode, "SELECT count(*), count(kg), sum(p.x) FROM $T VERSION AS OF 0"))
+        .isEqualTo("100,100,4950");
+  }
+
+  @Test
+  void whatCannotBeReadIsNamed() throws IOException {
+    assertThatThrownBy(() -> spark("none", "SELECT * FROM $T VERSION AS OF 99"))
+        .hasMessageContaining("99");
+    assertThatThrownBy(() -> spark("none", "SELECT * FROM $T TIMESTAMP AS OF '2026-01-01'"))
+        .hasMessageContaining("timestampAsOf");
+    assertThatThrownBy(() -> spark("none/day=2026-01-01", "TABLE $T"))
+        .hasMessageContaining("no Delta table");
+    assertThatThrownBy(() -> run("SELECT * FROM parquet.\"%s/none\"".formatted(table)))
+        .hasMessageContaining("delta.`");
+    try (var files = Files.walk(table.resolve("none/day=2026-01-02"))) {
+      Files.delete(files.filter(Files::isRegularFile).findFirst().orElseThrow());
+    }
+    assertThatThrownBy(() -> spark("none", "TABLE $T")).hasMessageContaining("which is gone");
+  }
+}
