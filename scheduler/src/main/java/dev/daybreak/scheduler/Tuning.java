@@ -237,6 +237,12 @@ public record Tuning(
    */
   public static final double CREW_SPARE = 16;
 
+  /** Among so many workers, requests cost a job little: elastic-crews.md. */
+  public static final int CHEAP_CREW = 32;
+
+  /** A stage's best width on an idle pool, over that at which requests are about 2% of its work. */
+  public static final double THRIFT = 8;
+
   /** The part of its memory in which a worker could keep a table for the next job. A guess. */
   public static final double CACHED_OF_MEMORY = 0.5;
 

@@ -3,12 +3,15 @@ package dev.daybreak.scheduler;
 import static dev.daybreak.scheduler.core.Micros.SECOND;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.scheduler.Rig.Held;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -62,16 +65,47 @@ class CrewSizesTest {
   }
 
   private static Rig crowd() {
-    Rig rig = new Rig(WORKERS, 1);
+    return many(WORKERS, CROWD, CROWD_SPLITS);
+  }
+
+  private static Rig many(int workers, int jobs, int splits) {
+    Rig rig = new Rig(workers, 1);
     rig.tell(
-        IntStream.range(0, CROWD)
+        IntStream.range(0, jobs)
             .mapToObj(job -> "job" + job)
             .flatMap(
                 job ->
                     Stream.of(
                         new Event.JobAdded(job, "team", null, false),
-                        Rig.stages(job, Rig.scan(0, CROWD_SPLITS))))
+                        Rig.stages(job, Rig.scan(0, splits))))
             .toArray(Event[]::new));
     return rig;
+  }
+
+  @Test
+  void amongManyJobsEachHasAsManyHoldersOnAPoolTwiceAsLarge() {
+    for (int workers : List.of(64, 128)) {
+      Rig rig = many(workers, 15, 240);
+      rig.finishAll();
+
+      assertThat(holders(rig)).filteredOn(count -> count <= 40).hasSizeGreaterThan(7);
+    }
+  }
+
+  @Test
+  void aLoneJobHasTheWholeOfALargePool() {
+    Rig rig = many(128, 1, 256);
+    rig.finishAll();
+
+    assertThat(holders(rig)).containsExactly(128);
+  }
+
+  private static List<Integer> holders(Rig rig) {
+    return rig.finished.stream()
+        .collect(groupingBy(Held::job, mapping(Held::worker, toSet())))
+        .values()
+        .stream()
+        .map(Set::size)
+        .toList();
   }
 }

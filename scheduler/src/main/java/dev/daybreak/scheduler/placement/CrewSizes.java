@@ -11,6 +11,12 @@ import java.util.OptionalDouble;
 /** Gives each job its part of the pool among its rivals: all of it alone, one worker in a crowd. */
 public final class CrewSizes {
 
+  /**
+   * The coordinators' system property sets it. With the pool's size no crew is narrowed for its
+   * requests, which gains only a figure to compare with: see journal/elastic-crews.md.
+   */
+  private static final int CHEAP_CREW = Integer.getInteger("daybreak.cheapCrew", Tuning.CHEAP_CREW);
+
   private CrewSizes() {}
 
   public static void set(List<Job> smallestFirst, State state) {
@@ -45,6 +51,13 @@ public final class CrewSizes {
           };
       double part = (job.estimate.remainingMicros + 1) / (rivalsMicros + 1);
       double width = Math.min(workers * part, StageWidth.mostFor(job, pool));
+      if (job.standing.tier != Tier.DEADLINE) {
+        double toEndInTime =
+            Tuning.MARGIN * workers * job.estimate.remainingMicros / (allMicros + 1);
+        width =
+            Math.min(
+                width, Math.max(toEndInTime, thriftyWidth(job, pool, crowd.workerMemoryBytes)));
+      }
       OptionalDouble confined = crowd.confinedWidth(job);
       job.crew.dropUnusable();
       job.crew.setWidth(
@@ -53,6 +66,17 @@ public final class CrewSizes {
               : Math.clamp((long) Math.ceil(Math.min(width, confined.orElse(width))), 1, workers));
       job.crew.confine(confined.isPresent(), job.stages.values(), state.now);
     }
+  }
+
+  /**
+   * The most workers that a job should have while other jobs can use the rest. It depends on the
+   * job, and not on the pool. Each task asks each holder, so requests grow with the square of a
+   * crew. But runs that a narrow crew cannot keep in memory would cost more than the requests.
+   */
+  private static double thriftyWidth(Job job, Pool pool, double workerMemoryBytes) {
+    return Math.max(
+        Math.max(CHEAP_CREW, StageWidth.mostFor(job, pool) / Tuning.THRIFT),
+        Crowd.largestOutputBytes(job) / (Tuning.SIGNIFICANT * workerMemoryBytes));
   }
 
   private static double remainingIn(Tier tier, List<Job> jobs) {

@@ -13,10 +13,17 @@ import java.util.OptionalDouble;
  * by side and not in turn, so most end later, and the night sooner.
  */
 final class Crowd {
+  /**
+   * A short job is left enough workers to end in this part of the night. False in the coordinators'
+   * system property gains only a figure to compare with: see journal/elastic-crews.md.
+   */
+  private static final double SHORT_JOB_OF_NIGHT =
+      "false".equals(System.getProperty("daybreak.quickCrowds")) ? 1 : Tuning.MINOR;
+
   private final State state;
   private final long shortJobs;
   private final double allMicros;
-  private final double workerMemoryBytes;
+  final double workerMemoryBytes;
 
   Crowd(List<Job> jobs, double allMicros, State state) {
     this.state = state;
@@ -38,7 +45,10 @@ final class Crowd {
     double part = (job.estimate.remainingMicros + 1) / (allMicros + 1);
     double ofPool =
         switch (job.standing.tier) {
-          case SHORT -> shortJobs >= Tuning.CROWD_SHORT_JOBS ? part : Double.POSITIVE_INFINITY;
+          case SHORT ->
+              shortJobs >= Tuning.CROWD_SHORT_JOBS
+                  ? part / SHORT_JOB_OF_NIGHT
+                  : Double.POSITIVE_INFINITY;
           case BRIEF, CRITICAL -> Tuning.MARGIN * part;
           case OWED, ORDINARY -> part;
           case DEADLINE, LATE, FLOODING, HOGGING -> Double.POSITIVE_INFINITY;
@@ -51,7 +61,7 @@ final class Crowd {
     return width <= Tuning.CONFINED_WORKERS ? OptionalDouble.of(width) : OptionalDouble.empty();
   }
 
-  private static double largestOutputBytes(Job job) {
+  static double largestOutputBytes(Job job) {
     return job.stages.values().stream()
         .mapToDouble(stage -> stage.plan.outputBytes())
         .max()
