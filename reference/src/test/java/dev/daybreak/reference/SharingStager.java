@@ -15,9 +15,9 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** Offers a query a shared exchange for each of its scans, as if other jobs had asked for them. */
-record SharingStager(Stager stager, int earlierReaders) implements Stager {
+record SharingStager(Stager stager, int earlierReaders, int readers) implements Stager {
   SharingStager(Stager stager) {
-    this(stager, 0);
+    this(stager, 0, 0);
   }
 
   @Override
@@ -40,10 +40,10 @@ record SharingStager(Stager stager, int earlierReaders) implements Stager {
   }
 
   /** A scan with no key of its own gets any column, however few its values. */
-  private static SharedExchange exchange(TableUse use, PoolShape pool) {
+  private SharedExchange exchange(TableUse use, PoolShape pool) {
     List<String> columns =
         Stream.concat(use.columns().stream(), use.spare().stream()).distinct().toList();
     return new SharedExchange(
-        use.table(), Nodes.concat(use.keys(), columns).getFirst(), columns, pool);
+        use.table(), Nodes.concat(use.keys(), columns).getFirst(), columns, pool, readers);
   }
 }

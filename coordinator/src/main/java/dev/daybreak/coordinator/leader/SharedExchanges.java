@@ -175,9 +175,8 @@ final class SharedExchanges {
     while (!table.withdrawn
         && pool.get() instanceof PoolShape shape
         && worthMaking(left, shape).orElse(null) instanceof SharedExchange exchange) {
-      left.stream()
-          .filter(c -> exchange.serves(c.use))
-          .forEach(c -> history.record(c.team, c.use, exchange));
+      List<Candidate> served = left.stream().filter(c -> exchange.serves(c.use)).toList();
+      served.forEach(c -> history.record(c.team, c.use, exchange.readBy(served.size())));
       left.removeIf(c -> exchange.serves(c.use));
     }
     left.forEach(c -> history.record(c.team, c.use, null));

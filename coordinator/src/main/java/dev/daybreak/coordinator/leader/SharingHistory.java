@@ -44,6 +44,6 @@ final class SharingHistory {
   Optional<SharedExchange> expected(String team, TableUse use, PoolShape pool) {
     return last.getOrDefault(new Scan(team, use), Optional.empty())
         .filter(old -> use.columns().contains(old.key()) || use.spare().contains(old.key()))
-        .map(old -> new SharedExchange(use.table(), old.key(), old.columns(), pool));
+        .map(old -> new SharedExchange(use.table(), old.key(), old.columns(), pool, old.readers()));
   }
 }

@@ -50,6 +50,18 @@ class SharedExchangesTest {
   }
 
   @Test
+  void itsReadersAreKnownOnlyFromTheSecondNight() {
+    List.of("ann", "bob", "cy", "dee").forEach(team -> submit(team, "large", "a"));
+    assertThat(submit("eve", "large", "a").exchanges())
+        .extracting(SharedExchange::readers)
+        .containsExactly(0);
+    endNight();
+    assertThat(submit("ann", "large", "a").exchanges())
+        .extracting(SharedExchange::readers)
+        .containsExactly(5);
+  }
+
+  @Test
   void eachTableCountsItsOwnReadersForThePlanner() {
     submit("ann", "large", "a");
     submit("bob", "small", "a");

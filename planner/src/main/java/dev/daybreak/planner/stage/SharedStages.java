@@ -53,6 +53,14 @@ public final class SharedStages {
   private static final int REPLICA_LANES_ON_LARGE_POOL = 48;
   private static final int WORKERS_PER_REPLICA_LANE = 14;
 
+  /**
+   * Each replica moves the whole table again while all readers wait, which a few do not repay. With
+   * 1 in the system property they get one each, as a figure to compare with:
+   * journal/elastic-crews.md.
+   */
+  private static final int READERS_PER_REPLICA =
+      Integer.getInteger("daybreak.readersPerReplica", 4);
+
   /** What a job is taken to spend on a row in the stage that reads it. */
   private static final double READER_MICROS_PER_ROW = 0.05;
 
@@ -229,6 +237,10 @@ public final class SharedStages {
         Math.max(
             Math.max(cutter.sizing().minReplicaOwners(), table.rows() / (laneRows * mostLanes)),
             cutter.sizing().partOf(exchange.pool(), readerMicros).workers());
+    if (exchange.readers() > 0) {
+      int mostReplicas = Math.max(1, exchange.readers() / READERS_PER_REPLICA);
+      fewest = Math.max(fewest, exchange.pool().workers() / mostReplicas);
+    }
     if (workers < 2 * fewest) {
       return new Replica(0, 1, workers);
     }
