@@ -8,12 +8,18 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The footers that one pin examines. Other machines fetch them from the last file backwards, while
  * the pin reads those at the front that nobody has been asked for. Thread-safe.
+ *
+ * <p>Pins ask in the order of their coming. If a burst of them shared the fetcher evenly, no job
+ * could start until about the last did.
  *
  * <p>Invariant: it changes only who reads a footer. One that does not come is read here, so every
  * failure is the pin's own.
@@ -21,6 +27,9 @@ import java.util.concurrent.CompletableFuture;
 final class FetchedFooters implements AutoCloseable {
   private static final int FILES_AT_ONCE = 16;
   private static final byte[] UNREAD = {};
+
+  /** The pins that have more to ask for, the earliest first. */
+  private static final Queue<FetchedFooters> LINE = new ConcurrentLinkedQueue<>();
 
   private final Footers footers;
   private final FooterFetcher fetcher;
@@ -36,30 +45,46 @@ final class FetchedFooters implements AutoCloseable {
   }
 
   /** Takes the files that will be examined, in that order. A few are as soon read here. */
-  synchronized void expect(List<PinnedFile> files) {
+  void expect(List<PinnedFile> files) {
     List<PinnedFile> unknown =
         files.stream()
             .filter(file -> !ObjectStores.isLocal(file.url()) && !footers.knows(file))
             .toList();
     if (unknown.size() > FILES_AT_ONCE) {
-      unasked.addAll(unknown);
-      askMore();
+      synchronized (this) {
+        unasked.addAll(unknown);
+      }
+      LINE.add(this);
+      askInTurn();
     }
   }
 
-  synchronized CompletableFuture<Footer> of(PinnedFile file) {
-    unasked.remove(file);
-    askMore();
-    return asked.get(file) instanceof CompletableFuture<byte[]> tail
-        ? tail.thenCompose(bytes -> footers.of(file, bytes))
-        : footers.of(file);
+  CompletableFuture<Footer> of(PinnedFile file) {
+    CompletableFuture<byte[]> tail = claim(file);
+    askInTurn();
+    return tail == null ? footers.of(file) : tail.thenCompose(bytes -> footers.of(file, bytes));
   }
 
-  private void askMore() {
+  /** Null if nobody has been asked for it, and then nobody will be. */
+  private synchronized @Nullable CompletableFuture<byte[]> claim(PinnedFile file) {
+    unasked.remove(file);
+    return asked.get(file);
+  }
+
+  /** Call it with no pin's lock. */
+  private void askInTurn() {
+    for (FetchedFooters pin : LINE) {
+      if (pin.fetcher.equals(fetcher) && !pin.tryAskForAll()) {
+        return;
+      }
+    }
+  }
+
+  private synchronized boolean tryAskForAll() {
     while (!unasked.isEmpty() && roomBytes > 0) {
       List<PinnedFile> some = unasked.reversed().stream().limit(FILES_AT_ONCE).toList().reversed();
       if (!(fetcher.tryFetch(some).orElse(null) instanceof CompletableFuture<List<byte[]>> tails)) {
-        return;
+        return false;
       }
       for (int i = 0; i < some.size(); i++) {
         int position = i;
@@ -68,17 +93,20 @@ final class FetchedFooters implements AutoCloseable {
             some.get(i),
             tails.thenApply(all -> position < all.size() ? all.get(position) : UNREAD));
       }
-      var _ = tails.thenAccept(this::arrived);
+      var _ =
+          tails.thenAccept(this::arrived).thenRunAsync(this::askInTurn, Thread::startVirtualThread);
     }
+    LINE.remove(this);
+    return true;
   }
 
   private synchronized void arrived(List<byte[]> tails) {
     roomBytes -= tails.stream().mapToLong(tail -> tail.length).sum();
-    askMore();
   }
 
   @Override
   public synchronized void close() {
     unasked.clear();
+    LINE.remove(this);
   }
 }
