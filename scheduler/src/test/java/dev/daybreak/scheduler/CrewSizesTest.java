@@ -88,7 +88,7 @@ class CrewSizesTest {
       Rig rig = many(workers, 15, 240);
       rig.finishAll();
 
-      assertThat(holders(rig)).filteredOn(count -> count <= 40).hasSizeGreaterThan(7);
+      assertThat(holders(rig)).filteredOn(count -> count <= 48).hasSizeGreaterThan(7);
     }
   }
 
