@@ -30,7 +30,7 @@ class ReplicasTest extends StagedQueries {
     String sql = "SELECT id, max(kg) AS kg FROM crates GROUP BY id";
     var sizing = new Sizing(32);
     var few = new SharingStager(new AdaptiveStager(sizing), 1, 5);
-    var more = new SharingStager(new AdaptiveStager(sizing), 1, 9);
+    var more = new SharingStager(new AdaptiveStager(sizing), 1, 13);
 
     assertThat(runRecorded(sql, sizing, 40, few).labelled("gather").getFirst().replica()).isNull();
     assertThat(runRecorded(sql, sizing, 40, more).labelled("gather").getFirst().replica().count())
