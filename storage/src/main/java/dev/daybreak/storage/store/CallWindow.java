@@ -10,6 +10,7 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,9 @@ final class CallWindow {
   private record Call(Caller caller, long startNanos, long weight, @Nullable Silence probed) {}
 
   private static final class Window {
-    int size = FIRST;
+    /** It changes only under the lock. */
+    volatile int size = FIRST;
+
     long lastQuick;
   }
 
@@ -74,7 +77,7 @@ final class CallWindow {
   private final ReentrantLock lock = new ReentrantLock(true);
   private final java.util.concurrent.locks.Condition room = lock.newCondition();
   private long entered;
-  private long leastNanos;
+  private final AtomicLong leastNanos = new AtomicLong();
 
   /** Keeps calls well short of the time after which they are given up. */
   CallWindow(int most, Duration stallTimeout) {
@@ -112,14 +115,9 @@ final class CallWindow {
 
   /** How much of a successful call's time a narrower window might have saved. */
   long queued(long tookNanos) {
-    lock.lock();
-    try {
-      long beyond = Math.max(0, tookNanos - leastNanos);
-      leastNanos = size() <= FIRST ? tookNanos : Math.min(leastNanos, tookNanos);
-      return beyond;
-    } finally {
-      lock.unlock();
-    }
+    boolean narrow = size() <= FIRST;
+    long least = leastNanos.getAndUpdate(old -> narrow ? tookNanos : Math.min(old, tookNanos));
+    return Math.max(0, tookNanos - least);
   }
 
   long enter() throws InterruptedIOException {
@@ -167,11 +165,12 @@ final class CallWindow {
   }
 
   private Window windowOf(Caller caller) {
-    return slowStages.containsKey(caller) ? ofSlowStages : usual;
+    return caller.isStage() && slowStages.containsKey(caller) ? ofSlowStages : usual;
   }
 
   private Stream<Call> callsIn(Window window) {
-    return calls.values().stream().filter(call -> windowOf(call.caller) == window);
+    Stream<Call> all = calls.values().stream();
+    return anyIsSlow() ? all.filter(call -> windowOf(call.caller) == window) : all;
   }
 
   private void noteSlowStages(long now) {
