@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.api.Rates;
 import dev.daybreak.coordinator.submit.PathGuard;
+import dev.daybreak.coordinator.witness.MarkFolder;
 import dev.daybreak.coordinator.witness.Member;
 import java.nio.file.Path;
 import java.util.List;
@@ -56,6 +57,16 @@ class DeniedTest {
           .hasMessageContaining("closed to jobs");
     }
     guard.checkRead("s3://lake/hrs/pay.csv", null);
+  }
+
+  @Test
+  void noJobMayUseAPoolsMark() {
+    PathGuard guard = denying("s3://lake/hr").guard();
+    String mark = MarkFolder.urlIn("s3://lake", "s3://lake/state", "pool");
+    assertThatThrownBy(() -> guard.checkRead(mark + "/0-1-1-1", null))
+        .hasMessageContaining("closed to jobs");
+    assertThatThrownBy(() -> guard.checkWrite(mark + "/9-9-9-9", null))
+        .hasMessageContaining("closed to jobs");
   }
 
   @Test

@@ -32,6 +32,8 @@ final class Restores {
     FOLDERS,
     STATE,
     STATE_AND_FOLDERS,
+    /** Only the last leader's folder is left as it is. */
+    ALL_BUT_ONE_FOLDER,
     /** The mark goes back too, so the operator declares it. */
     EVERYTHING,
     MOVED_STATE,
@@ -53,6 +55,9 @@ final class Restores {
   private final List<Backup> backups = new ArrayList<>();
   private boolean stopped;
   private boolean wasServing;
+
+  /** The backup that was taken at the last stop, which undoes whatever was put back then. */
+  private int replaced = -1;
 
   Restores(World world, Replicas replicas, Clients clients) {
     this.world = world;
@@ -146,12 +151,13 @@ final class Restores {
         Store.LATEST_MARK,
         () -> {
           int latest = backups.size() - 1;
-          // The operator keeps what it is about to replace, and may put that back later.
           backUp();
           if (latest >= 0) {
             Kind kind =
                 world.chance(0.3) ? Kind.STATE_AND_FOLDERS : world.pick(List.of(Kind.values()));
-            change(kind, world.chance(0.6) ? latest : pickBackup());
+            boolean undoes = replaced >= 0 && world.chance(0.3);
+            change(kind, undoes ? replaced : world.chance(0.6) ? latest : pickBackup());
+            replaced = backups.size() - 1;
           }
           startAll();
         });
@@ -184,6 +190,17 @@ final class Restores {
         if (world.chance(0.1)) {
           declare();
         }
+      }
+      case ALL_BUT_ONE_FOLDER -> {
+        boolean intact = wasServing && backup.generation.equals(latestGeneration());
+        changeState(backup);
+        for (int i = 0; i < world.coordinators.size(); i++) {
+          SimCoordinator host = world.coordinators.get(i);
+          if (host != replicas.leader()) {
+            host.folder = world.chance(0.5) ? RaftFolder.EMPTY : backup.folders.get(i);
+          }
+        }
+        foldersMakeUp = intact;
       }
       case EVERYTHING -> {
         changeState(backup);

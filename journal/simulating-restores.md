@@ -1,0 +1,45 @@
+# Attacking the restore rule
+
+## The problem
+
+[One mark](one-mark.md) replaced 2,300 lines of proofs with a rule that nobody had tried. The fault simulator could not try it: its Raft was one shared log, and an old disk
+was a new generation. The rule is about what each folder holds, and in what order coordinators hear of that.
+
+## Choices
+
+- **A second model of Raft, beside the first.** `Replicas` gives each coordinator a folder, which is an immutable value, so an image is a reference. Changing the one model would have
+  changed every seed's draws, including those that are kept because they once failed. The first 300 seeds have the same 922,467 events as before.
+- **The host's joining is imitated.** `Joining` and `ColdStart` use real files and sockets. The rule, the mark, the witness, the log's restore and the check of keys are the real ones.
+  So a bug in the imitated lines can only be found on paper and then confirmed, as the first one below was.
+- **The operator is strict.** A new incarnation is a violation unless the state or the mark was changed since the last leader took over. It is one too if a folder still has all that the state lost.
+  With only the first check, a rule that restored before it had heard from everyone passed 150 seeds.
+- **Stops follow submissions.** With backups and stops at even odds over the storm, a mark that was never raised for jobs failed 1 seed of 150: most backups were from an earlier term, and each term's
+  first testimony is marked. With a backup in a job's first second, and a stop within three more, it fails 17.
+- **One planted bug is not caught.** Leaving an epoch's first change unmarked passed 300 seeds. To do harm it needs two undeclared restores, the first onto images, and no job between two elections.
+  A crash between that change and its mark opens the same narrow gap in the real rule. Marking each leader's epoch at its first testimony would close it.
+
+## What it found
+
+No effect happened twice, and no confirmed job was lost unnoticed.
+
+| Seeds | What happened | Fix |
+|---|---|---|
+| 28 of 4,000 | Numbers of incarnations repeat once a mark is lost or moved. Folders of the old number 1 refused the new number 1, even after `daybreak restore` | Folders note the incarnation's name |
+| 1 of 1,500 | The first fix compared the times of incarnations, and a clock had jumped | The same |
+| 1 of 1,500 | The state went back under intact folders, and took with it the list of a job that was creating a table. It ended as `OUTCOME_UNKNOWN` although it had sent nothing | None. It is safe, and the manual says so |
+
+About one seed in eleven waits for the operator. In those that were traced, folders were of a later generation than the state, which coordinators refuse to erase unasked.
+
+## On real processes
+
+Three coordinators on MinIO ran keyed appends, and the table's rows were counted after each start.
+
+| Before the start | Outcome |
+|---|---|
+| An older state, with three folders intact or one; images alone; every folder empty | No job failed, and no key was refused |
+| An older state with images; again after the keys were reopened; with `--state-is-current` given falsely | Found. Unfinished jobs ended, and forgotten keys were refused |
+| The mark deleted, with `--state-is-current` | No job failed |
+| An upgrade from 0.5.0 with a script waiting; then 0.5.0's state and images put back | It went on; found |
+| Backups of 0.4.0 and 0.5.0, with empty folders | It waited, and named both commands. Each did as it says |
+| 0.5.0's state and images put back *before* the upgrade | **Not found**, since no mark was ever written. The table's receipts stopped both appends, but an export has none |
+| The state replaced under a running leader | It went on confirming jobs. A start on empty folders was then refused, since the witness had a gap |
