@@ -29,7 +29,9 @@ Random queries against Spark 4.1.4, of up to six layers. The generator puts unkn
 | | Spark's answer | Fails | Wrong |
 |---|--:|--:|--:|
 | The first 15,591, before | 14,197 | 0 | 1,394 |
-| All 19,589 that guided the work, after | 10,756 | 8,832 | 1 |
+| All 23,589 that guided the work, after | 12,870 | 10,718 | 1 |
+| The last 4,000 of those while they were new, before | 3,664 | 0 | 336 |
+| The same, with the fix as it then was | 2,237 | 1,760 | 3 |
 
 In the one, Spark contradicts itself: it gives three rows with `n = 2` under `WHERE n > 1`, and none under `WHERE n IN (…)` of a subquery that has 2.
 Of the 210 recorded queries that had agreed, 42 now fail.
@@ -41,3 +43,4 @@ What was tried on the way:
 - `FILTER (WHERE NOT f)` was bound just as `count_if(NOT f)`, whose argument alone gets a select list in Spark. It now has Spark's answer.
 - A run on 5,996 new queries still found five wrong, from filters that Spark infers out of comparisons and `EXISTS`. Those routes are now doubted too.
 - So did one on 3,998 more: two negations in a row, and a select list above a `LIMIT`. Those too are doubted.
+- And one on 4,000 more found three. Each batch of new queries has so far found about one in a thousand, so such shapes probably remain. Only failing on every unknown row would rule them out.

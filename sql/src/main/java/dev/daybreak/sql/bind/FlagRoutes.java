@@ -30,6 +30,8 @@ import java.util.stream.Collectors;
 final class FlagRoutes {
   /** Which kinds of NOT are followed along a route. Each includes those before it. */
   enum Trust {
+    /** A condition has negated it, and Spark may combine that with any other that reads it. */
+    SPENT,
     NONE,
     /** Those of filters. */
     FILTERS,
@@ -71,6 +73,9 @@ final class FlagRoutes {
 
   /** Of the latest select list. Spark merges an alias into its uses if nothing else reads it. */
   private List<Expr> usedValues = List.of();
+
+  /** Spark drops a window that nothing reads, and a filter then gets to the flags below it. */
+  private Trust throughSeals = Trust.FILTERS;
 
   private FlagRoutes(Trust throughLists) {
     this.throughLists = throughLists;
@@ -142,6 +147,7 @@ final class FlagRoutes {
             window.calls().stream()
                 .anyMatch(call -> used.contains(call.output()) || tested.contains(call.output()));
         limit(node, read ? Trust.LISTS : Trust.NONE);
+        throughSeals = read ? throughSeals : Trust.NONE;
       }
       case Node.Sort _ -> limit(node, Trust.FILTERS);
       default -> {}
@@ -176,8 +182,9 @@ final class FlagRoutes {
    */
   private void visitCondition(Expr condition, Trust needed) {
     of(condition, needed);
+    Exprs.symbols(condition).forEach(read -> doubt(of(read, needed), Trust.NONE));
     if (negatesColumn(condition)) {
-      Exprs.symbols(condition).forEach(read -> limit(read, Trust.NONE));
+      Exprs.symbols(condition).forEach(read -> limit(read, Trust.SPENT));
     }
   }
 
@@ -258,8 +265,11 @@ final class FlagRoutes {
       return all;
     }
     Expr first = call.args().getFirst();
-    if (Flags.isSealed(call) || Flags.isAliased(call)) {
-      return Flags.isAliased(call) && usedValues.contains(first) ? all : atMost(all, Trust.FILTERS);
+    if (Flags.isSealed(call)) {
+      return atMost(all, throughSeals);
+    }
+    if (Flags.isAliased(call)) {
+      return usedValues.contains(first) ? all : atMost(all, Trust.FILTERS);
     }
     return switch (call.function()) {
       case AND, OR -> {
