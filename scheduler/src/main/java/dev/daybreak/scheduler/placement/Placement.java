@@ -390,8 +390,7 @@ public final class Placement {
           || !stage.uploads.hasRoom()
           || !admits(stage, worker)
           || !allowed.test(stage)
-          || worker.queue.isBlockedOn(stage)
-          || (opening == Opening.QUEUE && hasItsShare(stage, worker))) {
+          || worker.queue.isBlockedOn(stage)) {
         continue;
       }
       boolean standsIn = opening == Opening.STALLED_SLOT;
@@ -410,29 +409,6 @@ public final class Placement {
       }
     }
     return false;
-  }
-
-  /** Whether it has an even share of a stage that goes to disk, and that others are working on. */
-  private boolean hasItsShare(StageState stage, Worker worker) {
-    int covered = stage.splits.coveredCount();
-    int width = StageWidth.workers(stage, state.pool);
-    if (hasOwners(stage)
-        || stage.isRepair()
-        || stage.job.standing.tier.goesAhead()
-        || covered == 0
-        || stage.attempts.size() < width * worker.slots / Tuning.FAR) {
-      return false;
-    }
-    double splitBytes = (double) stage.madeBytes / covered;
-    double share = (double) stage.splits.count() / width;
-    double own =
-        stage.holders.get(worker) instanceof StageState.Holding held
-            ? (double) held.bytes / splitBytes
-            : 0;
-    own +=
-        worker.attempts.stream().filter(a -> a.stage == stage).mapToInt(a -> a.range.size()).sum();
-    return splitBytes * share >= Tuning.MINOR * (double) worker.memoryBytes
-        && own >= 1.05 * share + worker.slots;
   }
 
   private WideTasks.@Nullable Grant choose(StageState stage, Worker worker, boolean idle) {
