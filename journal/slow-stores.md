@@ -62,3 +62,24 @@ announce, and an announced kind must be repeated for each part at the completion
 
 It cannot tell a pool that is down from being cut off, so it handed over every 11 s. Backing off would still
 change leaders for nothing. Every worker keeps a link to every coordinator, so it now asks the others how many they have.
+
+## One slow server among many
+
+On 220 machines, 362 last tasks of scans stood over 5 s outside their slots, and one took 43 s for 0.1 s of work. Two queues were shared by all jobs.
+
+- **A worker's window of calls.** Reads of 1 to 5 s kept their places and narrowed the window, and every other stage queued behind them. Stages that have had
+  such a read now share a second window. A window for each stage was not built: it would multiply the least load of a large pool on a store that is slow for all.
+- **Its slots.** A waiting task lent its slot only to a brief one, and the leader sent more of the same job, which waited too. A task now says that it is
+  stalled, and the leader sends a stand-in from another stage (`StoreStalls`). The stalled tasks keep all the places that they had, so a distant store is read as widely as before.
+
+Ten jobs each scanned a table of 50 to 60 MB, on two workers of two slots, on a quiet machine. A proxy gave each table 20 MB/s, and then the first job's 2 MB/s. Every answer was right.
+These are the seconds until jobs ended, in three runs, with builds that had no start-up caches.
+
+| | The other nine's median, clean | With the slow table | Their last, clean | With the slow table | The slow job |
+|---|---|---|---|---|---|
+| 0.5.0 | 11.0, 10.9, 12.5 | 16.0, 14.8, 15.4 | 18.1, 16.5, 19.3 | 21.9, 23.2, 22.0 | 25.8, 27.8, 27.9 |
+| The second window (`-Ddaybreak.standIns=false`) | 14.1, 11.3, 12.1 | 14.6, 15.5, 14.8 | 20.5, 16.6, 18.6 | 22.0, 20.6, 20.8 | 26.7, 31.0, 31.0 |
+| **And stand-ins** | 12.0, 12.1, 10.5 | 10.9, 12.2, 13.1 | 16.0, 15.3, 13.4 | 16.2, 17.2, 19.8 | 31.1, 29.4, 28.6 |
+
+So the slots mattered more than the window. The slow job itself ends about 6% later. Its table was read for 53 to 60 MB before, and 60 to 67 now, of 48. Reads that are
+broken off or duplicated are the likely cause, and were not traced. A job whose own files lie on both slow and quick servers is not helped: stalls are known by stage, not by file.

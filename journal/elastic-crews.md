@@ -1,0 +1,105 @@
+# Crews that depend on the job, and not on the pool
+
+## The problem
+
+On 220 machines a worker did 70% as much as one of 30, and small jobs' p95 was 91 s against 21. Two of the causes were the scheduler's.
+
+- A large job's crew was a multiple of its part of the pool, or all of it. Each task asks each holder, so a worker's requests grew with the pool.
+- `Crowd` kept a job on one or two workers for up to a minute. On a larger pool, with data in proportion, that was most of the night for a small job.
+
+**Every figure below is simulated,** and is the median of three seeds. `scripts/simulate contest growth 3 30 220 600 1000` runs the recorded private night on one-core workers.
+Unchanged, it gave small jobs a p95 of 20.5 s on 30 workers and 58 s on 220, where real pools gave 20.5 and, with warm stores, 59. Its nights are too short, at 72 and 79 s
+against 90 and 128: it has no slow stores, slower cores or slow admission. It also joins no requests of two tasks, so it overstates what they cost.
+
+## What was kept
+
+On a busy pool a crew is at most the largest of four widths. Only the last knows the pool.
+
+| Width | Why |
+|---|---|
+| 32 | Real pools of 30 do well with every job on all of them, and nothing changes for those |
+| An eighth of its stages' `StageWidth` | Requests are then about 2% of the work. It grows with the root of the job |
+| That at which its runs fill a fifth of each worker's memory | See the full night, below |
+| Twice its part of the pool | It ends before the night does, and has the whole pool once it is alone |
+
+A short job is confined only if it would still end in a tenth of the night.
+
+| | Workers | Night, s | Small jobs' p95, s | A worker's CPU, s | Its requests | Its disk, GB |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 30 | 71.7 | 20.5 | 55.2 | 4,300 | 0.29 |
+| | 220 | 79.2 | 57.6 | 63.8 | 15,500 | 0.06 |
+| | 600 | 86.2 | 53.0 | 66.9 | 19,500 | 0.15 |
+| | 1,000 | 89.9 | 46.7 | 67.8 | 20,800 | 0.14 |
+| Only the crews | 220 | 75.2 | 55.0 | 60.2 | 9,600 | 0.38 |
+| | 600 | 80.5 | 58.1 | 62.3 | 11,900 | 0.71 |
+| Only the short jobs | 220 | 82.0 | 22.4 | 65.8 | 17,800 | 0 |
+| | 600 | 86.2 | 25.6 | 67.2 | 19,900 | 0.01 |
+| **Both** | 30 | 70.5 | 14.9 | 55.1 | 4,200 | 0.40 |
+| | 220 | 77.2 | 22.2 | 61.8 | 11,100 | 0.11 |
+| | 600 | 81.0 | 26.5 | 62.7 | 12,500 | 0.65 |
+| | 1,000 | 83.7 | 42.5 | 63.6 | 13,800 | 0.71 |
+
+From 220 workers to 1,000, a worker's CPU now grows by 3%. The step from 30 is still 12%: there most jobs fit one worker, and move 1.2 GB for 1.7.
+Small jobs' p95 is 1.5 times that of 30 workers on 220, 1.8 on 600, and **2.9 on 1,000, for a reason that was not traced.** Middling jobs end about a tenth later on 600.
+The contests `small`, `sharing` and `predict` hardly moved.
+
+## What lost
+
+These are the private night on 220 workers, with short jobs ending in a tenth of it, and without the rule of memory.
+
+| Rule | Night, s | Small jobs' p95, s | A worker's requests |
+|---|--:|--:|--:|
+| Crews as they were | 82.0 | 22.4 | 17,800 |
+| No `Crowd` at all | 81.9 | 19.8 | 17,800 |
+| `Crowd` up to eight workers | 79.4 | 26.9 | 14,900 |
+| Every job confined to its part, as in fixed cells | 75.7 | 22.5 | 5,400 |
+| At most 32, or twice its part | 77.0 | 20.9 | 9,300 |
+| At most 16, or twice its part | 75.3 | 21.3 | 7,800 |
+
+- Without `Crowd`, 30 workers move 1.58 GB each for 1.22. So it stays.
+- Confining every job is the model's favourite again, as it was [before it lost on real machines](private-tables.md#fewer-bytes). It is 4% slower on 30 workers, and triples what goes to disk.
+- At most 16 would change pools of 30, and on 600 it raised small jobs' p95 from 26 to 32 s.
+
+**Narrow crews first made the full night 14% longer.** That is a tenth of it, on 240 workers of eight cores, with no faults. Jobs then run side by side and not in turn, their runs
+go to disk, and requests cost such machines next to nothing. Hence the rule of memory:
+
+| Runs may fill this part of memory | Full night over its floor | Private night on 600, s |
+|---|--:|--:|
+| Crews as they were | 1.21 | 86.2 |
+| Three quarters | 1.37 | 79.0 |
+| **A fifth** | 1.21 | 81.0 |
+| 8% | 1.22 | 84.0 |
+
+With its faults, which take a rack of 30 and the leader, that night's three seeds took 1.40, 1.39 and 1.47 times their floors, against 1.38, 1.34 and 1.39. **So crews may cost 1 to 6% there.**
+A crew is recruited without regard to racks, which is the first thing to try.
+
+**Even holders gained nothing that lasted.** A worker that had its share of a large stage was given other jobs' tasks. The fullest holder had 1.40 times the mean before,
+and 1.36 after. The clean night took 1.19 times its floor against 1.21, and that with faults 1.40 for 1.40. Without a guard against starving the stage, that was 1.46. The rule is in the
+commit "Try keeping the holders of a large stage even", and the next removes it.
+
+**Two splits a slot** in stages on over 100 workers cost the private night 2% on 220 and 4% on 600, and deep 1% and 11%. The model has no uneven machines, which is what
+it is for. So it is a switch, and off.
+
+## Replicas and admission
+
+Neither of these has been timed.
+
+- Deep's five jobs waited 9 to 12 s for their table to be gathered twice. A replica now needs four readers. Readers are known only from their last run under the same leader, so a first night is as before.
+- Pins of a burst shared the workers that fetch footers, so all ended together. The earliest now asks first. On one loaded machine with three workers, which leave most footers to the leader,
+  30 jobs over 10,000 files still ended together, and took 9 to 15 s with either build. Their `admission_queue_s` was 0.01 s: turns lapse while the leader's cores are half idle, so `Turnstile` orders nothing there.
+  Dumps showed seconds of listing, one for each job, and then threads in line for the lock of `CallWindow`, which is now held for less.
+
+## What only 220 and 600 machines can answer
+
+Run each against the default, in turns on one pool. The properties are the coordinators'.
+
+| Question | Compare with | Look at |
+|---|---|---|
+| Do fewer requests repay more disk, once requests are joined? | `-Ddaybreak.cheapCrew=1000`, and 64 | The private night; `peer_requests`, `disk_written_bytes`; the last jobs' tails |
+| Is small jobs' p95 within 1.5 times the control's? | `-Ddaybreak.quickCrowds=false` | `job_s` |
+| Do stand-ins fill the slots when every job reads the slow store? | `-Ddaybreak.standIns=false` | `store_wait_s`, idle slot time, and the store's bytes |
+| Is a slow scan held by the store, or by its worker's window? | | `store_call_s` against `store_queue_s` |
+| Does deep gain from one gathering, and does the shared night keep its gain from several? | `-Ddaybreak.readersPerReplica=1` | Second runs only |
+| Do more splits cut deep's tails by more than their requests cost? | `-Ddaybreak.twoSplitsASlot=true` | Deep's idle slots |
+| Do jobs start late because they are in line, or because they are pinned slowly? | The commit before "Fetch footers for the earliest pin first" | `admission_s`, `admission_queue_s`, the first task's time |
+| Does a lost rack cost more with narrow crews? | `-Ddaybreak.cheapCrew=1000` | The night with faults |
