@@ -13,7 +13,7 @@ against 90 and 128: it has no slow stores, slower cores or slow admission. It al
 
 ## What was kept
 
-On a busy pool a crew is at most the largest of four widths. Only the last knows the pool.
+On a busy pool the crew of a job that is neither short nor short of time is at most the largest of four widths. Only the last knows the pool.
 
 | Width | Why |
 |---|---|
@@ -34,14 +34,19 @@ A short job is confined only if it would still end in a tenth of the night.
 | | 600 | 80.5 | 58.1 | 62.3 | 11,900 | 0.71 |
 | Only the short jobs | 220 | 82.0 | 22.4 | 65.8 | 17,800 | 0 |
 | | 600 | 86.2 | 25.6 | 67.2 | 19,900 | 0.01 |
-| **Both** | 30 | 70.5 | 14.9 | 55.1 | 4,200 | 0.40 |
-| | 220 | 77.2 | 22.2 | 61.8 | 11,100 | 0.11 |
+| Both, with short jobs' crews narrowed too | 220 | 77.2 | 22.2 | 61.8 | 11,100 | 0.11 |
 | | 600 | 81.0 | 26.5 | 62.7 | 12,500 | 0.65 |
 | | 1,000 | 83.7 | 42.5 | 63.6 | 13,800 | 0.71 |
+| **Both, as kept** | 30 | 70.5 | 14.9 | 55.1 | 4,200 | 0.40 |
+| | 220 | 76.7 | 21.3 | 61.8 | 11,000 | 0.08 |
+| | 600 | 81.8 | 22.7 | 63.4 | 13,600 | 0.36 |
+| | 1,000 | 86.8 | 33.2 | 64.8 | 15,900 | 0.59 |
 
-From 220 workers to 1,000, a worker's CPU now grows by 3%. The step from 30 is still 12%: there most jobs fit one worker, and move 1.2 GB for 1.7.
-Small jobs' p95 is 1.5 times that of 30 workers on 220, 1.8 on 600, and **2.9 on 1,000, for a reason that was not traced.** Middling jobs end about a tenth later on 600.
-The contests `small`, `sharing` and `predict` hardly moved.
+From 220 workers to 1,000, a worker's CPU now grows by 5%. The step from 30 is still 12%: there most jobs fit one worker, and move 1.2 GB for 1.7.
+Small jobs' p95 is 1.4 times that of 30 workers on 220, 1.5 on 600, and **2.2 on 1,000.** There the last ones had tasks queued and few running, so their crews seem to overlap.
+Offering 100 urgent jobs each worker's queue, and not four, gave 19.1, 21.3 and 33.5 s. That was left, as it costs the leader time which the model does not charge.
+Middling jobs end about a tenth later on 600. The contests `small`, `sharing` and `predict` hardly moved.
+The row of only the crews, those contests, and all below that has the rule of memory had short jobs' crews narrowed too.
 
 ## What lost
 

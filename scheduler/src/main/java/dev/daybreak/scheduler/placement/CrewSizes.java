@@ -51,7 +51,7 @@ public final class CrewSizes {
           };
       double part = (job.estimate.remainingMicros + 1) / (rivalsMicros + 1);
       double width = Math.min(workers * part, StageWidth.mostFor(job, pool));
-      if (job.standing.tier != Tier.DEADLINE) {
+      if (!job.standing.tier.goesAhead()) {
         double toEndInTime =
             Tuning.MARGIN * workers * job.estimate.remainingMicros / (allMicros + 1);
         width =
