@@ -25,7 +25,7 @@ A new kind of catalog entry would have needed its own creation, drop and receipt
 ## ORC and Avro
 
 Both libraries give Java values, of which `ValueColumn` makes columns, only for the rows that earlier filters have left. ORC's needs Hadoop's `FileSystem` and `Configuration`, which are 50 MB of jars, for one method, `open`.
-Avro's reader takes a file that is cut short for one that has ended, so the last mark is compared with the file's size. Neither has been timed beside Spark.
+Avro's reader takes a file that is cut short for one that has ended, so the last mark is compared with the file's size. In an Iceberg table their fields go by ids. Deleted rows are refused there, since `UndeletedRows` takes positions only from Parquet. Neither format has been timed beside Spark.
 
 ## Delta Lake
 

@@ -13,6 +13,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecordBuilder;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
@@ -22,6 +25,7 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.apache.iceberg.deletes.BaseDVFileWriter;
 import org.apache.iceberg.io.OutputFileFactory;
 import org.apache.iceberg.mapping.MappingUtil;
@@ -184,7 +188,7 @@ class IcebergReadTest {
         .appendFile(
             DataFiles.builder(table.spec())
                 .copy(file)
-                .withPath("/x.orc")
+                .withPath("/x.data")
                 .withFormat(FileFormat.ORC)
                 .build())
         .commit();
@@ -194,6 +198,43 @@ class IcebergReadTest {
     table.newRowDelta().addDeletes(deletes(table, keys).ofEqualityDeletes(1).build()).commit();
     table.updateSchema().deleteColumn("id").commit();
     assertRefused("SELECT count(*) FROM t", ErrorCode.NOT_SUPPORTED, "equality deletes");
+  }
+
+  @Test
+  void avroFilesGoByTheirIds(@TempDir Path folder) throws IOException {
+    tables.write("SELECT 1::BIGINT AS id, 'a' AS s, {x: 10, y: 20} AS p", TableWrite.Mode.CREATE);
+    Table table = tables.table();
+    var schema = AvroSchemaUtil.convert(table.schema(), "r");
+    var inner = schema.getField("p").schema().getTypes().getLast();
+    Path file = folder.resolve("b.avro");
+    try (var writer = new DataFileWriter<>(new GenericDatumWriter<Object>(schema))) {
+      writer.create(schema, file.toFile());
+      writer.append(
+          new GenericRecordBuilder(schema)
+              .set("id", 2L)
+              .set("s", "b")
+              .set("p", new GenericRecordBuilder(inner).set("x", 30).set("y", 40).build())
+              .build());
+    }
+    table
+        .newAppend()
+        .appendFile(
+            DataFiles.builder(table.spec())
+                .withPath(file.toString())
+                .withFormat(FileFormat.AVRO)
+                .withFileSizeInBytes(Files.size(file))
+                .withRecordCount(1)
+                .build())
+        .commit();
+    table
+        .updateSchema()
+        .deleteColumn("s")
+        .renameColumn("id", "n")
+        .renameColumn("p.x", "z")
+        .commit();
+    table.updateSchema().addColumn("s", Types.StringType.get()).commit();
+    assertThat(tables.query("SELECT n, p.z, s IS NULL FROM t"))
+        .containsExactly("1,10,true", "2,30,true");
   }
 
   @Test

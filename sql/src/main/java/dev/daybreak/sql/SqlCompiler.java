@@ -76,7 +76,7 @@ public final class SqlCompiler {
       DoubtfulHeaders.check(script, tables);
       MixedUnits.check(select, tables);
       WrittenForms.check(select, tables);
-      return FileColumns.supply(DoubtfulColumns.check(select, tables));
+      return FileColumns.supply(DoubtfulColumns.check(select, tables), script);
     } catch (SqlException e) {
       UnusableColumns.blame(e, script, tables.values());
       throw e;

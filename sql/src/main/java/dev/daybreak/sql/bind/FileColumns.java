@@ -19,6 +19,9 @@ import dev.daybreak.sql.scalar.Dialect;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Invocation;
+import dev.daybreak.sql.syntax.Script;
+import dev.daybreak.sql.syntax.Syntax;
+import dev.daybreak.sql.syntax.SyntaxTrees;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FileColumns {
   private static final String METADATA = "_metadata";
+  private static final String FILE_NAME = "input_file_name";
 
   /** A function that no SQL can name. It gives a struct whose one field is the metadata. */
   private static final String HOLDER = "the file";
@@ -61,7 +65,7 @@ public final class FileColumns {
 
   /** Empty for any other function. */
   static Optional<Expr> bind(Invocation call, List<Column> inReach) {
-    boolean onlyName = call.name().equals("input_file_name") && call.args().isEmpty();
+    boolean onlyName = call.name().equals(FILE_NAME) && call.args().isEmpty();
     if (!onlyName && !call.name().equals(HOLDER)) {
       return Optional.empty();
     }
@@ -92,10 +96,8 @@ public final class FileColumns {
   }
 
   /** The query, with its scans' metadata wherever it asks for that. */
-  public static Select supply(Select select) {
-    if (Nodes.find(select.root(), Node.class).stream()
-        .flatMap(node -> Trees.exprs(node).stream())
-        .noneMatch(FileColumns::asks)) {
+  public static Select supply(Select select, Script script) {
+    if (SyntaxTrees.find(script, Syntax.class).noneMatch(FileColumns::mayAsk)) {
       return select;
     }
     var pass = new FileColumns(new Ids(select.nextId()));
@@ -103,9 +105,12 @@ public final class FileColumns {
     return new Select(root, select.columns(), select.names(), select.order(), pass.ids.next());
   }
 
-  private static boolean asks(Expr expr) {
-    return expr instanceof Call call
-        && (isQuestion(call) || call.args().stream().anyMatch(FileColumns::asks));
+  private static boolean mayAsk(Syntax node) {
+    return switch (node) {
+      case Name name -> name.parts().stream().anyMatch(NameCase.sameAs(METADATA));
+      case Invocation call -> call.name().equals(FILE_NAME);
+      default -> false;
+    };
   }
 
   private static boolean isQuestion(Call call) {

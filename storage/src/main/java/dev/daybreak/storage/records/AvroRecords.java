@@ -4,6 +4,7 @@ import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.text.Civil;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.FieldIds;
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.storage.iceberg.metadata.AvroSnappy;
 import dev.daybreak.storage.source.MalformedException;
@@ -47,13 +48,13 @@ final class AvroRecords implements RecordFile {
   private int[] places = {};
   private long end;
 
-  AvroRecords(PinnedInput input) throws IOException {
+  AvroRecords(PinnedInput input, @Nullable FieldIds ids) throws IOException {
     this.input = input;
     AvroSnappy.register();
     file = new DataFileReader<>(new Seekable(input), decoder);
     MalformedException.require(
         file.getSchema().getType() == Schema.Type.RECORD, "its values are no records");
-    columns = fieldsOf(file.getSchema(), Set.of());
+    columns = fieldsOf(file.getSchema(), Set.of(), ids);
     oldCalendar = file.getMeta("org.apache.spark.legacyDateTime") != null;
   }
 
@@ -83,16 +84,22 @@ final class AvroRecords implements RecordFile {
   }
 
   /** Takes the names of the records around it, since a record may hold its own kind. */
-  private static List<Field> fieldsOf(Schema record, Set<String> around) {
+  private static List<Field> fieldsOf(Schema record, Set<String> around, @Nullable FieldIds ids) {
     Set<String> open = new HashSet<>(around);
     return !open.add(record.getFullName()) || open.size() >= Type.MAX_DEPTH / 2
         ? List.of()
         : record.getFields().stream()
-            .map(field -> new Field(field.name(), typeOf(field.schema(), open)))
+            .map(
+                field -> {
+                  String name =
+                      RecordFile.nameOf(field.name(), field.getObjectProp("field-id"), ids);
+                  return new Field(
+                      name, typeOf(field.schema(), open, RecordFile.within(ids, name)));
+                })
             .toList();
   }
 
-  private static Type typeOf(Schema written, Set<String> around) {
+  private static Type typeOf(Schema written, Set<String> around, @Nullable FieldIds ids) {
     Schema schema = withoutNull(written);
     if (schema.getLogicalType() instanceof LogicalTypes.Decimal decimal) {
       return decimal.getPrecision() > Type.MAX_PRECISION
@@ -112,10 +119,17 @@ final class AvroRecords implements RecordFile {
       case FLOAT -> Type.FLOAT;
       case DOUBLE -> Type.DOUBLE;
       case STRING, ENUM, NULL -> Type.VARCHAR;
-      case BYTES, FIXED -> Type.BINARY;
-      case ARRAY -> RecordFile.whole(Type.array(typeOf(schema.getElementType(), around)));
-      case MAP -> RecordFile.whole(Type.map(Type.VARCHAR, typeOf(schema.getValueType(), around)));
-      case RECORD -> RecordFile.whole(Type.struct(fieldsOf(schema, around)));
+      case BYTES, FIXED -> logicalOf(schema).equals("uuid") ? Type.UNTYPED : Type.BINARY;
+      case ARRAY ->
+          RecordFile.whole(
+              Type.array(
+                  typeOf(schema.getElementType(), around, RecordFile.within(ids, "element"))));
+      case MAP ->
+          RecordFile.whole(
+              Type.map(
+                  Type.VARCHAR,
+                  typeOf(schema.getValueType(), around, RecordFile.within(ids, "value"))));
+      case RECORD -> RecordFile.whole(Type.struct(fieldsOf(schema, around, ids)));
       case UNION -> Type.UNTYPED;
     };
   }

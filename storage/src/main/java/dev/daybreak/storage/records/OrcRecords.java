@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.FieldIds;
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.source.PinnedInput;
@@ -42,7 +43,7 @@ final class OrcRecords implements RecordFile {
   private final VectorizedRowBatch batch;
   private @Nullable RecordReader stripes;
 
-  OrcRecords(PinnedInput input, boolean spark) throws IOException {
+  OrcRecords(PinnedInput input, boolean spark, @Nullable FieldIds ids) throws IOException {
     file =
         OrcFile.createReader(
             OneFileSystem.PATH,
@@ -50,26 +51,34 @@ final class OrcRecords implements RecordFile {
                 .filesystem(new OneFileSystem(input))
                 .maxLength(input.size())
                 .useUTCTimestamp(true)
-                .convertToProlepticGregorian(true));
+                // Iceberg writes proleptic dates, and does not say so.
+                .convertToProlepticGregorian(ids == null));
     MalformedException.require(
         file.getSchema().getCategory() == TypeDescription.Category.STRUCT,
         "its values are no records");
-    columns = fieldsOf(file.getSchema(), spark);
+    columns = fieldsOf(file.getSchema(), spark, ids);
     batch = file.getSchema().createRowBatch(Batch.MAX_ROWS);
   }
 
-  private static List<Field> fieldsOf(TypeDescription struct, boolean spark) {
+  private static List<Field> fieldsOf(
+      TypeDescription struct, boolean spark, @Nullable FieldIds ids) {
     return IntStream.range(0, struct.getChildren().size())
         .mapToObj(
-            i ->
-                new Field(
-                    struct.getFieldNames().get(i), typeOf(struct.getChildren().get(i), spark)))
+            i -> {
+              TypeDescription type = struct.getChildren().get(i);
+              String name =
+                  RecordFile.nameOf(
+                      struct.getFieldNames().get(i), type.getAttributeValue("iceberg.id"), ids);
+              return new Field(name, typeOf(type, spark, RecordFile.within(ids, name)));
+            })
         .toList();
   }
 
-  private static Type typeOf(TypeDescription type, boolean spark) {
+  private static Type typeOf(TypeDescription type, boolean spark, @Nullable FieldIds ids) {
     String sparks = Objects.toString(type.getAttributeValue("spark.sql.catalyst.type"), "");
-    if (sparks.startsWith("interval") || sparks.startsWith("time(")) {
+    if (sparks.startsWith("interval")
+        || sparks.startsWith("time(")
+        || "UUID".equals(type.getAttributeValue("iceberg.binary-type"))) {
       return Type.UNTYPED;
     }
     List<TypeDescription> parts = type.getChildren();
@@ -87,11 +96,15 @@ final class OrcRecords implements RecordFile {
       case DATE -> Type.DATE;
       case TIMESTAMP -> Type.timestamp(spark, false);
       case TIMESTAMP_INSTANT -> Type.TIMESTAMPTZ;
-      case LIST -> RecordFile.whole(Type.array(typeOf(parts.getFirst(), spark)));
+      case LIST ->
+          RecordFile.whole(
+              Type.array(typeOf(parts.getFirst(), spark, RecordFile.within(ids, "element"))));
       case MAP ->
           RecordFile.whole(
-              Type.map(typeOf(parts.getFirst(), spark), typeOf(parts.getLast(), spark)));
-      case STRUCT -> RecordFile.whole(Type.struct(fieldsOf(type, spark)));
+              Type.map(
+                  typeOf(parts.getFirst(), spark, RecordFile.within(ids, "key")),
+                  typeOf(parts.getLast(), spark, RecordFile.within(ids, "value"))));
+      case STRUCT -> RecordFile.whole(Type.struct(fieldsOf(type, spark, ids)));
       default -> Type.UNTYPED;
     };
   }

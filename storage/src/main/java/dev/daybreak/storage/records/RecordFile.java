@@ -1,8 +1,11 @@
 package dev.daybreak.storage.records;
 
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.FieldIds;
 import dev.daybreak.plan.table.FilePiece;
+import dev.daybreak.storage.source.MalformedException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.BitSet;
@@ -29,6 +32,27 @@ sealed interface RecordFile extends Closeable permits AvroRecords, OrcRecords {
 
   /** As {@link dev.daybreak.engine.spark.JavaValues} writes it. A string may be its bytes. */
   @Nullable Object value(int column, int row);
+
+  /**
+   * What an Iceberg table now calls a file's field. One that it has dropped gets a name of its own.
+   *
+   * @param ids null if fields go by the names in the file
+   */
+  static String nameOf(String stored, @Nullable Object id, @Nullable FieldIds ids) {
+    if (ids == null) {
+      return stored;
+    }
+    if (id == null) {
+      throw new MalformedException(
+          ErrorCode.NOT_SUPPORTED, "it has no field ids, which only a Parquet file may lack");
+    }
+    return ids.columns().getOrDefault(Integer.valueOf(id.toString()), "\0" + id);
+  }
+
+  /** The ids of a nested field's parts. A dropped one has none, and is never read. */
+  static @Nullable FieldIds within(@Nullable FieldIds ids, String name) {
+    return ids == null ? null : ids.within(name);
+  }
 
   /** The type of a list, a map or a struct, which cannot be read if any part cannot. */
   static Type whole(Type nested) {

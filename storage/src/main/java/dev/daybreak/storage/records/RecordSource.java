@@ -6,11 +6,16 @@ import static java.util.Objects.requireNonNull;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.table.FieldIds;
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.plan.table.SnapshotEntry;
 import dev.daybreak.plan.table.TableFormat;
+import dev.daybreak.storage.source.ConstantColumns;
 import dev.daybreak.storage.source.FolderValue;
 import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.source.PinnedInput;
@@ -35,6 +40,7 @@ public final class RecordSource implements RowSource {
   private final Reservation memory;
   private final List<ValueColumn> columns;
   private final int[] positions;
+  private final @Nullable Column[] constants;
   private @Nullable RecordFile file;
   private String url = "";
 
@@ -46,6 +52,7 @@ public final class RecordSource implements RowSource {
     this.task = task;
     columns = request.columns().stream().map(column -> new ValueColumn(column.type())).toList();
     positions = new int[columns.size()];
+    constants = new Column[columns.size()];
     memory = task.newReservation();
   }
 
@@ -54,15 +61,18 @@ public final class RecordSource implements RowSource {
     return reading(
         pinned.url(),
         () -> {
-          try (RecordFile file = open(new PinnedInput(store, pinned, null), format, spark)) {
+          try (RecordFile file = open(new PinnedInput(store, pinned, null), format, spark, null)) {
             return new Summary(file.columns(), file.rows());
           }
         });
   }
 
-  private static RecordFile open(PinnedInput input, TableFormat format, boolean spark)
+  private static RecordFile open(
+      PinnedInput input, TableFormat format, boolean spark, @Nullable FieldIds ids)
       throws IOException {
-    return format == TableFormat.ORC ? new OrcRecords(input, spark) : new AvroRecords(input);
+    return format == TableFormat.ORC
+        ? new OrcRecords(input, spark, ids)
+        : new AvroRecords(input, ids);
   }
 
   @Override
@@ -77,12 +87,13 @@ public final class RecordSource implements RowSource {
                   open(
                       new PinnedInput(store, piece.file(), task),
                       format,
-                      request.schema().text().options().readBySpark());
-              return file.start(piece, match(file.columns()));
+                      request.schema().text().options().readBySpark(),
+                      request.schema().fieldIds());
+              return file.start(piece, match(file.columns(), piece.file()));
             }));
   }
 
-  private BitSet match(List<Field> stored) {
+  private BitSet match(List<Field> stored, PinnedFile pinned) {
     stored.forEach(column -> request.checkKnown(column.name(), url));
     List<String> keys = stored.stream().map(column -> ScanRequest.keyOf(column.name())).toList();
     for (Symbol partition : request.checked()) {
@@ -93,7 +104,9 @@ public final class RecordSource implements RowSource {
     }
     // Old releases of Hive numbered the columns of ORC, which then go by position.
     boolean numbered =
-        !request.inferred() && keys.stream().allMatch(key -> key.matches("_col\\d+"));
+        !request.inferred()
+            && request.schema().fieldIds() == null
+            && keys.stream().allMatch(key -> key.matches("_col\\d+"));
     List<String> declared = request.schema().columns().stream().map(Field::name).toList();
     BitSet wanted = new BitSet();
     for (int i = 0; i < positions.length; i++) {
@@ -101,6 +114,10 @@ public final class RecordSource implements RowSource {
       String key = ScanRequest.keyOf(column.name());
       key = numbered && !keys.contains(key) ? "_col" + declared.indexOf(column.name()) : key;
       positions[i] = keys.indexOf(key);
+      constants[i] =
+          constantOf(column, pinned, positions[i] >= 0) instanceof Literal value
+              ? ConstantColumns.of(value)
+              : null;
       if (positions[i] >= 0) {
         MalformedException.require(
             positions[i] == keys.lastIndexOf(key),
@@ -110,6 +127,28 @@ public final class RecordSource implements RowSource {
       }
     }
     return wanted;
+  }
+
+  /** The value that an Iceberg table gives every row of a file: its partition's, or a default. */
+  private @Nullable Literal constantOf(Symbol column, PinnedFile pinned, boolean stored) {
+    if (!(request.schema().fieldIds() instanceof FieldIds ids)) {
+      return null;
+    }
+    if (hasDefaults(ids.within(column.name()))) {
+      throw new MalformedException(
+          ErrorCode.NOT_SUPPORTED,
+          "a field of \"%s\" has a default, which only a Parquet file can take"
+              .formatted(column.name()));
+    }
+    Literal partition =
+        pinned.entry() instanceof SnapshotEntry entry ? entry.partition().get(column.name()) : null;
+    return partition != null || stored ? partition : ids.defaults().get(column.name());
+  }
+
+  private static boolean hasDefaults(@Nullable FieldIds ids) {
+    return ids != null
+        && (!ids.defaults().isEmpty()
+            || ids.children().values().stream().anyMatch(RecordSource::hasDefaults));
   }
 
   @Override
@@ -124,6 +163,9 @@ public final class RecordSource implements RowSource {
 
   @Override
   public Column read(int column, int @Nullable [] rows, int count) {
+    if (constants[column] instanceof Column constant) {
+      return constant;
+    }
     RecordFile from = requireNonNull(file);
     int position = positions[column];
     return reading(

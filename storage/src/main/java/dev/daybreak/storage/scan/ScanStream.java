@@ -8,6 +8,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.TableFormat;
+import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.storage.source.FileKind;
 import dev.daybreak.storage.source.RowSource;
 import dev.daybreak.storage.source.ScanRequest;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a scan's pieces one after another, each with a source of its format. */
 final class ScanStream implements BatchStream {
-  private final @Nullable TableFormat declaredFormat;
+  private final TableSchema schema;
   private final Iterator<FilePiece> pieces;
   private final ObjectStore store;
   private final TaskContext task;
@@ -42,7 +43,7 @@ final class ScanStream implements BatchStream {
       TaskContext task,
       Function<TableFormat, RowSource> sourceFactory) {
     this.decoding = decoding;
-    this.declaredFormat = request.schema().format();
+    this.schema = request.schema();
     this.pieces = pieces.iterator();
     this.store = store;
     this.task = task;
@@ -80,7 +81,7 @@ final class ScanStream implements BatchStream {
   private void open(FilePiece piece) {
     file = piece.file();
     String url = file.url();
-    source = sources.computeIfAbsent(FileKind.of(url, declaredFormat).format(), sourceFactory);
+    source = sources.computeIfAbsent(FileKind.in(schema, url).format(), sourceFactory);
     source.open(piece);
     decoding.enter(file);
   }

@@ -4,7 +4,9 @@ import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Sieve;
 import dev.daybreak.engine.memory.MemoryPool;
 import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.table.FilePiece;
@@ -75,10 +77,21 @@ public final class Scanner {
             switch (format) {
               case PARQUET, DELTA ->
                   undeleted(new ParquetSource(stored, readAhead, task), job, request, pieces, task);
-              case ORC, AVRO -> new RecordSource(store, request, format, task);
+              case ORC, AVRO -> records(request, format, task);
               case CSV, JSONL, TEXT ->
                   TextSource.of(store, request, piecesIn(format, schema, pieces), task);
             });
+  }
+
+  private RowSource records(ScanRequest request, TableFormat format, TaskContext task) {
+    if (request.columns().stream().anyMatch(Scanner::isNumber)
+        || UndeletedRows.placeOf(RowLineage.ID, request) >= 0) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          "The rows of %s files cannot be changed. Rewrite %s as Parquet, with INSERT OVERWRITE."
+              .formatted(format, request.schema().url()));
+    }
+    return new RecordSource(store, request, format, task);
   }
 
   private RowSource undeleted(
@@ -132,7 +145,7 @@ public final class Scanner {
   private static List<FilePiece> piecesIn(
       TableFormat format, TableSchema schema, List<FilePiece> pieces) {
     return pieces.stream()
-        .filter(piece -> FileKind.of(piece.file().url(), schema.format()).format() == format)
+        .filter(piece -> FileKind.in(schema, piece.file().url()).format() == format)
         .toList();
   }
 

@@ -4,6 +4,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableFormat;
+import dev.daybreak.plan.table.TableSchema;
 import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,15 @@ public record FileKind(TableFormat format, Compression compression, boolean tabs
   public static boolean areAllTyped(PinnedTable table) {
     return table.files().stream()
         .noneMatch(file -> of(file.url(), table.schema().format()).format.isText());
+  }
+
+  /** An Iceberg table's files are Parquet, but for those whose names say otherwise. */
+  public static FileKind in(TableSchema table, String url) {
+    return of(
+        url,
+        table.fieldIds() != null && (url.endsWith(".orc") || url.endsWith(".avro"))
+            ? null
+            : table.format());
   }
 
   /** The declared format, or else the one that the file's extension gives. */
