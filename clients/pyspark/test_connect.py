@@ -108,6 +108,16 @@ def test_a_checkpoint_outlasts_its_source_and_a_cache_follows_it(spark):
     spark.stop()
 
 
+def test_a_cache_is_filled_once(pool, spark):
+    file = pool.folder / "changing.csv"
+    file.write_text("a\nb\n")
+    cached = spark.read.csv(str(file)).cache()
+    assert cached.count() == 2
+    file.write_text("c\n")
+    assert rows(cached.select(cached._c0)) == [("a",), ("b",)]
+    assert cached.unpersist().count() == 1
+
+
 def test_a_union_by_name_matches_the_fields_of_structs(spark):
     one, other = (
         spark.sql(f"SELECT array(named_struct({parts})) AS s") for parts in ("'a', 1, 'b', 2", "'b', 3, 'a', 4")

@@ -2,6 +2,7 @@ package dev.daybreak.connect;
 
 import dev.daybreak.api.Outcome;
 import dev.daybreak.api.Rows;
+import dev.daybreak.connect.plan.CachedFrames;
 import dev.daybreak.connect.plan.Messages;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
@@ -70,7 +71,7 @@ record Commands(Statements statements, String operation) {
     Statement statement = parsed(sql);
     if (statement instanceof Query) {
       var _ = statements.schemaOf(prepared);
-      return prepared;
+      return CachedFrames.without(prepared);
     }
     if (prepared.hasWithRelations()) {
       throw Messages.unsupported("A DataFrame as an argument of a command (make it a view)");

@@ -54,7 +54,10 @@ final class Execution {
       case COMMAND -> send(new Commands(statements, operation).run(plan.getCommand()), LAST);
       default -> throw Messages.unsupported(plan.getOpTypeCase());
     }
-    end();
+    // The client releases a checkpoint by a call that takes just one response.
+    if (!plan.getCommand().hasRemoveCachedRemoteRelationCommand()) {
+      end();
+    }
   }
 
   /** A client that has had no response sends its plan again, and so finds its job by its key. */

@@ -159,11 +159,8 @@ final class Session {
   }
 
   /** Takes over the parts of an outcome's session that its statements have set. */
-  void adopt(State next, @Nullable String before, String after, List<String> touched) {
-    next.sealed =
-        before != null && before.equals(next.sealed)
-            ? after
-            : client.merge(new SessionMerge(after, touched, next.sealed, List.of(), null));
+  void adopt(State next, String after, List<String> touched) {
+    next.sealed = client.merge(new SessionMerge(after, touched, next.sealed, List.of(), null));
     Views.noteChanges(next, touched);
   }
 

@@ -10,6 +10,7 @@ import dev.daybreak.api.Rows;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.client.Client;
 import dev.daybreak.api.client.RefusedException;
+import dev.daybreak.connect.plan.CachedFrames;
 import dev.daybreak.connect.plan.PlanText;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
@@ -67,7 +68,7 @@ final class Statements {
     return PlanText.schemaIn(
         requireNonNull(
                 query(
-                        PlanText.query(plan, PlanText.Form.SCHEMA),
+                        PlanText.query(CachedFrames.without(plan), PlanText.Form.SCHEMA),
                         Rows.OUTPUT,
                         UUID.randomUUID().toString())
                     .rows())
@@ -76,9 +77,13 @@ final class Statements {
             .name());
   }
 
-  /** Runs a query, and leaves the session as it is. */
+  /** Runs a query. It changes the session only by filling caches. */
   Outcome query(String sql, String output, String operation) {
-    return succeeded(submit(sql, Map.of(), output, operation));
+    Outcome outcome = submit(sql, Map.of(), output, operation);
+    if (outcome.session() instanceof String after && !outcome.touched().isEmpty()) {
+      session.changeOnce(operation, next -> session.adopt(next, after, outcome.touched()));
+    }
+    return succeeded(outcome);
   }
 
   /** Runs the statement that an operation stands for, unless a copy of the operation has. */
@@ -86,7 +91,6 @@ final class Statements {
     if (session.state().operations.contains(operation) && earlier(operation).isEmpty()) {
       return new Outcome(null, null, null);
     }
-    String before = session.state().sealed;
     Optional<Outcome> earlier = earlier(operation);
     Order own = earlier.isPresent() ? null : order.get();
     Outcome outcome =
@@ -100,12 +104,11 @@ final class Statements {
             && own.edit != null
             && (outcome.job() == null || outcome.job().state() == JobState.SUCCEEDED);
     if (edits || !touched.isEmpty()) {
-      boolean whole = own != null && own.overlay.isEmpty();
       session.changeOnce(
           operation,
           next -> {
             if (outcome.session() instanceof String after && !touched.isEmpty()) {
-              session.adopt(next, whole ? before : null, after, touched);
+              session.adopt(next, after, touched);
             }
             if (edits) {
               requireNonNull(requireNonNull(own).edit).accept(next);
@@ -117,12 +120,11 @@ final class Statements {
 
   /** Takes values that are text, and never SQL. */
   void configure(Map<String, String> settings, String sql, Consumer<Session.State> edit) {
-    String before = session.state().sealed;
     Outcome outcome = succeeded(send(sql, settings, Rows.OUTPUT, UUID.randomUUID().toString()));
     session.change(
         next -> {
           if (outcome.session() instanceof String after) {
-            session.adopt(next, before, after, outcome.touched());
+            session.adopt(next, after, outcome.touched());
           }
           edit.accept(next);
         });

@@ -93,6 +93,7 @@ record Views(Session.State state) {
           changing(Names.fold(view.name().toString()), new View(view.sql(), List.of()), sql);
       case Statement.Tuning(var _, var action, var table)
           when action == Statement.Tuning.Action.CACHE
+              || action == Statement.Tuning.Action.CACHE_LAZY
               || action == Statement.Tuning.Action.UNCACHE ->
           new Statements.Order(
               sql,
@@ -101,7 +102,7 @@ record Views(Session.State state) {
                 if (table == null) {
                   next.cached.clear();
                   next.persisted.clear();
-                } else if (action == Statement.Tuning.Action.CACHE) {
+                } else if (action != Statement.Tuning.Action.UNCACHE) {
                   next.cached.add(Names.fold(table.last()));
                 } else {
                   next.cached.remove(Names.fold(table.last()));

@@ -56,6 +56,17 @@ public final class CachedFrames {
             .toList());
   }
 
+  /** The plan as its client has sent it. Binding that fills no cache. */
+  public static Relation without(Relation plan) {
+    return (Relation)
+        Messages.rewrite(
+            plan,
+            part ->
+                part instanceof Relation cached && cached.getHint().getName().startsWith(HINT)
+                    ? cached.getHint().getInput()
+                    : part);
+  }
+
   static Optional<Source> viewIn(Hint hint, Trees tree) {
     return hint.getName().startsWith(HINT)
         ? Optional.of(

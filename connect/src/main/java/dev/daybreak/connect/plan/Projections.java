@@ -25,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.connect.proto.DataType;
@@ -94,7 +95,10 @@ record Projections(Steps steps, Frame input, Set<String> wanted) {
               ? Attribute.fresh(i, name, Nullability.of(item, input))
               : same.at(i).spelt(name).seen(Attribute.Sight.SHOWN));
     }
-    kept.forEach(column -> columns.add(column.at(columns.size())));
+    Set<Object> shown = columns.stream().map(Attribute::identity).collect(Collectors.toSet());
+    IntStream.range(0, kept.size())
+        .filter(i -> !shown.contains(kept.get(i).identity()))
+        .forEach(i -> columns.add(kept.get(i).at(width + i)));
     return new Frame(rows, columns, input.local, tree);
   }
 
