@@ -11,7 +11,7 @@ from decimal import Decimal
 import pytest
 from balancer import Balancer
 from conftest import Cluster, until
-from pyspark.errors import AnalysisException, PySparkException, UnsupportedOperationException
+from pyspark.errors import AnalysisException, ArithmeticException, PySparkException, UnsupportedOperationException
 from pyspark.sql import Observation, Row, SparkSession, Window
 from pyspark.sql import functions as F
 from tls_pool import TlsPool
@@ -143,6 +143,10 @@ def test_errors_are_the_usual_exceptions(spark):
     assert missing.value.getCondition() == "TABLE_OR_VIEW_NOT_FOUND"
     with pytest.raises(AnalysisException, match='] There is no column "idd". Did you mean "id"\\?$'):
         spark.range(1).select("idd").collect()
+    with pytest.raises(ArithmeticException, match="DIVIDE_BY_ZERO"):
+        spark.range(2).select(1 / F.col("id")).collect()
+    with pytest.raises(UnsupportedOperationException, match="local DataFrame"):
+        spark.createDataFrame([("x" * 1000,)] * 20_000).count()
     with pytest.raises(UnsupportedOperationException, match="Streaming"):
         spark.readStream.format("rate").load().collect()
     with pytest.raises(UnsupportedOperationException, match="caseSensitive"):

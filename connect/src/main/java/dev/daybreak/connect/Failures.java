@@ -79,7 +79,11 @@ final class Failures {
                           ? "AMBIGUOUS_REFERENCE"
                           : "UNRESOLVED_COLUMN.WITH_SUGGESTION",
               message);
-      case "TABLE_NOT_FOUND" -> named(ANALYSIS, "TABLE_OR_VIEW_NOT_FOUND", message);
+      case "TABLE_NOT_FOUND" ->
+          named(
+              ANALYSIS,
+              message.contains("There is no file") ? "PATH_NOT_FOUND" : "TABLE_OR_VIEW_NOT_FOUND",
+              message);
       case "OUTPUT_EXISTS" ->
           named(
               ANALYSIS,
@@ -88,7 +92,10 @@ final class Failures {
                   : "TABLE_OR_VIEW_ALREADY_EXISTS",
               message);
       case "TYPE_MISMATCH" -> named(ANALYSIS, "DATATYPE_MISMATCH", message);
-      case "INVALID_ARGUMENT" -> named(ANALYSIS, code, message);
+      case "INVALID_ARGUMENT" ->
+          message.contains("Division by zero")
+              ? named("java.lang.ArithmeticException", "DIVIDE_BY_ZERO", message)
+              : named(ANALYSIS, code, message);
       case "NOT_SUPPORTED" ->
           named("java.lang.UnsupportedOperationException", "UNSUPPORTED_FEATURE", message);
       case "OVERFLOW" -> named("java.lang.ArithmeticException", "ARITHMETIC_OVERFLOW", message);

@@ -86,7 +86,10 @@ final class Service {
         exchange.send(
             ReleaseSessionResponse.newBuilder().setSessionId(request.getSessionId()).build());
       }
-      case "AddArtifacts", "ArtifactStatus" -> throw Messages.unsupported("An artifact");
+      case "AddArtifacts", "ArtifactStatus" ->
+          throw Messages.unsupported(
+              "An artifact, or a local DataFrame of over %d MiB (write it to a file, and read that),"
+                  .formatted(PlanText.MAX_BYTES / 2 >> 20));
       default -> throw Messages.unsupported("Spark Connect's " + method);
     }
   }

@@ -6,8 +6,6 @@ import dev.daybreak.api.Api;
 import dev.daybreak.api.KeptSession;
 import dev.daybreak.api.SessionMerge;
 import dev.daybreak.api.client.Client;
-import dev.daybreak.api.client.RefusedException;
-import dev.daybreak.plan.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,7 +75,7 @@ final class Session {
    * Takes the server's id that the client has seen, or an empty one if the session is new to it.
    */
   static Session open(Client client, String id, String seen) {
-    String incarnation = incarnationOf(client);
+    String incarnation = client.incarnation();
     while (true) {
       KeptSession kept = client.keptSession(id);
       if (kept.content() instanceof String content) {
@@ -99,18 +97,6 @@ final class Session {
       if (store(client, id, fresh, null) instanceof String version) {
         return new Session(client, id, fresh, version);
       }
-    }
-  }
-
-  /** Empty if the pool has never been restored. */
-  private static String incarnationOf(Client client) {
-    try {
-      return client.lastRestore().incarnation();
-    } catch (RefusedException e) {
-      if (e.code().equals(ErrorCode.UNKNOWN_NAME.name())) {
-        return "";
-      }
-      throw e;
     }
   }
 

@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import dev.daybreak.api.client.RefusedException;
 import dev.daybreak.connect.plan.Messages;
+import dev.daybreak.connect.plan.PlanText;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -23,13 +24,15 @@ record Settings(Statements statements) {
       Pattern.compile("spark\\.sql\\.(extensions|catalog\\.spark_catalog(\\..*)?)");
 
   /**
-   * What the client may rely on, whatever is set. Its local rows then always come inside the plan.
+   * What the client may rely on, whatever is set. Larger local rows come as artifacts, and are
+   * refused by name.
    */
   private static final Map<String, String> FIXED =
       Map.of(
           "spark.connect.session.planCompression.threshold", "-1",
           "spark.connect.session.planCompression.defaultAlgorithm", "NONE",
-          "spark.sql.session.localRelationCacheThreshold", "2147483647");
+          "spark.sql.session.localRelationCacheThreshold",
+              Integer.toString(PlanText.MAX_BYTES / 2));
 
   private static final Map<String, String> DEFAULTS =
       Splitter.on('\n')

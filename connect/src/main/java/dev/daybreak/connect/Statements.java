@@ -9,6 +9,7 @@ import dev.daybreak.api.Outcome;
 import dev.daybreak.api.Rows;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.client.Client;
+import dev.daybreak.api.client.NewKey;
 import dev.daybreak.api.client.RefusedException;
 import dev.daybreak.connect.plan.CachedFrames;
 import dev.daybreak.connect.plan.PlanText;
@@ -206,10 +207,11 @@ final class Statements {
             null,
             "spark");
     return followed(
-        client.executeUnder(
-            session.state().incarnation,
+        client.execute(
             new Outcome.Request(submission, session.state().sealed, settings),
-            POLL));
+            new NewKey(keyOf(session.id, operation), session.state().incarnation),
+            POLL,
+            () -> false));
   }
 
   private Outcome followed(Outcome first) {

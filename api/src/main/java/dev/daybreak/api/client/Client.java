@@ -132,13 +132,6 @@ public final class Client {
                 unanswered));
   }
 
-  /** The same under a key that cannot be older than this incarnation of the pool. */
-  public Outcome executeUnder(String incarnation, Outcome.Request request, Duration wait) {
-    String query =
-        incarnation.isEmpty() ? "?" : "?" + Api.INCARNATION + "=" + encode(incarnation) + "&";
-    return outcome("POST", Api.STATEMENTS + query, request, wait, () -> false, () -> {});
-  }
-
   /** Takes a call, to which it gives the query that names the incarnation, and a hook for doubt. */
   private <T> T under(NewKey key, BiFunction<String, Runnable, T> send) {
     while (true) {
