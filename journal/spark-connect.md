@@ -35,3 +35,10 @@ So a retry looks up the key's job before it chooses, and again after any refusal
 
 A view of a DataFrame keeps the views that it read, and `spark.table("v")…createOrReplaceTempView("v")` is common. Writing those out in each view grows exponentially.
 So a view that is replaced while it has such readers stays under a hidden name, and only then are they defined anew.
+
+## Checked against Spark
+
+143 small programs, written to probe names, joins, pivots and missing values, ran on Spark 4.1.2 and here. They found one wrong answer: `unionByName` matched the fields of structs by position.
+They also found that a Python `Decimal` has at least ten digits, and that a filter after `agg` may have aggregates of its own. A test with a file that changes showed that a query fills a lazy cache
+by changing its session, which had been thrown away. What still differs: a filter on a column that was dropped before `distinct` is refused, a pivot counts NaN where Spark loses it,
+and a few names without an alias are spelt otherwise (`1 PRECEDING` for `-1 FOLLOWING`).

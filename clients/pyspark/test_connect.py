@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import date, datetime, timedelta
 from decimal import Decimal
 
+import grpc
 import pytest
 from balancer import Balancer
 from conftest import Cluster, until
@@ -145,7 +146,7 @@ def test_errors_are_the_usual_exceptions(spark):
         spark.range(1).select("idd").collect()
     with pytest.raises(ArithmeticException, match="DIVIDE_BY_ZERO"):
         spark.range(2).select(1 / F.col("id")).collect()
-    with pytest.raises(UnsupportedOperationException, match="local DataFrame"):
+    with pytest.raises(grpc.RpcError, match="local DataFrame"):
         spark.createDataFrame([("x" * 1000,)] * 20_000).count()
     with pytest.raises(UnsupportedOperationException, match="Streaming"):
         spark.readStream.format("rate").load().collect()
