@@ -164,6 +164,19 @@ class WorkerControlTest {
   }
 
   @Test
+  void aTaskThatWaitsFromOnePingToTheNextNamesTheHolderThatIsStillOwing() {
+    order(holders(A, B), consume(100, 0, 4, 4), new ToWorker.Ping(1, 3));
+    List<Command.ListRuns> asked = all(Command.ListRuns.class);
+    assertThat(all(ToLeader.Awaiting.class)).isEmpty();
+
+    sendAlong(
+        asked.stream().filter(list -> list.peer().equals(A)).findAny().orElseThrow(), r(0, 2));
+    order(new ToWorker.Ping(2, 3));
+
+    assertThat(one(ToLeader.Awaiting.class)).isEqualTo(new ToLeader.Awaiting(1, List.of("b")));
+  }
+
+  @Test
   void aTaskNamesOnlyTheFirstOfManyGaps() {
     order(holders(A), consume(100, 0, 4, 2000));
     List<Range> even = IntStream.range(0, 1000).mapToObj(i -> r(2 * i, 2 * i + 1)).toList();
