@@ -34,6 +34,12 @@ And several half-copied checkpoints shared the room that one needed; the least w
 The last row came from real processes. Without it the model was content, but the real job was at 80% after 900 s, with 2,204 slot-seconds redone. The rule assumed that a loss costs one worker's share of the stages since the checkpoint.
 They were evicted before the next loss, which then cost all of them.
 
+The next real run reached 97% in 480 s, and then lost everything. So near its end, no stage was worth a copy. Its repair then outlasted the time between losses, filled the disks, and evicted the checkpoint.
+The model showed the same once its planner underestimated by three times, as the real one does: one seed of six took 895 s. Two changes brought all of eight to between 256 and 267 s.
+A checkpoint that has been whole now goes after everything else, which alone left that seed. And a stage is one if its repair would meet another loss one time in five.
+
+On real processes the job then took 431 s under 17 wipes, against 308 s clean, with 119 slot-seconds redone or discarded and the right bytes. Each is one run, on a loaded machine.
+
 ## Peak disk
 
 The goal was a third of 8.7 GB, which is 3.5 stages. A stage's input and output are two, and a checkpoint on peers is two more. While the next is taken there are five.

@@ -28,17 +28,19 @@ A broadcast is not sampled, since a slow relay would be charged to its holder.
 | A link sends at 20 Mbit/s | 1.19 to 1.24; 6 s | 0.95 to 1.09; 7 to 8 s |
 | A link receives 5 MB/s | 1.00 to 1.04; 8 to 10 s | 0.95 to 1.08; 7 to 249 s |
 | A worker runs a tenth of the time | 1.02 to 1.07; 11 to 12 s | 1.04 to 1.12; 49 to 57 s |
-| Two cannot fetch from two others | 0.97 to 1.02; a reader after 4 s | 1.04 to 1.11; a reader after 5 s, a holder after 14 to 87 |
+| Two cannot fetch from two others | 1.25 to 1.28; a holder after 11 to 14 s | 1.03 to 1.11; a holder after 16 to 54 s |
 
 The first two cost 11 times the ideal or more before, and the last 1.8.
 
-Three first guesses accused sound machines.
+Four first guesses accused sound machines.
 
+- Where every disk was slow, readers that were last in line were taken for slow. No reader is now accused while most disks are busy.
 - A slow reader that waited for a single holder was put down to that holder. A wait between just two is now no evidence, unless the holder's disk is busy.
 - Three slow tasks in 10 s took four sound workers out of a clean night that its disks bound. It now takes three for each slot and three more, less the time in which peers had the disk. That made naming slower, from 13 to 23 s to about 50.
 - The term after a failed fetch went by the task's age, which includes its time in the queue. It now goes by the sampled waits.
 
 ## Left as it was
 
-A fetch that *fails* still has its own rules (`MissingInputs`), which know about pools where no worker reaches another. They share the action, and their first term is now ten times the wait.
+A fetch that *fails* still has its own rules (`MissingInputs`), which know about pools where no worker reaches another. They share the action, and a holder's first term is now ten times the wait.
+Giving the reader as long a term made the short night 0.97 to 1.02, but named the holder only after 40 s more, and then kept both sides out of a long night.
 A worker returns when its term ends, untested. A copy of one of its runs would be a test, but the page cache would pass it.

@@ -293,7 +293,7 @@ public final class MissingInputs {
         }
         return;
       }
-      quarantine.impose(consumer, "it cannot fetch from " + holder.name(), term);
+      quarantine.impose(consumer, "it cannot fetch from " + holder.name());
     }
     attempts.cancel(attempt);
   }

@@ -134,6 +134,13 @@ public final class PeerWaits {
   private List<Cause> slowCauses() {
     waits.removeIf(wait -> !wait.reader.live || (wait.holder != null && !wait.holder.live));
     List<Cause> slow = new ArrayList<>();
+    // Where most disks are busy, a reader may only be last in line for them.
+    boolean disksAreBusy =
+        2
+                * state.pool.live.stream()
+                    .filter(w -> 2 * w.peerSpeed.diskMicros >= Tuning.HITCH_MICROS)
+                    .count()
+            >= state.pool.live.size();
     for (int looked = 0; looked < Tuning.FAR * Tuning.SAMPLES && !waits.isEmpty(); looked++) {
       Worker worker = mostInvolved();
       Cause cause =
@@ -141,6 +148,7 @@ public final class PeerWaits {
       waits.removeIf(wait -> wait.involves(worker));
       if (2 * cause.micros() >= Tuning.HITCH_MICROS
           && !cause.isAmbiguous()
+          && (cause.isHolder() || !disksAreBusy)
           && cause.speed() < leastSpeedBeside(worker)) {
         slow.add(cause);
       }

@@ -38,7 +38,12 @@ final class ModelTraffic {
             % PERIODS);
   }
 
-  Optional<ToLeader> take() {
+  /** Behind a thin link a real holder reads each piece only once the last has left. */
+  Optional<ToLeader> take(boolean linkIsThin) {
+    if (linkIsThin) {
+      diskBytes = 0;
+      diskMicros = 0;
+    }
     double sentBytes = 0;
     double receivedBytes = 0;
     long micros = 0;
@@ -50,11 +55,19 @@ final class ModelTraffic {
       received[period] = 0;
       micros += Tuning.PING_MICROS;
     }
+    // Reads are booked ahead, and the disk works them off at its own pace.
+    double worked = diskMicros <= micros ? 1 : micros / diskMicros;
     var passed =
         new ToLeader.Transferred(
-            micros, (long) sentBytes, (long) receivedBytes, (long) diskBytes, (long) diskMicros);
-    diskBytes = 0;
-    diskMicros = 0;
-    return sentBytes + receivedBytes > 0 ? Optional.of(passed) : Optional.empty();
+            micros,
+            (long) sentBytes,
+            (long) receivedBytes,
+            (long) (worked * diskBytes),
+            (long) (worked * diskMicros));
+    diskBytes *= 1 - worked;
+    diskMicros *= 1 - worked;
+    return sentBytes + receivedBytes + passed.diskMicros() > 0
+        ? Optional.of(passed)
+        : Optional.empty();
   }
 }

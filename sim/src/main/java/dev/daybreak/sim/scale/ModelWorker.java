@@ -141,7 +141,7 @@ final class ModelWorker {
       case ToWorker.Ping ping -> {
         poolSize = ping.poolSize();
         tell(new ToLeader.Heartbeat(ping.number(), disk.report()));
-        traffic.take().ifPresent(this::tell);
+        traffic.take(health.sending.isOn()).ifPresent(this::tell);
         tellWhomTasksAwait();
       }
       case ToWorker.RunTask order -> accept(order);
