@@ -2,18 +2,22 @@ package dev.daybreak.connect;
 
 import dev.daybreak.api.Outcome;
 import dev.daybreak.api.Rows;
+import dev.daybreak.connect.arrow.DataTypes;
 import dev.daybreak.connect.plan.CachedFrames;
 import dev.daybreak.connect.plan.Messages;
+import dev.daybreak.connect.plan.PythonSteps;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.sql.SqlException;
 import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.sql.syntax.PythonCalls;
 import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.StatementText;
 import java.util.Map;
 import org.apache.spark.connect.proto.CheckpointCommandResult;
 import org.apache.spark.connect.proto.Command;
+import org.apache.spark.connect.proto.CommonInlineUserDefinedFunction;
 import org.apache.spark.connect.proto.ExecutePlanResponse;
 import org.apache.spark.connect.proto.LocalRelation;
 import org.apache.spark.connect.proto.Relation;
@@ -51,6 +55,8 @@ record Commands(Statements statements, String operation) {
                   case WRITE_OPERATION -> writes.of(command.getWriteOperation());
                   case WRITE_OPERATION_V2 -> writes.of(command.getWriteOperationV2());
                   case MERGE_INTO_TABLE_COMMAND -> writes.of(command.getMergeIntoTableCommand());
+                  case REGISTER_FUNCTION ->
+                      Statements.Order.of(register(command.getRegisterFunction()));
                   case CREATE_DATAFRAME_VIEW ->
                       new Views(statements.session.state())
                           .create(
@@ -59,6 +65,15 @@ record Commands(Statements statements, String operation) {
                   default -> throw Messages.unsupported(command.getCommandTypeCase());
                 });
     return response;
+  }
+
+  /** A variable of the session holds the function, so any leader can bind its calls. */
+  private static String register(CommonInlineUserDefinedFunction function) {
+    return "DECLARE OR REPLACE VARIABLE %s = named_struct('code', %s, 'result', CAST(NULL AS %s))"
+        .formatted(
+            Sql.word(PythonCalls.variableOf(function.getFunctionName())),
+            Sql.text(PythonSteps.codeOf(function)),
+            DataTypes.sqlOf(DataTypes.nameOf(function.getPythonUdf().getOutputType())));
   }
 
   /** A query is only checked. Any other statement runs now, and its relation holds its rows. */

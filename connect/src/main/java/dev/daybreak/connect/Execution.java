@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.daybreak.api.Outcome;
 import dev.daybreak.api.Rows;
-import dev.daybreak.connect.arrow.ArrowWriter;
+import dev.daybreak.connect.arrow.ClientRows;
 import dev.daybreak.connect.arrow.DataTypes;
 import dev.daybreak.connect.plan.Messages;
 import dev.daybreak.connect.plan.PlanText;
@@ -136,7 +136,7 @@ final class Execution {
         job,
         from,
         (columns, rows, start) -> {
-          var response = batch(ArrowWriter.write(fields, columns, rows), rows, start);
+          var response = batch(ClientRows.write(fields, columns, rows), rows, start);
           send(any[0] ? response : response.setSchema(schema), job + ":" + (start + rows));
           any[0] = true;
         });

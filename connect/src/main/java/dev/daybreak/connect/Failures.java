@@ -101,6 +101,7 @@ final class Failures {
       case "OVERFLOW" -> named("java.lang.ArithmeticException", "ARITHMETIC_OVERFLOW", message);
       case "BAD_CAST" -> named("java.lang.NumberFormatException", "CAST_INVALID_INPUT", message);
       case "BAD_DATA" -> named("org.apache.spark.SparkRuntimeException", code, message);
+      case "FUNCTION_FAILED" -> named("org.apache.spark.api.python.PythonException", code, message);
       case "CANCELLED" -> named(GENERAL, "OPERATION_CANCELED", message);
       case "UNAUTHENTICATED" ->
           Status.UNAUTHENTICATED.withDescription(shortened(message)).asRuntimeException();

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import dev.daybreak.api.Rows;
-import dev.daybreak.connect.arrow.ArrowWriter;
+import dev.daybreak.connect.arrow.ClientRows;
 import dev.daybreak.connect.arrow.DataTypes;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Type;
@@ -59,7 +59,7 @@ record LocalRows(List<Field> fields, List<? extends List<?>> rows) {
   }
 
   ByteString arrow() {
-    return ArrowWriter.write(
+    return ClientRows.write(
         fields,
         IntStream.range(0, fields.size())
             .mapToObj(i -> rows.stream().<@Nullable Object>map(row -> valueOf(row.get(i))).toList())

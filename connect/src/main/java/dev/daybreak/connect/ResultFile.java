@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.Rows;
 import dev.daybreak.api.client.Client;
-import dev.daybreak.connect.arrow.Values;
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Column;
@@ -18,6 +17,7 @@ import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.storage.arrow.Values;
 import dev.daybreak.storage.scan.Scanner;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;

@@ -80,6 +80,7 @@ public final class ColumnPruning {
         yield new Node.Join(
             n.kind(), prune(n.left(), used), prune(n.right(), used), n.keys(), n.residual(), kept);
       }
+      case Node.Foreign n -> foreign(n, kept);
       case Node.Window n -> window(n, kept);
       case Node.TopPerGroup n ->
           Nodes.withInput(
@@ -125,6 +126,16 @@ public final class ColumnPruning {
           below.input(), kept, Exprs.substitute(exprs, below.outputs(), below.exprs()));
     }
     return new Node.Project(input, kept, exprs);
+  }
+
+  private Node foreign(Node.Foreign node, List<Symbol> kept) {
+    if (!node.form().keepsRows()) {
+      return Nodes.withInput(node, prune(node.input(), node.arguments()));
+    }
+    var calls = node.calls().stream().filter(call -> kept.contains(call.output())).toList();
+    Set<Symbol> used = with(kept, calls.stream().flatMap(call -> call.args().stream()).toList());
+    Node input = prune(node.input(), used);
+    return calls.isEmpty() ? input : new Node.Foreign(input, calls, kept);
   }
 
   private Node window(Node.Window node, List<Symbol> kept) {

@@ -11,6 +11,8 @@ public enum ErrorCode {
   OVERFLOW(Fault.USER),
   BAD_CAST(Fault.USER),
   BAD_DATA(Fault.USER),
+  /** A Python function has raised an error, crashed, or passed one of its limits. */
+  FUNCTION_FAILED(Fault.USER),
   TABLE_NOT_FOUND(Fault.USER),
   INPUT_CHANGED(Fault.USER),
   OUTPUT_EXISTS(Fault.USER),

@@ -163,6 +163,35 @@ public sealed interface Node {
     }
   }
 
+  /**
+   * What users' functions give for the input's rows.
+   *
+   * <p>Invariant: a function may answer otherwise each time. So this node stands once in a plan, in
+   * a shared definition, and ends its stage. Later stages read only its stored rows.
+   *
+   * @param calls just one, unless they {@linkplain ForeignCode.Form#keepsRows keep the rows}
+   * @param outputs every call's, after any of the input's columns if the rows are kept
+   */
+  record Foreign(Node input, List<Applied> calls, List<Symbol> outputs) implements Unary {
+    /** One function, with its arguments. */
+    public record Applied(ForeignCode code, List<Symbol> args, Symbol output) {}
+
+    public ForeignCode.Form form() {
+      return calls.getFirst().code.form();
+    }
+
+    /** The struct by which the input must be grouped, if it must. */
+    public List<Symbol> keys() {
+      return form() == ForeignCode.Form.GROUPS
+          ? List.of(calls.getFirst().args.getLast())
+          : List.of();
+    }
+
+    public List<Symbol> arguments() {
+      return calls.stream().flatMap(call -> call.args.stream()).distinct().toList();
+    }
+  }
+
   /** The input's columns, then one for each call. */
   record Window(Node input, List<Symbol> partition, List<SortKey> order, List<WindowCall> calls)
       implements Unary {

@@ -35,6 +35,7 @@ public final class Nodes {
       case Node.Expand n -> new Node.Expand(in.getFirst(), n.outputs(), n.projections());
       case Node.Unnest n -> n.over(in.getFirst(), n.outputs());
       case Node.Aggregate n -> new Node.Aggregate(in.getFirst(), n.keys(), n.calls(), n.partial());
+      case Node.Foreign n -> new Node.Foreign(in.getFirst(), n.calls(), n.outputs());
       case Node.CutWindow n -> new Node.CutWindow(in.getFirst(), n.pieces(), n.hot());
       case Node.WindowPiece n -> new Node.WindowPiece(in.getFirst(), n.pieces(), n.hotPieces());
       case Node.Window n -> new Node.Window(in.getFirst(), n.partition(), n.order(), n.calls());

@@ -37,9 +37,13 @@ public record Query(
     return new Query(select, tables, format, output, digest, rowsFolder);
   }
 
+  public boolean callsForeignCode() {
+    return !Nodes.find(select.root(), Node.Foreign.class).isEmpty();
+  }
+
   /** With the folder of the job that runs it, if it needs one. */
   public Query storingIn(String folder) {
-    return format == OutputFormat.FILE_LIST
+    return format == OutputFormat.FILE_LIST || callsForeignCode()
         ? new Query(select, tables, format, output, definitions, folder)
         : this;
   }

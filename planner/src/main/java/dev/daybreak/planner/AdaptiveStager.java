@@ -53,7 +53,11 @@ public final class AdaptiveStager implements Stager {
     Node root = query.select().root();
     Estimator estimator = new Estimator(query.tables(), root);
     long cost = (long) new Costs(estimator).micros(root);
-    List<TableUse> uses = List.copyOf(TableUses.of(root, estimator, sizing).values());
+    // A job that shares an exchange may start over, and would call its functions again.
+    List<TableUse> uses =
+        query.callsForeignCode()
+            ? List.of()
+            : List.copyOf(TableUses.of(root, estimator, sizing).values());
     return new Remainder(
         root,
         List.of(),
@@ -66,8 +70,9 @@ public final class AdaptiveStager implements Stager {
 
   @Override
   public Step advance(
-      Query query, Remainder remainder, Map<Integer, StageSummary> complete, PoolShape pool) {
+      Query query, Remainder before, Map<Integer, StageSummary> complete, PoolShape pool) {
     complete.values().forEach(summary -> CsvTotals.requireNone(summary.csvPieces()));
+    Remainder remainder = StoringStages.withFilesPinned(before, complete);
     Cutter cutter = new Cutter(query, remainder, complete, pool, sizing);
     Node node = new SharedStages(cutter).advance(remainder.node());
     if (remainder.inputs().isEmpty()) {
@@ -80,7 +85,7 @@ public final class AdaptiveStager implements Stager {
               new JoinOrder(cutter.estimator(), cutter.ids()).apply(node), node.outputs());
     }
     if (query.format() == OutputFormat.FILE_LIST) {
-      return new StoringStages(query, cutter).finish(new Distributor(cutter).visit(node));
+      return new StoringStages(cutter).finish(new Distributor(cutter).visit(node));
     }
     return query.output() instanceof TableOutput table
         ? new TableStages(query, table, cutter).finish(node)

@@ -99,6 +99,11 @@ public final class Explain {
               + (n.keys().isEmpty() ? "" : " on ")
               + join(n.keys(), key -> key.left().name() + " = " + key.right().name())
               + clause(" where ", n.residual());
+      case Node.Foreign n ->
+          "Call in Python "
+              + n.calls().stream()
+                  .map(call -> call.code().name() + " of " + list(call.args()))
+                  .toList();
       case Node.CutWindow n -> "Cut %d hot window partitions".formatted(n.hot().size());
       case Node.WindowPiece n -> "Window in %d pieces".formatted(n.hotPieces() + 1);
       case Node.Window n ->

@@ -13,6 +13,7 @@ import dev.daybreak.task.Inputs;
 import dev.daybreak.task.Task;
 import dev.daybreak.task.TaskRunner;
 import dev.daybreak.task.TaskSlots;
+import dev.daybreak.task.python.Interpreters;
 import dev.daybreak.task.run.RunBlocks;
 import dev.daybreak.task.run.RunFile;
 import dev.daybreak.task.run.RunReader;
@@ -55,7 +56,7 @@ final class LocalStages implements AutoCloseable {
     // Blocks are made small only in a run that stands in for several machines.
     double byteNanos = options.workers() > 1 ? MemoryPool.NETWORK_BYTE_NANOS : 0;
     memory = new MemoryPool(options.memoryBytes(), options.slots(), byteNanos);
-    runner = new TaskRunner(memory, store, false);
+    runner = new TaskRunner(memory, store, false, Interpreters.NONE);
     threads = Executors.newFixedThreadPool(options.slots());
     try {
       folder = Files.createTempDirectory(options.scratch(), "daybreak-reference");

@@ -32,6 +32,8 @@ import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.storage.scan.Scanner;
+import dev.daybreak.task.python.ForeignOperator;
+import dev.daybreak.task.python.Interpreters;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -51,10 +53,17 @@ final class Pipelines {
   private final Inputs inputs;
   private final Scanner scanner;
   private final BroadcastTables broadcasts;
+  private final Interpreters interpreters;
   private final Map<Integer, BroadcastTables.Loan> loans = new HashMap<>();
 
   Pipelines(
-      Task task, TaskContext context, Inputs inputs, Scanner scanner, BroadcastTables broadcasts) {
+      Task task,
+      TaskContext context,
+      Inputs inputs,
+      Scanner scanner,
+      BroadcastTables broadcasts,
+      Interpreters interpreters) {
+    this.interpreters = interpreters;
     this.task = task;
     this.context = context;
     this.inputs = inputs;
@@ -95,6 +104,7 @@ final class Pipelines {
     return switch (node) {
       case Node.Aggregate aggregate -> aggregate.partial();
       case Node.TopPerGroup top -> top.partial();
+      case Node.Foreign _ -> true;
       case Node.Sort _ ->
           node.equals(task.program().root()) && !(task.program().sink() instanceof Sink.Encode);
       default -> false;
@@ -112,7 +122,7 @@ final class Pipelines {
         };
     return input instanceof Node.Aggregate aggregate
         ? aggregate.partial()
-        : input != null && isOverCombining(input);
+        : input instanceof Node.Foreign || (input != null && isOverCombining(input));
   }
 
   private BatchStream open(Node node, Lane lane) {
@@ -206,6 +216,7 @@ final class Pipelines {
       case Node.Aggregate n when !n.partial() && n.keys().size() > 1 ->
           inStretches(n, n.keys(), input, rows -> Aggregation.open(n, rows, context));
       case Node.Aggregate n -> Aggregation.open(n, input, context);
+      case Node.Foreign n -> new ForeignOperator(n, input, context, interpreters, task.job());
       case Node.CutWindow n -> new CutWindowOperator(n, input, context);
       case Node.WindowPiece n -> WindowOperator.ofPiece(n, input, context);
       case Node.Window n -> window(n, n.input().outputs(), input);

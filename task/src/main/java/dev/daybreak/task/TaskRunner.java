@@ -20,6 +20,7 @@ import dev.daybreak.plan.table.PieceSums;
 import dev.daybreak.storage.scan.Scanner;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.text.CsvTotals;
+import dev.daybreak.task.python.Interpreters;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -30,9 +31,12 @@ public final class TaskRunner {
   private final ObjectStore store;
   private final Scanner scanner;
   private final BroadcastTables broadcasts;
+  private final Interpreters interpreters;
 
   /** {@code shareScans} lets jobs that run at the same time read and decode a file only once. */
-  public TaskRunner(MemoryPool memory, ObjectStore store, boolean shareScans) {
+  public TaskRunner(
+      MemoryPool memory, ObjectStore store, boolean shareScans, Interpreters interpreters) {
+    this.interpreters = interpreters;
     this.memory = memory;
     this.store = store;
     scanner = new Scanner(store, memory, shareScans);
@@ -120,6 +124,7 @@ public final class TaskRunner {
   public void release(String job) {
     scanner.release(job);
     broadcasts.release(job);
+    interpreters.release(job);
     memory.dropSpares(job);
   }
 
@@ -137,6 +142,6 @@ public final class TaskRunner {
   }
 
   private BatchStream open(Task task, TaskContext context, Inputs inputs) {
-    return new Pipelines(task, context, inputs, scanner, broadcasts).open();
+    return new Pipelines(task, context, inputs, scanner, broadcasts, interpreters).open();
   }
 }

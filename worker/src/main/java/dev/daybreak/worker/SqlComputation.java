@@ -14,6 +14,7 @@ import dev.daybreak.task.Inputs;
 import dev.daybreak.task.Task;
 import dev.daybreak.task.TaskRunner;
 import dev.daybreak.task.TaskSlots;
+import dev.daybreak.task.python.Interpreters;
 import dev.daybreak.worker.control.Command.Work;
 import java.util.List;
 import java.util.function.Consumer;
@@ -31,8 +32,12 @@ final class SqlComputation implements Computation {
   private final ObjectStore store;
 
   SqlComputation(MemoryPool memory, ObjectStore store) {
+    this(memory, store, Interpreters.NONE);
+  }
+
+  SqlComputation(MemoryPool memory, ObjectStore store, Interpreters interpreters) {
     this.store = store;
-    runner = new TaskRunner(memory, store, !Boolean.getBoolean(SEPARATE_SCANS));
+    runner = new TaskRunner(memory, store, !Boolean.getBoolean(SEPARATE_SCANS), interpreters);
   }
 
   @Override

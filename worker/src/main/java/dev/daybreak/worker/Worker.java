@@ -8,6 +8,8 @@ import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.storage.store.NativeCode;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.task.python.Interpreters;
+import dev.daybreak.task.python.Sandbox;
 import dev.daybreak.task.run.CorruptRunException;
 import dev.daybreak.wire.Timers;
 import dev.daybreak.wire.Transport;
@@ -32,6 +34,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -163,8 +166,16 @@ public final class Worker implements AutoCloseable {
 
   /** Returns once the worker listens. It keeps trying to reach the coordinators. */
   public static Worker start(WorkerConfig config, ObjectStore objects) {
+    return start(config, objects, null);
+  }
+
+  /** The same, for a worker that runs Python functions unless the sandbox is null. */
+  public static Worker start(WorkerConfig config, ObjectStore objects, @Nullable Sandbox python) {
     MemoryPool memory = new MemoryPool(config.poolBytes(), config.slots(), config.sentByteNanos());
-    return start(config, memory, new SqlComputation(memory, objects));
+    return start(
+        config,
+        memory,
+        new SqlComputation(memory, objects, new Interpreters(python, config.slots())));
   }
 
   static Worker start(WorkerConfig config, MemoryPool memory, Computation computation) {

@@ -7,6 +7,7 @@ import dev.daybreak.cli.io.UserFiles;
 import dev.daybreak.cli.local.LocalCluster;
 import dev.daybreak.storage.iceberg.CatalogSettings;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,12 @@ public final class UpCommand implements Callable<Integer> {
       description = "Serve Spark Connect, for PySpark, on every coordinator.")
   boolean connect;
 
+  @Option(
+      names = "--python",
+      paramLabel = "PATH",
+      description = "The interpreter with which workers run PySpark's functions, in a sandbox.")
+  @Nullable Path python;
+
   @Mixin JsonOption json;
 
   @Option(
@@ -65,6 +72,10 @@ public final class UpCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     if (catalog != null && warehouse.url() != null) {
       throw UserFiles.invalid("Give --catalog or --warehouse, not both.");
+    }
+    if (python != null && !(Files.isRegularFile(python) && Files.isExecutable(python))) {
+      throw UserFiles.invalid(
+          "--python must be the path of an interpreter, which %s is not.".formatted(python));
     }
     LocalCluster cluster = new LocalCluster(dir).withCurrentState(stateIsCurrent);
     String stateUrl = state == null ? null : UserFiles.absolute(state);
@@ -79,7 +90,8 @@ public final class UpCommand implements Callable<Integer> {
                 catalog == null ? null : CatalogSettings.of(catalog),
                 warehouse.url(),
                 sql,
-                connect));
+                connect,
+                python == null ? null : python.toAbsolutePath().normalize().toString()));
     String ui = ClusterFile.read(cluster.clusterFile()).coordinators().getFirst();
     Terminal.note("Nodes started: %d. The web UI is at %s".formatted(started.size(), ui));
     for (ClusterFile.SqlServer server : ClusterFile.read(cluster.clusterFile()).sql()) {

@@ -59,7 +59,8 @@ public final class LocalCluster {
       @Nullable CatalogSettings catalog,
       @Nullable String warehouse,
       boolean sql,
-      boolean connect) {}
+      boolean connect,
+      @Nullable String python) {}
 
   private final Path dir;
   private boolean stateIsCurrent;
@@ -293,6 +294,12 @@ public final class LocalCluster {
               pool.coordinators().stream()
                   .map(member -> new PoolConfig.ConnectPort(member.name(), free.next()))
                   .toList());
+    }
+    if (shape.python() instanceof String python && !python.equals(pool.workers().python())) {
+      if (running) {
+        throw invalid("To give this cluster another --python, run down first.");
+      }
+      pool = pool.with(pool.workers().withPython(python));
     }
     PoolConfig changed = pool.with(pool.workers().with(shape.slots(), shape.memory()));
     UserFiles.writePrivateJson(poolFile(), changed);

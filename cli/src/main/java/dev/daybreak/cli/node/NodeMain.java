@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -67,7 +68,17 @@ public final class NodeMain {
                 .with(Integer.valueOf(args[5]), Size.parse(args[6]))
                 .on(args[7].isEmpty() ? null : args[7], Boolean.parseBoolean(args[8]));
         WorkerConfig config = worker(pool.with(settings), name, dir, args[4]);
-        Worker worker = Worker.start(config, ObjectStores.forWorker());
+        Worker worker =
+            Worker.start(
+                config,
+                ObjectStores.forWorker(),
+                settings.sandbox(
+                    List.of(
+                        dir,
+                        Path.of(args[1]),
+                        Path.of(pool.credentials()),
+                        Path.of(pool.state()),
+                        Path.of(System.getProperty("user.home", "/root")))));
         if (args.length > 9 && Integer.parseInt(args[9]) > 0) {
           var _ =
               WorkerProbes.serve(

@@ -16,6 +16,7 @@ import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.storage.iceberg.CatalogPlace;
 import dev.daybreak.storage.iceberg.CatalogSettings;
 import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.task.python.Sandbox;
 import dev.daybreak.wire.NodeCredentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -82,6 +83,9 @@ public record PoolConfig(
    * @param graceS the most seconds for which it drains after SIGTERM
    * @param rack its rack or zone. Copies of its runs go to another
    * @param spot whether its machine may be taken back at any time
+   * @param python the interpreter for users' functions, which are refused without one
+   * @param pythonMemory what each slot's Python may take, besides {@code memory}
+   * @param pythonTimeoutS how long a function may take over one batch or group
    */
   public record Workers(
       @JsonProperty(required = true) int slots,
@@ -91,7 +95,13 @@ public record PoolConfig(
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer graceS,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String rack,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-          boolean spot) {
+          boolean spot,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String python,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Size pythonMemory,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer pythonTimeoutS) {
+    private static final long DEFAULT_PYTHON_BYTES = 2L << 30;
+    private static final int DEFAULT_PYTHON_TIMEOUT_S = 600;
+
     /** Within the 30 s that Kubernetes and most spot machines give. */
     private static final int DEFAULT_GRACE_S = 25;
 
@@ -108,11 +118,33 @@ public record PoolConfig(
         throw invalid(
             "A rack's name is 1 to 64 letters, digits, dots, slashes, hyphens and underscores.");
       }
+      if ((python != null && !python.startsWith("/"))
+          || (pythonTimeoutS != null && pythonTimeoutS < 1)) {
+        throw invalid(
+            "A worker's python must be an absolute path, and its python_timeout_s at least 1.");
+      }
       WorkerMemory.check(memory);
     }
 
     public static Workers of(int slots, Size memory) {
-      return new Workers(slots, memory, null, 0, null, null, false);
+      return new Workers(slots, memory, null, 0, null, null, false, null, null, null);
+    }
+
+    /** Null if there is no Python. */
+    @Nullable Sandbox sandbox(List<Path> hidden) {
+      return python == null
+          ? null
+          : new Sandbox(
+                  Path.of(python),
+                  pythonMemory == null ? DEFAULT_PYTHON_BYTES : pythonMemory.bytes(),
+                  Duration.ofSeconds(
+                      pythonTimeoutS == null ? DEFAULT_PYTHON_TIMEOUT_S : pythonTimeoutS))
+              .hiding(hidden);
+    }
+
+    public Workers withPython(String interpreter) {
+      return new Workers(
+          slots, memory, disk, port, graceS, rack, spot, interpreter, pythonMemory, pythonTimeoutS);
     }
 
     Duration grace() {
@@ -127,12 +159,24 @@ public record PoolConfig(
           port,
           graceS,
           rack,
-          spot);
+          spot,
+          python,
+          pythonMemory,
+          pythonTimeoutS);
     }
 
     public Workers on(@Nullable String newRack, boolean spotMachine) {
       return new Workers(
-          slots, memory, disk, port, graceS, newRack == null ? rack : newRack, spot || spotMachine);
+          slots,
+          memory,
+          disk,
+          port,
+          graceS,
+          newRack == null ? rack : newRack,
+          spot || spotMachine,
+          python,
+          pythonMemory,
+          pythonTimeoutS);
     }
   }
 

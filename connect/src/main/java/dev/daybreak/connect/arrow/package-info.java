@@ -1,8 +1,4 @@
-/**
- * Arrow's stream format, and Spark's types. A value is a {@code Long}, a {@code Double}, a {@code
- * BigInteger} for a decimal's digits, bytes, or a list of the parts of an array, map, entry or
- * struct.
- */
+/** Spark's types, and rows as its clients send and take them. */
 @NullMarked
 package dev.daybreak.connect.arrow;
 

@@ -112,6 +112,13 @@ final class Expressions {
                   tree.at(),
                   value.getNamedArgumentExpression().getKey(),
                   value(value.getNamedArgumentExpression().getValue()));
+          case COMMON_INLINE_USER_DEFINED_FUNCTION -> {
+            var function = value.getCommonInlineUserDefinedFunction();
+            yield PythonSteps.call(
+                function,
+                items(function.getArgumentsList()).stream().map(Expressions::unnamed).toList(),
+                tree);
+          }
           case SUBQUERY_EXPRESSION -> subquery(value.getSubqueryExpression());
           default -> throw Messages.unsupported(value.getExprTypeCase());
         };

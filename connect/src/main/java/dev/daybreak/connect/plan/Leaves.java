@@ -1,8 +1,7 @@
 package dev.daybreak.connect.plan;
 
-import dev.daybreak.connect.arrow.ArrowReader;
+import dev.daybreak.connect.arrow.ClientRows;
 import dev.daybreak.connect.arrow.DataTypes;
-import dev.daybreak.connect.arrow.Values;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
@@ -18,6 +17,8 @@ import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.sql.syntax.SyntaxTrees;
 import dev.daybreak.sql.syntax.TypeName;
+import dev.daybreak.storage.arrow.ArrowReader;
+import dev.daybreak.storage.arrow.Values;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -147,7 +148,7 @@ record Leaves(Steps steps) {
 
   Frame local(LocalRelation local) {
     Trees tree = steps.tree();
-    ArrowReader.Table sent = ArrowReader.read(local.getData());
+    ArrowReader.Table sent = ClientRows.read(local.getData());
     DataType declared =
         local.hasSchema()
             ? DataTypes.parse(local.getSchema())

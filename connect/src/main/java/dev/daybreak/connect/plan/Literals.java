@@ -1,13 +1,13 @@
 package dev.daybreak.connect.plan;
 
 import dev.daybreak.connect.arrow.DataTypes;
-import dev.daybreak.connect.arrow.Values;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.IntervalFields;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.syntax.Expression;
+import dev.daybreak.storage.arrow.Values;
 import java.math.BigDecimal;
 import java.time.temporal.ChronoUnit;
 

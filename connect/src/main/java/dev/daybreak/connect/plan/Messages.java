@@ -59,8 +59,8 @@ public final class Messages {
             ? "Streaming"
             : name.startsWith("ML_")
                 ? "MLlib"
-                : name.matches("COMMON_INLINE.*|MAP_PARTITIONS|(CO_)?GROUP_MAP|REGISTER_.*")
-                    ? "A function written in Python"
+                : name.matches("COMMON_INLINE.*|REGISTER_.*")
+                    ? "A table function or a data source written in Python"
                     : "Spark Connect's " + Names.fold(name));
   }
 

@@ -60,6 +60,9 @@ record Steps(
           ? null
           : relation.getWithRelations().getRoot();
     }
+    if (relation.hasCoGroupMap()) {
+      return null;
+    }
     var kind = Relation.getDescriptor().findFieldByNumber(relation.getRelTypeCase().getNumber());
     var input = kind == null ? null : kind.getMessageType().findFieldByName("input");
     return input != null
@@ -136,6 +139,12 @@ record Steps(
               new Joins(this)
                   .lateral(
                       relation.getLateralJoin(), input.apply(relation.getLateralJoin().getLeft()));
+          case CO_GROUP_MAP ->
+              new PythonSteps(this)
+                  .cogroups(
+                      relation.getCoGroupMap(),
+                      input.apply(relation.getCoGroupMap().getInput()),
+                      input.apply(relation.getCoGroupMap().getOther()));
           case SET_OP -> new SetOperations(this).of(relation.getSetOp(), input);
           default -> throw Messages.unsupported(relation.getRelTypeCase());
         };
@@ -157,6 +166,8 @@ record Steps(
               input.shown().stream()
                   .map(column -> column.in(relation.getSubqueryAlias().getAlias()))
                   .toList());
+      case MAP_PARTITIONS -> new PythonSteps(this).map(relation.getMapPartitions(), input);
+      case GROUP_MAP -> new PythonSteps(this).groups(relation.getGroupMap(), input);
       case FILTER -> rows.filter(relation.getFilter());
       case SORT -> rows.sort(relation.getSort());
       case LIMIT -> rows.slice(null, tree.number(relation.getLimit().getLimit()));

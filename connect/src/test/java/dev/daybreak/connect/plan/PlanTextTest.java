@@ -57,7 +57,7 @@ class PlanTextTest {
   @Test
   void localRowsThatAreCutShortAreRefused() {
     ByteString whole =
-        dev.daybreak.connect.arrow.ArrowWriter.write(
+        dev.daybreak.connect.arrow.ClientRows.write(
             List.of(new Field("n", Type.BIGINT)), List.of(List.of(1L, 2L)), 2);
     Function<ByteString, Select> read =
         data ->

@@ -170,7 +170,7 @@ record ScriptIntake(SqlScripts scripts, BlockingCalls calls, Sessions sessions) 
             submitted,
             new Change.Pinned(
                 id,
-                calls.plans().keep(id, query),
+                calls.plans().keep(id, query.storingIn(scripts.rowsFolderOf(id))),
                 InputDigest.of(job, output, query).with(listed))));
   }
 

@@ -1,8 +1,11 @@
 package dev.daybreak.plan.stage;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.table.PinnedTable;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param nextId the first id that no symbol or leaf has
  * @param sharing null if the job has nothing to share
  * @param outputBytes an estimate; null in steps that an earlier version logged
+ * @param stored by name, the files of foreign stages that the node scans
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Remainder(
@@ -27,7 +31,20 @@ public record Remainder(
     int nextStage,
     int nextId,
     @Nullable Sharing sharing,
-    @Nullable Long outputBytes) {
+    @Nullable Long outputBytes,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<String, PinnedTable> stored) {
+  public Remainder(
+      Node node,
+      List<Input> inputs,
+      long costMicros,
+      int nextStage,
+      int nextId,
+      @Nullable Sharing sharing,
+      @Nullable Long outputBytes) {
+    this(node, inputs, costMicros, nextStage, nextId, sharing, outputBytes, Map.of());
+  }
+
   public Remainder(Node node, List<Input> inputs, long costMicros, int nextStage, int nextId) {
     this(node, inputs, costMicros, nextStage, nextId, null, null);
   }
@@ -59,13 +76,18 @@ public record Remainder(
         sharing == null
             ? null
             : new Sharing(sharing.uses(), sharing.offered(), sharing.stages(), turns);
-    return new Remainder(node, inputs, costMicros, nextStage, nextId, told, outputBytes);
+    return new Remainder(node, inputs, costMicros, nextStage, nextId, told, outputBytes, stored);
   }
 
   /** This, with no stage numbered below that id from now on. */
   public Remainder from(int stage) {
     return new Remainder(
-        node, inputs, costMicros, Math.max(nextStage, stage), nextId, sharing, outputBytes);
+        node, inputs, costMicros, Math.max(nextStage, stage), nextId, sharing, outputBytes, stored);
+  }
+
+  /** This, with another tree that scans those files. */
+  public Remainder scanning(Node other, Map<String, PinnedTable> files) {
+    return new Remainder(other, inputs, costMicros, nextStage, nextId, sharing, outputBytes, files);
   }
 
   /**

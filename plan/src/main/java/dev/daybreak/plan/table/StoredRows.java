@@ -100,13 +100,9 @@ public record StoredRows(String folder, List<Type> types, List<Integer> valueles
     return new Node.Project(rows, carriers, retyped(columns, carriers));
   }
 
-  /** Reads them, as these columns. */
-  public Node scan(String table, List<Symbol> columns, Ids ids) {
-    List<Symbol> carriers = carriers(ids);
-    return new Node.Project(
-        new Node.Scan(ids.fresh(), table, carriers, List.of(), carriers),
-        columns,
-        retyped(carriers, columns));
+  /** The other way round: these columns, of rows that are as they were written. */
+  public static Node restoring(Node carried, List<Symbol> columns) {
+    return new Node.Project(carried, columns, retyped(carried.outputs(), columns));
   }
 
   private List<Symbol> carriers(Ids ids) {

@@ -18,6 +18,10 @@ public final class Costs {
   private static final double MOVE_NANOS_PER_VALUE = 3;
   private static final double HASH_NANOS_PER_ROW = 15;
   private static final double SORT_NANOS_PER_ROW = 60;
+
+  /** A guess, for a short function in Python. */
+  private static final double FOREIGN_NANOS_PER_ROW = 2000;
+
   private static final double ENCODE_NANOS_PER_VALUE = 20;
   private static final double PAIR_NANOS = 3;
 
@@ -62,6 +66,7 @@ public final class Costs {
       case Node.Sort n ->
           estimator.rows(n.input()) * HASH_NANOS_PER_ROW + estimator.rows(n) * SORT_NANOS_PER_ROW;
       case Node.WindowPiece n -> estimator.rows(n) * SORT_NANOS_PER_ROW;
+      case Node.Foreign n -> estimator.rows(n) * n.calls().size() * FOREIGN_NANOS_PER_ROW;
       case Node.CutWindow n -> estimator.rows(n) * HASH_NANOS_PER_ROW;
       case Node.Window n -> estimator.rows(n) * SORT_NANOS_PER_ROW;
       case Node.Join n when n.keys().isEmpty() ->

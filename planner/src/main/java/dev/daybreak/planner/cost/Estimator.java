@@ -189,6 +189,7 @@ public final class Estimator {
       case Node.KeyFilter n -> of(n.input());
       case Node.BuildKeyFilter _ -> new Estimate(1, Map.of());
       case Node.Window n -> of(n.input());
+      case Node.Foreign n -> of(n.input());
       case Node.CutWindow n -> of(n.input());
       case Node.WindowPiece n -> of(n.input());
       case Node.Shared n -> project(of(n.input()), n.outputs(), n.input().outputs());

@@ -52,6 +52,7 @@ public final class Pushdown {
       case Node.Window n -> through(simplified(n), n.partition(), above);
       case Node.Sort n when n.offset() == 0 && n.limit() == Node.Sort.NO_LIMIT ->
           push(n.input(), above);
+      case Node.Foreign n when n.form().keepsRows() -> through(n, n.input().outputs(), above);
       case Node.Unnest n -> unnest(n, above);
       case Node.Join n -> join(n, above);
       case Node.Let n -> {

@@ -19,6 +19,7 @@ import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.plan.stage.Step;
+import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.planner.cost.Costs;
 import dev.daybreak.planner.cost.Estimator;
@@ -53,6 +54,7 @@ public final class Cutter {
   private static final int SLOTS_PER_RANGE = 8;
 
   private final Query query;
+  private final Map<String, PinnedTable> stored;
   private final Map<Integer, StageSummary> complete;
   private final PoolShape pool;
   private final Sizing sizing;
@@ -79,7 +81,10 @@ public final class Cutter {
     this.sizing = sizing;
     ids = new Ids(remainder.nextId());
     nextStage = remainder.nextStage();
-    estimator = new Estimator(query.tables(), remainder.node());
+    stored = remainder.stored();
+    Map<String, PinnedTable> tables = new TreeMap<>(query.tables());
+    tables.putAll(stored);
+    estimator = new Estimator(tables, remainder.node());
     costs = new Costs(estimator);
     for (Remainder.Input input : remainder.inputs()) {
       StageSummary summary = complete.get(input.stage());
@@ -92,6 +97,10 @@ public final class Cutter {
     sharing.stages().forEach((stage, source) -> estimator.learn(stage, source.rows()));
     earlySamples = new EarlySamples(this, OutputStages.order(query), remainder.node());
     bucketed = new BucketedScans(this, remainder.node());
+  }
+
+  Query query() {
+    return query;
   }
 
   public Estimator estimator() {
@@ -400,7 +409,8 @@ public final class Cutter {
             sharing.uses().isEmpty()
                 ? null
                 : new Sharing(sharing.uses(), List.of(), sharing.stages()),
-            storedBytes(rest)));
+            storedBytes(rest),
+            StoringStages.scannedBy(rest, stored)));
   }
 
   Step lastStep() {

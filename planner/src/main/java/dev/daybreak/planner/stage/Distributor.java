@@ -50,6 +50,7 @@ public final class Distributor {
       case Node.Let n -> let(n);
       case Node.Recursion n -> new RecursionLevels(cutter, this).visit(n);
       case Node.KeyFilter n -> keyFilter(n);
+      case Node.Foreign n -> new StoringStages(cutter).foreign(n, visit(n.input(), n.keys()));
       case Node.Unary n -> {
         Flow input = visit(n.input(), wanted);
         yield input.with(Nodes.withInput(n, input.node()));
@@ -260,6 +261,9 @@ public final class Distributor {
     Flow definition = visit(node.definition(), uses.suited(wanted) > 1 ? wanted : List.of());
     if (definition.isWaiting()) {
       return Flow.waiting(new Node.Let(node.id(), definition.node(), visit(node.body()).node()));
+    }
+    if (StoringStages.onlyScansStoredRows(definition.node())) {
+      return visit(new StoringStages(cutter).withScansForUses(node, definition.node()));
     }
     List<Symbol> columns = definition.node().outputs();
     List<Symbol> hashed = definition.hashedAmong(columns).stream().map(columns::get).toList();

@@ -36,6 +36,7 @@ final class Labels {
       case Node.TopPerGroup top -> top.partial() ? "combine" : "top per group";
       case Node.Join _ -> "join";
       case Node.Window _, Node.WindowPiece _ -> "window";
+      case Node.Foreign _ -> "Python";
       case Node.CutWindow _ -> "cut hot window";
       case Node.Sort _ -> "sort";
       case Node.BuildKeyFilter _ -> "key filter";

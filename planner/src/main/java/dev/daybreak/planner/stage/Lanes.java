@@ -147,6 +147,7 @@ final class Lanes {
       case Node.Aggregate aggregate -> aggregate.partial();
       case Node.TopPerGroup top -> top.partial();
       case Node.Window _, Node.WindowPiece _ -> false;
+      case Node.Foreign foreign -> foreign.keys().isEmpty();
       default -> true; // A sort in a spread stage only thins rows for a later one.
     };
   }

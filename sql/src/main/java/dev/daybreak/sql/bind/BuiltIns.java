@@ -8,6 +8,7 @@ import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.Origin;
 import dev.daybreak.sql.syntax.Position;
+import dev.daybreak.sql.syntax.PythonCalls;
 import dev.daybreak.sql.syntax.SparkSettings;
 import dev.daybreak.sql.syntax.TableNames;
 import java.util.ArrayList;
@@ -43,6 +44,8 @@ public final class BuiltIns {
     return dialect.functions().contains(name)
         || dialect.aggregates().contains(name)
         || WindowBinder.FUNCTIONS.contains(name)
+        || RandomFunctions.names(dialect instanceof SparkDialect).contains(name)
+        || name.equals(PythonCalls.CALL)
         || Generators.generates(Invocation.function(new Position(0), name, List.of()))
         || BOUND_BY_NAME.matcher(name).matches();
   }

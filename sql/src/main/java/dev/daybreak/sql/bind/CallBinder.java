@@ -109,7 +109,10 @@ final class CallBinder {
       nested.requireNoParameter(call);
     }
     Optional<Expr> ofList =
-        nested.special(call).or(() -> context.session.call(call, exprs, context));
+        new PythonFunctions(context)
+            .call(call, exprs, nested.isInLambda())
+            .or(() -> nested.special(call))
+            .or(() -> context.session.call(call, exprs, context));
     if (ofList.isPresent()) {
       return ofList.get();
     }

@@ -9,6 +9,7 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.sql.scalar.Nested;
+import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Frames;
 import dev.daybreak.sql.syntax.Origin;
 import dev.daybreak.sql.syntax.Query;
@@ -96,6 +97,12 @@ final class FrameBinder implements Frames {
     Origin own = context.origin;
     return context.within(
         new Origin(text, own.spark(), own.namespace(), own.outside()), () -> bind(query));
+  }
+
+  @Override
+  public Rows map(Rows arguments, String function, Expression description) {
+    return new Step(
+        new PythonFunctions(context).map(((Step) arguments).table, function, description));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.daybreak.sql.bind;
 
+import com.google.common.collect.Maps;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
@@ -41,7 +42,9 @@ final class RowValues {
     /** The row's place among those with its hash, from 1. With the hash it names the row. */
     COPY,
     /** The row's place among all rows, from 1. Each key of their order has three arguments. */
-    NUMBER
+    NUMBER,
+    /** What a {@linkplain PythonFunctions Python function} gives. */
+    PYTHON
   }
 
   private final Context context;
@@ -73,14 +76,14 @@ final class RowValues {
   }
 
   static boolean isDraw(Call call) {
-    return call.function() == Function.PER_ROW;
+    return call.function() == Function.PER_ROW && kindOf(call) != Kind.PYTHON;
   }
 
   private static Kind kindOf(Call call) {
     return Kind.valueOf(((Literal.Text) call.args().getFirst()).value());
   }
 
-  private static List<Expr> argsOf(Call call) {
+  static List<Expr> argsOf(Call call) {
     return call.args().subList(2, call.args().size());
   }
 
@@ -97,15 +100,29 @@ final class RowValues {
     if (!Trees.freeSymbols(rows).isEmpty() || !rows.outputs().containsAll(Exprs.symbols(values))) {
       throw unsupported("in a correlated subquery or a lateral view");
     }
-    if (calls.stream()
-        .anyMatch(
-            call ->
-                columns.get(call) instanceof Symbol column && !rows.outputs().contains(column))) {
+    // A call with no site is the same wherever its arguments are, so other rows may make it anew.
+    calls.stream()
+        .filter(call -> call.args().get(1).equals(Build.bigint(0)) && isElsewhere(call, rows))
+        .forEach(columns::remove);
+    if (calls.stream().anyMatch(call -> isElsewhere(call, rows))) {
       throw unsupported("in this place");
     }
     calls.removeIf(columns::containsKey);
     Node more = numbered(identified(rows, calls), rows.outputs(), calls);
-    return addTo(more, values.stream().map(value -> Trees.replace(value, columns)).toList());
+    List<Call> python = ofKind(Kind.PYTHON, calls);
+    if (!python.isEmpty()) {
+      more = new PythonFunctions(context).addTo(more, python);
+      int first = more.outputs().size() - python.size();
+      for (int i = 0; i < python.size(); i++) {
+        columns.put(python.get(i), more.outputs().get(first + i));
+      }
+    }
+    Map<Call, Symbol> here = Maps.filterValues(columns, Set.copyOf(more.outputs())::contains);
+    return addTo(more, values.stream().map(value -> Trees.replace(value, here)).toList());
+  }
+
+  private boolean isElsewhere(Call call, Node rows) {
+    return columns.get(call) instanceof Symbol column && !rows.outputs().contains(column);
   }
 
   /** Adds the calls that were bound with no {@link Relation}, such as those of VALUES. */
@@ -113,6 +130,11 @@ final class RowValues {
     return Nodes.rewrite(
         root,
         node -> {
+          if (node instanceof Node.Recursion loop
+              && Nodes.find(loop.next(), Node.Foreign.class).stream()
+                  .anyMatch(calls -> reads(calls, loop))) {
+            throw unsupported("in a recursive query");
+          }
           if (Trees.exprs(node).stream().noneMatch(RowValues::areIn)) {
             return node;
           }
@@ -122,6 +144,10 @@ final class RowValues {
           Added added = addTo(input, values);
           return new Node.Project(added.rows, outputs, added.values);
         });
+  }
+
+  private static boolean reads(Node tree, Node.Recursion loop) {
+    return Nodes.find(tree, Node.Shared.class).stream().anyMatch(use -> use.id() == loop.id());
   }
 
   private static void collectInnermost(Expr value, Set<Call> found) {

@@ -37,6 +37,7 @@ import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.Operators;
 import dev.daybreak.sql.syntax.OrderItem;
+import dev.daybreak.sql.syntax.PythonCalls;
 import dev.daybreak.sql.syntax.Syntax;
 import dev.daybreak.sql.syntax.SyntaxTrees;
 import dev.daybreak.sql.syntax.TypeName;
@@ -359,6 +360,12 @@ final class SparkColumnNames {
     String name = call.name();
     if (name.equals(Operators.INTERVAL_FUNCTION)) {
       return printInterval(call);
+    }
+    if (name.equals(PythonCalls.CALL) && call.args().getFirst() instanceof Text function) {
+      return call.args().stream()
+          .skip(2)
+          .map(this::print)
+          .collect(Collectors.joining(", ", function.value() + "(", ")"));
     }
     if (name.equals("unhex") && isWritten(call, "X")) {
       return "X'%s'".formatted(textOf(dialect.call("hex", List.of(literal(call)))));

@@ -232,6 +232,16 @@ final class Trees {
       case Node.Join n ->
           new Node.Join(n.kind(), in.getFirst(), in.getLast(), List.of(), n.residual(), outputs);
       case Node.Union _ -> new Node.Union(in, outputs);
+      case Node.Foreign n ->
+          new Node.Foreign(
+              in.getFirst(),
+              n.calls().stream()
+                  .map(
+                      call ->
+                          new Node.Foreign.Applied(
+                              call.code(), all.apply(call.args()), one.apply(call.output())))
+                  .toList(),
+              outputs);
       case Node.Shared n -> new Node.Shared(n.id(), n.input(), outputs);
       case Node.Sort n ->
           new Node.Sort(in.getFirst(), order.apply(n.order()), n.offset(), n.limit());

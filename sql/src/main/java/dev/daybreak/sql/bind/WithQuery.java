@@ -144,7 +144,9 @@ final class WithQuery {
     return Nodes.rewrite(
         root,
         node ->
-            node instanceof Node.Shared shared && uses.count(shared.id()) == 1
+            node instanceof Node.Shared shared
+                    && uses.count(shared.id()) == 1
+                    && !(shared.input() instanceof Node.Foreign)
                 ? Trees.inlined(shared)
                 : node);
   }

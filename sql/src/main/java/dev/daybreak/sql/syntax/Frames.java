@@ -28,5 +28,11 @@ public interface Frames {
   /** The same for a query that has a text of its own, into which its errors point. */
   Rows bind(Query query, SqlText text);
 
+  /**
+   * The rows of one struct that a {@linkplain PythonCalls Python function} gives for these, whose
+   * columns are its arguments.
+   */
+  Rows map(Rows arguments, String function, Expression description);
+
   boolean isAggregate(String function);
 }

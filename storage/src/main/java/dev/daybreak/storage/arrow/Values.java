@@ -1,4 +1,4 @@
-package dev.daybreak.connect.arrow;
+package dev.daybreak.storage.arrow;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;

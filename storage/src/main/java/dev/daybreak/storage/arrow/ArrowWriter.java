@@ -1,11 +1,8 @@
-package dev.daybreak.connect.arrow;
+package dev.daybreak.storage.arrow;
 
-import com.google.common.collect.Streams;
 import com.google.flatbuffers.FlatBufferBuilder;
-import com.google.protobuf.ByteString;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Type;
-import dev.daybreak.sql.syntax.Names;
 import java.io.ByteArrayOutputStream;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -46,7 +43,7 @@ public final class ArrowWriter {
   private ArrowWriter() {}
 
   /** Takes the values of each column. An interval may come as a struct of its microseconds. */
-  public static ByteString write(List<Field> fields, List<? extends List<?>> columns, int rows) {
+  public static byte[] write(List<Field> fields, List<? extends List<?>> columns, int rows) {
     var writer = new ArrowWriter();
     for (int i = 0; i < fields.size(); i++) {
       writer.add(fields.get(i).type(), columns.get(i));
@@ -54,11 +51,8 @@ public final class ArrowWriter {
     var stream = new ByteArrayOutputStream();
     var schema = new FlatBufferBuilder();
     int[] described =
-        Streams.zip(
-                Names.distinctBesideOwn(fields.stream().map(Field::name).toList()).stream(),
-                fields.stream(),
-                (name, field) -> describe(schema, name, field.type(), true))
-            .mapToInt(at -> at)
+        fields.stream()
+            .mapToInt(field -> describe(schema, field.name(), field.type(), true))
             .toArray();
     frame(
         stream,
@@ -75,7 +69,7 @@ public final class ArrowWriter {
         writer.describeBatch(batch, rows),
         writer.body.toByteArray());
     stream.writeBytes(little(8).putInt(-1).array());
-    return ByteString.copyFrom(stream.toByteArray());
+    return stream.toByteArray();
   }
 
   private int describeBatch(FlatBufferBuilder out, int rows) {

@@ -1,15 +1,13 @@
-package dev.daybreak.connect.arrow;
+package dev.daybreak.storage.arrow;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.protobuf.ByteString;
 import dev.daybreak.engine.column.Int128;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.IntervalFields;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Type;
-import dev.daybreak.sql.syntax.Limits;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.temporal.ChronoUnit;
@@ -33,10 +31,9 @@ import org.apache.arrow.flatbuf.TimeUnit;
 import org.apache.arrow.flatbuf.Timestamp;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a stream that a client has sent. Its lengths are not trusted. */
+/** Reads a stream that a client or a Python function has sent. Its lengths are not trusted. */
 public final class ArrowReader {
-  /** In all columns, at any depth. */
-  private static final int MAX_VALUES = Limits.PLAN_SIZE / 2;
+  private static final int MAX_FIELDS = 1 << 14;
 
   private final RecordBatch batch;
   private final ByteBuffer body;
@@ -54,24 +51,24 @@ public final class ArrowReader {
     this.room = room;
   }
 
-  public static Table read(ByteString stream) {
+  /** Takes the most values that it may have in all columns, at any depth. */
+  public static Table read(byte[] stream, int maxValues) {
     try {
-      return read(ByteBuffer.wrap(stream.toByteArray()).order(ByteOrder.LITTLE_ENDIAN));
+      return read(ByteBuffer.wrap(stream).order(ByteOrder.LITTLE_ENDIAN), maxValues);
     } catch (IndexOutOfBoundsException
         | java.nio.BufferUnderflowException
         | IllegalArgumentException
         | ArithmeticException
         | NullPointerException e) {
-      throw new JobException(
-          ErrorCode.INVALID_ARGUMENT, "The local rows are no valid Arrow stream.", e);
+      throw new JobException(ErrorCode.INVALID_ARGUMENT, "The rows are no valid Arrow stream.", e);
     }
   }
 
-  private static Table read(ByteBuffer in) {
+  private static Table read(ByteBuffer in, int maxValues) {
     List<org.apache.arrow.flatbuf.Field> described = new ArrayList<>();
     List<Field> fields = new ArrayList<>();
     List<List<@Nullable Object>> columns = new ArrayList<>();
-    long room = MAX_VALUES;
+    long room = maxValues;
     int rows = 0;
     for (int length; in.hasRemaining() && in.getInt() == -1 && (length = in.getInt()) != 0; ) {
       Message message = Message.getRootAsMessage(take(in, length));
@@ -113,9 +110,9 @@ public final class ArrowReader {
   }
 
   private static Field fieldOf(org.apache.arrow.flatbuf.Field field, int depth, int[] parts) {
-    if (depth > 2 * Limits.NESTING || ++parts[0] > 4 * Limits.COLUMNS) {
+    if (depth > 2 * Type.MAX_DEPTH || ++parts[0] > MAX_FIELDS) {
       throw new JobException(
-          ErrorCode.LIMIT_EXCEEDED, "The local rows have too many fields, or nest too deep.");
+          ErrorCode.LIMIT_EXCEEDED, "The rows have too many fields, or nest too deep.");
     }
     List<Field> children =
         IntStream.range(0, field.childrenLength())
@@ -186,7 +183,7 @@ public final class ArrowReader {
 
   private static JobException unsupported(String type) {
     return new JobException(
-        ErrorCode.NOT_SUPPORTED, "Arrow's %s is not supported in local rows.".formatted(type));
+        ErrorCode.NOT_SUPPORTED, "Arrow's %s is not supported.".formatted(type));
   }
 
   private int counted(long length) {
@@ -194,8 +191,7 @@ public final class ArrowReader {
     if (length < 0 || room < 0) {
       throw new JobException(
           ErrorCode.LIMIT_EXCEEDED,
-          "Local rows may have %d values in all. Write them to a file, and read that."
-              .formatted(MAX_VALUES));
+          "The rows have too many values. Write them to a file, and read that.");
     }
     return (int) length;
   }
@@ -242,12 +238,14 @@ public final class ArrowReader {
       case VARCHAR, BINARY -> {
         ByteBuffer text = buffer();
         requireAscending(offset, data, large);
-        yield row ->
-            ByteString.copyFrom(
-                    text.slice(
-                        offset.applyAsInt(row),
-                        offset.applyAsInt(row + 1) - offset.applyAsInt(row)))
-                .toByteArray();
+        yield row -> {
+          ByteBuffer value =
+              text.slice(
+                  offset.applyAsInt(row), offset.applyAsInt(row + 1) - offset.applyAsInt(row));
+          byte[] bytes = new byte[value.remaining()];
+          value.get(bytes);
+          return bytes;
+        };
       }
       case ARRAY, MAP -> {
         requireAscending(offset, data, large);

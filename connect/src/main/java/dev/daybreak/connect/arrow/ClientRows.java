@@ -1,0 +1,31 @@
+package dev.daybreak.connect.arrow;
+
+import com.google.common.collect.Streams;
+import com.google.protobuf.ByteString;
+import dev.daybreak.plan.Field;
+import dev.daybreak.sql.syntax.Limits;
+import dev.daybreak.sql.syntax.Names;
+import dev.daybreak.storage.arrow.ArrowReader;
+import dev.daybreak.storage.arrow.ArrowWriter;
+import java.util.List;
+
+/** Arrow streams in the protocol's messages. */
+public final class ClientRows {
+  /** Each value of a client's local rows becomes a part of a plan. */
+  private static final int MAX_VALUES = Limits.PLAN_SIZE / 2;
+
+  private ClientRows() {}
+
+  public static ArrowReader.Table read(ByteString stream) {
+    return ArrowReader.read(stream.toByteArray(), MAX_VALUES);
+  }
+
+  /** As {@link ArrowWriter#write}, with distinct names. */
+  public static ByteString write(List<Field> fields, List<? extends List<?>> columns, int rows) {
+    List<String> names = Names.distinctBesideOwn(fields.stream().map(Field::name).toList());
+    List<Field> named =
+        Streams.zip(names.stream(), fields.stream(), (name, field) -> new Field(name, field.type()))
+            .toList();
+    return ByteString.copyFrom(ArrowWriter.write(named, columns, rows));
+  }
+}
