@@ -26,3 +26,24 @@ The check of a statement's condition already covered delete files, by their part
 The library's own validation starts at the current snapshot, and so checks nothing: it would refuse after any expiry.
 
 A commit may now have no data file. So the search for a job's files in a table, by which a doubted commit is recognised and a sweep is stopped, reads delete manifests too.
+
+## The default
+
+A new table gets the hidden property `daybreak.merge-on-read`, and not the three modes. Those would make Spark write delete files too, which it never folds in. Under the default, a table of tiny files is still rewritten.
+
+## Thirty nights
+
+`bench/merge_nights.py --rows 8000000`: 174 MB in 16 partitions, eight cores of a quiet machine, three runs of each version. One run of each was cut off before night 30. Cells are the range of a scan's time over that of a fresh copy, each a median of nine.
+
+| | Night 10 | Night 20 | Night 30 |
+|---|---|---|---|
+| Data files + delete files; the fresh copy has 16 | 55 + 39 | 74 + 58 | 74 + 58 |
+| Version 2, six columns (0.3 s) | 1.27 to 1.40 | 1.20 to 1.37 | 1.20 to 1.29 |
+| Version 3, six columns | 1.30 to 1.37 | 1.31 to 1.32 | 1.28 to 1.35 |
+| Version 2, one column (0.12 s) | 1.45 to 1.49 | 1.56 to 1.67 | 1.61 to 1.62 |
+| Version 3, one column | 1.55 to 1.68 | 1.58 to 1.61 | 1.60 to 1.71 |
+
+A merge took 0.9 s and wrote 11 to 16 MB on average. The worst night rewrote nearly the whole table, 167 MB in 1.5 s, since scattered changes bring all files to their limit together.
+
+**The aim of 1.3 is missed for narrow scans, and only just met for wide ones.** The table does not decay, but its scans pay 60 to 100 ms whatever their width. The guess is that this is the cost of eight times the files, and not of the deleted rows. It has not been profiled.
+Untried: merging a partition's small files sooner, one Puffin file for a commit, and limits that differ by file, which would spread the worst night.

@@ -81,3 +81,21 @@ Adding 1 million rows to 16 million totals, three times each:
 | The table | `FULL JOIN` | 4.3, 4.7, 4.5 | 4.0, 3.5, 3.2 |
 
 That CPU leaves out the network's. It does not fall, probably because a bucket is one lane of 500,000 rows, which outgrows the cache.
+
+## Plain loads keep their order
+
+A load moved and sorted every row, to files that each had the whole range of every column. So no bound pruned, and a change of the newest rows touched every file.
+A query that only picks or computes columns of one table now is one stage, whose splits write what they read (`InputOrder`).
+
+The splits go by the files' sizes alone. Row groups would give more even ones, but only some footers are read when a table is pinned. What is left out, and why:
+
+| Load | Why it is still hashed |
+|---|---|
+| With a filter | Its files could be tiny, and no count comes before they are written |
+| To a partitioned table | Each split could write a file of every partition. A first stage that counts each split's partitions would tell, and is not built |
+| From CSV | Its totals are judged by the step after its scan |
+| From a few large compressed files | One task would also do all the writing |
+
+## Wide rows
+
+Buckets went by rows, so a million rows of 200 columns had two writers on eight slots. A stage's bytes depend on how it was cut, so they cannot decide files. A row is instead weighed by its columns' types. Long texts still count as short ones.

@@ -157,6 +157,18 @@ class DeleteFilesTest {
     assertThat(files()).hasSizeLessThan(35);
   }
 
+  @ParameterizedTest
+  @CsvSource({"100000,1", "1000,0"})
+  void aNewTableIsMarkedUnlessItsFilesAreTiny(int rows, int deleteFiles) {
+    tables.write(ROWS.formatted(rows), TableWrite.Mode.CREATE, "day");
+    tables.duck.execute("CREATE TABLE t AS " + ROWS.formatted(rows));
+    change("DELETE FROM t WHERE id = 2");
+    assertThat(deletes()).hasSize(deleteFiles);
+    set("write.delete.mode", "copy-on-write");
+    change("DELETE FROM t WHERE id = 4");
+    assertThat(deletes()).isEmpty();
+  }
+
   @Test
   void eachKindOfStatementFollowsItsOwnProperty() {
     create(2, 1000);

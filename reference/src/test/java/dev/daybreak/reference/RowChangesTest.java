@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.HashCode;
 import dev.daybreak.plan.stage.Sink;
+import dev.daybreak.plan.table.DeleteFormat;
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.KeyBucket;
@@ -79,6 +80,8 @@ class RowChangesTest {
   private void create(int rows, String... partitionBy) {
     tables.write(ROWS.formatted(rows), TableWrite.Mode.CREATE, partitionBy);
     tables.duck.execute("CREATE TABLE t AS " + ROWS.formatted(rows));
+    // As a table of an earlier release, or of another engine.
+    tables.table().updateProperties().remove(DeleteFormat.BY_DEFAULT).commit();
   }
 
   private void run(String sql, ObjectStore store, Reference.Options options) {

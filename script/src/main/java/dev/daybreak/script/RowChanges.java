@@ -51,6 +51,9 @@ import org.jspecify.annotations.Nullable;
  * commit notices every change that the statement has not read.
  */
 record RowChanges(Binding binding) {
+  /** Files of fewer rows on average are rewritten about as fast as they are marked. */
+  private static final long ROWS_WORTH_MARKING = 1 << 15;
+
   /**
    * A table that exists.
    *
@@ -204,7 +207,12 @@ record RowChanges(Binding binding) {
         binding.plan(
             script,
             tables,
-            new TableStatement(table, changed.mode(), own, added, deletesOf(change, target))
+            new TableStatement(
+                    table,
+                    changed.mode(),
+                    own,
+                    added,
+                    deletesOf(change, target, tables.get(RowEdit.ROWS)))
                 ::queryOf);
     if (inserts == null) {
       return new Bound.Write(target.url, query);
@@ -220,7 +228,8 @@ record RowChanges(Binding binding) {
   }
 
   /** Null if the files that lose rows must be rewritten, as they are by an overwrite. */
-  private static @Nullable DeleteFormat deletesOf(Change change, Target target) {
+  private static @Nullable DeleteFormat deletesOf(
+      Change change, Target target, @Nullable PinnedTable rows) {
     String mode =
         switch (change) {
           case Change.Insert _ -> null;
@@ -228,9 +237,15 @@ record RowChanges(Binding binding) {
           case Change.Update _ -> DeleteFormat.UPDATE_MODE;
           case Change.Merge _ -> DeleteFormat.MERGE_MODE;
         };
-    return mode != null && DeleteFormat.isAskedBy(mode, target.properties)
-        ? DeleteFormat.ofVersion(target.formatVersion)
-        : null;
+    if (mode == null || rows == null) {
+      return null;
+    }
+    boolean marks =
+        target.properties.containsKey(mode)
+            ? DeleteFormat.isAskedBy(mode, target.properties)
+            : target.properties.containsKey(DeleteFormat.BY_DEFAULT)
+                && rows.rows() >= ROWS_WORTH_MARKING * rows.files().size();
+    return marks ? DeleteFormat.ofVersion(target.formatVersion) : null;
   }
 
   private PinnedTable rowsOf(Target target) {

@@ -36,7 +36,9 @@ import java.util.List;
 record FileRewrite(
     Task task, Sink.Upload sink, TaskContext context, Scanner scanner, ObjectStore store) {
   static boolean is(Task task) {
-    return !task.splits().getFirst().parts().isEmpty();
+    return task.program().sink() instanceof Sink.Upload upload
+        && requireNonNull(upload.layout().files()).table().removesRows()
+        && !task.splits().getFirst().parts().isEmpty();
   }
 
   /** Takes rows whose last column has the numbers, which may be of other files too. */

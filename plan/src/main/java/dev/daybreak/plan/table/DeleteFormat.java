@@ -28,6 +28,12 @@ public enum DeleteFormat {
   public static final String UPDATE_MODE = "write.update.mode";
   public static final String MERGE_MODE = "write.merge.mode";
 
+  /**
+   * A table that Daybreak creates has this property. It stands for merge-on-read where a mode is
+   * not set, and leaves other engines to their own default.
+   */
+  public static final String BY_DEFAULT = "daybreak.merge-on-read";
+
   private static final List<String> MODES = List.of(DELETE_MODE, UPDATE_MODE, MERGE_MODE);
   private static final String MERGE_ON_READ = "merge-on-read";
   private static final String COPY_ON_WRITE = "copy-on-write";
@@ -57,7 +63,8 @@ public enum DeleteFormat {
 
   /** Whether any kind of statement is asked to write delete files. */
   public static boolean isAskedByAny(Map<String, String> properties) {
-    return MODES.stream().anyMatch(mode -> MERGE_ON_READ.equalsIgnoreCase(properties.get(mode)));
+    return properties.containsKey(BY_DEFAULT)
+        || MODES.stream().anyMatch(mode -> MERGE_ON_READ.equalsIgnoreCase(properties.get(mode)));
   }
 
   /** The name of a split's delete file. */

@@ -1,9 +1,11 @@
 package dev.daybreak.planner.stage;
 
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Type;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Sink.ByPartition.Group;
 import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.plan.table.TableOutput;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +15,8 @@ import java.util.TreeMap;
  * How many buckets of keys each partition of a table is cut into.
  *
  * <p>Invariant: that depends on the exact rows of each partition alone, and on no estimate, pool or
- * {@link Sizing}. So every run writes the same files.
+ * {@link Sizing}. So every run writes the same files. A wide row counts as several: see {@link
+ * #weightOf}.
  */
 final class FileLayout {
   /** A bucket has at most about so many rows, until there are enough to keep a pool busy. */
@@ -21,10 +24,17 @@ final class FileLayout {
 
   static final int AMPLE_BUCKETS = 256;
   private static final long LARGE_BUCKET_ROWS = 1 << 22;
-  private static final int MOST_BUCKETS = BucketCounts.MAX / 4;
+  static final int MOST_BUCKETS = BucketCounts.MAX / 4;
 
   /** One writer may have this many times the rows of a bucket. */
   private static final int MOST_BUCKETS_PER_WRITER = 4;
+
+  /** A row of up to about so many numbers counts once. */
+  private static final int USUAL_WIDTH = 32;
+
+  private static final int MAX_WEIGHT = 32;
+  private static final int WIDTH_OF_TEXT = 2;
+  private static final int ITEMS_PER_LIST = 4;
 
   private final long total;
   private final long bucketRows;
@@ -33,17 +43,35 @@ final class FileLayout {
   private final Map<Long, Long> rows = new TreeMap<>();
 
   /** Takes the summary of a stage whose sink is {@link Sink.Counted}. */
-  FileLayout(StageSummary counted) {
-    total = counted.rows();
+  FileLayout(StageSummary counted, int weight) {
+    total = counted.rows() * weight;
     bucketRows = bucketRows(total);
     for (StageSummary.Sample count : counted.samples()) {
       long hash = ((Literal.Exact) count.values().getFirst()).value().longValueExact();
-      rows.merge(hash, (long) count.weight(), Long::sum);
+      rows.merge(hash, (long) count.weight() * weight, Long::sum);
     }
     Sink.Counted.checkPartitions(rows.size());
     if (rows.values().stream().mapToLong(Long::longValue).sum() != total) {
       throw new IllegalStateException("The partitions' rows do not add up to " + total);
     }
+  }
+
+  /**
+   * How many rows one of these columns counts as. It goes by their types, since the bytes that a
+   * stage reports depend on how its rows were cut into blocks.
+   */
+  static int weightOf(List<TableOutput.Column> columns) {
+    double width = columns.stream().mapToDouble(column -> widthOf(column.type())).sum();
+    return (int) Math.clamp(width / USUAL_WIDTH, 1, MAX_WEIGHT);
+  }
+
+  private static double widthOf(Type type) {
+    double parts = type.children().stream().mapToDouble(part -> widthOf(part.type())).sum();
+    return switch (type.kind()) {
+      case STRUCT -> parts;
+      case ARRAY, MAP -> ITEMS_PER_LIST * parts;
+      default -> type.bytes() ? WIDTH_OF_TEXT : 1;
+    };
   }
 
   /** The buckets of a job that writes one partition of so many rows. */

@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * <p>What is left of a small file joins the new rows, or each night's MERGE would leave one more.
  *
  * <p>If the table asks for delete files, a file that loses few rows gets one and stays. It is
- * rewritten once scans would pass over too much of it, so the table needs no compaction.
+ * rewritten once scans would pass over too much of it, so deleted rows never pile up.
  *
  * <p>Invariant: which files are written depends on the table and the counts alone.
  */

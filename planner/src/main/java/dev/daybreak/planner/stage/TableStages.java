@@ -12,10 +12,12 @@ import dev.daybreak.plan.stage.Sink.ByPartition.Group;
 import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.plan.stage.Step;
+import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.plan.table.KeyBucket;
 import dev.daybreak.plan.table.TableOutput;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * one bucket and writes its files.
  *
  * <p>Rows that are spread by those keys already are stored in place, so that the scheduler puts
- * each writer beside its rows. Only rows of many partitions move again.
+ * each writer beside its rows. Only rows of many partitions move again. A plain load is not stored
+ * at all: see {@link InputOrder}.
  */
 public final class TableStages {
   /** Buckets cannot be cut later, so there are enough for this many times the rows expected. */
@@ -49,6 +52,7 @@ public final class TableStages {
   private final List<Symbol> keys;
   private final List<Symbol> partition;
   private final List<Symbol> wholeRow;
+  private final int weight;
 
   /** Null unless the job takes rows out of files. */
   private final @Nullable Removals removals;
@@ -64,6 +68,7 @@ public final class TableStages {
     keys = keysOf(query, table);
     partition = table.partition().stream().map(columns::get).toList();
     wholeRow = columns.stream().limit(table.columns().size()).distinct().toList();
+    weight = FileLayout.weightOf(table.ownColumns());
     removals = table.removesRows() ? new Removals(query, table, cutter) : null;
   }
 
@@ -73,7 +78,30 @@ public final class TableStages {
 
   /** The next step, given what is left of the query. */
   public Step finish(Node rest) {
-    return removals == null ? add(rest) : edit(rest, removals);
+    if (removals != null) {
+      return edit(rest, removals);
+    }
+    boolean mayKeepOrder =
+        partition.isEmpty()
+            && query.select().order().isEmpty()
+            && !(table.edit() != null && table.edit().keepsRows());
+    // The query decides, since what is left of it may have come to look like a plain load.
+    List<List<FilePiece>> pieces =
+        mayKeepOrder ? InputOrder.cut(query.select().root(), cutter) : List.of();
+    return pieces.isEmpty() ? add(rest) : load(query.select().root(), pieces);
+  }
+
+  private Step load(Node rows, List<List<FilePiece>> pieces) {
+    int scan = Nodes.find(rows, Node.Scan.class).getFirst().id();
+    List<KeyBucket> buckets = Collections.nCopies(pieces.size(), KeyBucket.UNKNOWN);
+    long micros = 1 + (long) cutter.costs().micros(rows, sinkOf(buckets)) / pieces.size();
+    List<Split> splits =
+        pieces.stream()
+            .map(
+                own ->
+                    new Split(List.of(new Split.TablePart(scan, own)), List.of(), 1, micros, null))
+            .toList();
+    return upload(List.of(rows), splits, buckets);
   }
 
   private Step edit(Node rest, Removals removals) {
@@ -95,8 +123,7 @@ public final class TableStages {
         return add(rows);
       }
     }
-    Node.Read rows =
-        removals.storeRowsToWrite(stored, count -> counted(keys, FileLayout.bucketsFor(count)));
+    Node.Read rows = removals.storeRowsToWrite(stored, count -> counted(keys, bucketsFor(count)));
     return rows == null ? upload(List.of(), List.of(), List.of()) : step(rows);
   }
 
@@ -124,13 +151,18 @@ public final class TableStages {
         default -> {}
       }
     }
-    double rows = Math.max(cutter.cautiousRows(flow.node()), FileLayout.SMALL_BUCKET_ROWS);
-    int buckets = FileLayout.bucketsFor((long) (SPARE_BUCKETS * rows));
+    double rows =
+        Math.max(cutter.cautiousRows(flow.node()), (double) FileLayout.SMALL_BUCKET_ROWS / weight);
+    int buckets = bucketsFor((long) (SPARE_BUCKETS * rows));
     boolean otherHash = Routing.isLoneNumber(Columns.types(keys)) && cutter.hashesReversibly();
     return cutter.step(
         flow.isSpreadBy(keys) && !otherHash
             ? storeInPlace(flow.node(), buckets)
             : cutter.cut(flow, counted(keys, buckets)));
+  }
+
+  private int bucketsFor(long rows) {
+    return FileLayout.bucketsFor((long) ((double) rows * weight));
   }
 
   private Sink counted(List<Symbol> by, int buckets) {
@@ -153,7 +185,7 @@ public final class TableStages {
 
   /** No more than the table is likely to have buckets, if the pool can do with so few. */
   private int splitsFor(Node node, int usual) {
-    int buckets = FileLayout.bucketsFor((long) cutter.estimator().rows(node));
+    int buckets = bucketsFor((long) cutter.estimator().rows(node));
     int enough =
         Math.max(Math.min(buckets, FileLayout.AMPLE_BUCKETS), 4 * cutter.pool().slots() - 1);
     double mostRows = (double) (MOST_LANES_JOINED * cutter.sizing().laneRows());
@@ -162,7 +194,7 @@ public final class TableStages {
   }
 
   private Step layOut(Node.Read read, List<Symbol> by) {
-    FileLayout layout = new FileLayout(cutter.summary(read));
+    FileLayout layout = new FileLayout(cutter.summary(read), weight);
     int count = layout.commonBuckets();
     if (count == 0) {
       return storeAgain(read, new Sink.ByPartition(partition, by, layout.groups()));
@@ -195,8 +227,9 @@ public final class TableStages {
     int stored = summary.bucketRows().length;
     for (int from = 0, width = stored / buckets.size(); from < stored; from += width) {
       long rows = Arrays.stream(summary.bucketRows(), from, from + width).sum();
-      if (rows > FileLayout.mostRowsPerWriter(summary.rows()) && !by.equals(wholeRow)) {
-        return storeAgain(read, counted(wholeRow, FileLayout.bucketsFor(summary.rows())));
+      if (rows * weight > FileLayout.mostRowsPerWriter(summary.rows() * weight)
+          && !by.equals(wholeRow)) {
+        return storeAgain(read, counted(wholeRow, bucketsFor(summary.rows())));
       }
       splits.add(
           new Split(

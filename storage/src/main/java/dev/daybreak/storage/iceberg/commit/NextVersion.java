@@ -12,6 +12,7 @@ import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.DeleteFormat;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.RowEdit;
 import dev.daybreak.plan.table.RowLineage;
@@ -446,6 +447,7 @@ public final class NextVersion {
     Map<String, String> all = new TreeMap<>(requireNonNullElse(properties, Map.of()));
     all.putIfAbsent(TableProperties.FORMAT_VERSION, FORMAT_VERSION);
     all.put(CREATOR_KEY, job);
+    all.put(DeleteFormat.BY_DEFAULT, "true");
     TableMetadata table =
         withNotesOfTypes(
             TableMetadata.newTableMetadata(schema, specOf(schema), IcebergUrl.location(url), all));

@@ -3,6 +3,7 @@ package dev.daybreak.storage.iceberg.definition;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.table.DeleteFormat;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableEdit;
 import dev.daybreak.storage.iceberg.Attempt;
@@ -122,7 +123,14 @@ public final class DefinitionCommit {
           TableMetadata.Builder first =
               TableMetadata.buildFrom(
                       TableEdits.define(definition, null, IcebergUrl.location(url), io))
-                  .setProperties(Map.of(NextVersion.CREATOR_KEY, job, Receipts.KEY, job));
+                  .setProperties(
+                      Map.of(
+                          NextVersion.CREATOR_KEY,
+                          job,
+                          Receipts.KEY,
+                          job,
+                          DeleteFormat.BY_DEFAULT,
+                          "true"));
           TableMetadata made =
               (IcebergUrl.isInCatalog(url) ? first : first.assignUUID(uuid)).build();
           beforeWrite.run();

@@ -1,0 +1,86 @@
+package dev.daybreak.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.hash.HashCode;
+import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.plan.table.TableWrite;
+import dev.daybreak.planner.stage.Sizing;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.iceberg.DataFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The files of loads that only compute columns, and of wide rows. */
+class PlainLoadsTest {
+  private static final String ROWS =
+      "SELECT 700000 - range AS id, md5(range::VARCHAR) || md5((-range)::VARCHAR) AS s FROM range(700000)";
+  private static final String DIGEST =
+      "SELECT count(*), count(DISTINCT id), sum(id), min(s), max(s) FROM ";
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @CsvSource({"in.parquet,FORMAT parquet", "in.jsonl,FORMAT json"})
+  void aLoadIsOneStageWithTheSameFilesOnEveryShapeOfPool(String name, String format)
+      throws IOException {
+    List<Map<String, HashCode>> runs = new ArrayList<>();
+    Path input = folder.resolve(name);
+    String load = "SELECT id + 1 AS id, upper(s) AS s FROM ";
+    for (Reference.Options pool :
+        List.of(
+            TestTable.options(),
+            TestTable.options().withPool(8, 2, 128 << 20).withSizing(new Sizing(2000)))) {
+      try (var tables = new TestTable(Files.createDirectory(folder.resolve("" + runs.size())))) {
+        if (runs.isEmpty()) {
+          String rows =
+              name.endsWith("parquet") ? ROWS : "SELECT id, s || s AS s FROM (" + ROWS + ")";
+          tables.duck.execute("COPY (%s) TO '%s' (%s)".formatted(rows, input, format));
+        }
+        List<Stage> stages = new ArrayList<>();
+        Reference.run(
+            load + "input",
+            Map.of("input", TableSpec.of(input.toString())),
+            tables.url(),
+            new TableWrite(TableWrite.Mode.CREATE, List.of()),
+            tables.store,
+            pool.withOnStage(stages::add));
+        assertThat(stages).hasSize(1);
+        assertThat(tables.query(DIGEST + "t"))
+            .isEqualTo(tables.expected("%s(%s'%s')".formatted(DIGEST, load, input)));
+        assertThat(tables.filesRead("id BETWEEN 5 AND 50")).isEqualTo(1);
+        Map<String, HashCode> files = new TreeMap<>();
+        for (DataFile file : tables.liveFiles()) {
+          Path path = Path.of(file.location());
+          files.put(path.getFileName().toString(), Warehouse.digest(path));
+        }
+        runs.add(files);
+      }
+    }
+    assertThat(runs.getFirst()).hasSizeGreaterThan(3).isEqualTo(runs.getLast());
+  }
+
+  @Test
+  void wideRowsGetMoreWriters() {
+    try (var tables = new TestTable(folder)) {
+      String columns =
+          IntStream.range(0, 256)
+              .mapToObj(i -> "range % 7 AS c" + i)
+              .collect(Collectors.joining(", "));
+      tables.write(
+          "SELECT range AS id, %s FROM range(70000)".formatted(columns), TableWrite.Mode.CREATE);
+      assertThat(tables.liveFiles()).hasSize(2);
+    }
+  }
+}
