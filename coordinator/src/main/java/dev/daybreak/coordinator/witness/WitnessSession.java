@@ -99,13 +99,6 @@ public final class WitnessSession {
       }
       boolean checkpoint = isCheckpointDue();
       Evidence evidence = source.since(checkpoint ? 0 : last.position().version());
-      // Changes tell of the last removal only. A leader waits for each to be witnessed, but a state
-      // that has come from a backup may lack many, and would keep those jobs as they were then.
-      catchesUp = !last.writer().equals(writer) && evidence.changes().removal() != null;
-      if (catchesUp) {
-        checkpoint = true;
-        evidence = source.since(0);
-      }
       Position position = evidence.changes().position();
       if (position.isBefore(last.position())
           || (last.epoch() == epoch && !last.writer().equals(writer))) {
@@ -113,6 +106,12 @@ public final class WitnessSession {
       }
       if (judged == null) {
         judged = marking.judge(last, position);
+      }
+      catchesUp = !last.writer().equals(writer) && !follows(last, evidence.changes(), judged);
+      if (catchesUp) {
+        checkpoint = true;
+        evidence = source.since(0);
+        position = evidence.changes().position();
       }
       boolean goesOn = judged.finding() == Finding.CURRENT || judged.finding() == Finding.UNMARKED;
       if (goesOn && incarnation == null) {
@@ -152,6 +151,19 @@ public final class WitnessSession {
         return Standing.LEADING;
       }
     }
+  }
+
+  /**
+   * Whether a new leader's changes, added to the witness, surely give that leader's log. A state
+   * from a backup may lack many removals, and changes tell of the last only. It may also end in
+   * changes that were never marked and have since been discarded, whose versions this log reuses.
+   */
+  private static boolean follows(Testimony last, Snapshot changes, Marking.Look judged) {
+    return changes.removal() == null
+        && changes.position().epoch() == last.position().epoch()
+        && (judged.mark() == null
+            ? judged.finding() != Finding.UNPROVEN
+            : !last.position().isBefore(judged.mark().position()));
   }
 
   /**

@@ -54,6 +54,13 @@ class SimulationTest {
     assertThat(Simulation.runRestores(3, _ -> {})).isEqualTo(outcomes.get(2));
   }
 
+  /** The state that a restore had replaced is put back, under the folders of the later history. */
+  @Test
+  void aLogIsNotAddedToTheWitnessOfAnotherHistory() {
+    LongStream.of(11_966, 13_698)
+        .forEach(seed -> assertDoesNotThrow(() -> Simulation.runRestores(seed, null)));
+  }
+
   @Test
   void aSeedOfTablesReplaysExactly() {
     for (long seed = 1; seed <= 10; seed++) {
