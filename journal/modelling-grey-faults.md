@@ -34,6 +34,7 @@ It is harsher than real processes, and is of use to rank remedies, not to predic
 - **Packets are dropped by nftables.** `netem` would need no further program, but the kernel that was at hand lacks it.
 - **The control's pools share the coordinators' machines and the client,** on ports of their own. Putting coordinators on each pool's stores would have slowed the control, and flattered the large pool.
   No store checks outputs until every pool has ended.
+- **Totals is made twice.** A control's pool reads only its own stores' parts. That gave wrong answers for totals, whose every part has rows of every key, so `group` makes a whole workload for each pool.
 - **Machines poll less often in a large pool.** At three to ten times a second each, 665 machines would have asked the store that holds the pool's records 2,000 to 6,600 times a second. They now share 300.
 - **A night of writes is checked by reading back.** Checking files, as for queries, would mean applying delete files in the driver. So each engine reads its own tables after the clock has stopped, and a bug that
   its writer and reader share would pass.

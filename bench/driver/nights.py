@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from .aliases import aliased
 from .pool import Failure, Json, Layout, Pool
 from .s3 import Bucket
+from .store import FOR_GROUP
 from .writes import SCRIPTS
 
 SMALL_JOB_SUFFIX, LARGEST_SUFFIX = "_day", "_month"
@@ -36,12 +37,22 @@ class Night:
             raise Failure(f"{self.name} is not WORKLOAD[+private][+xROUNDS][+DRILL]. The drills: {', '.join(DRILLS)}.")
         self.without_drill, self.workload, self.drill = parsed[1], parsed[2], parsed[5] or ""
         self.is_private, self.rounds = bool(parsed[3]), int(parsed[4] or 1)
-        stored = [Bucket(self.pool, host).get(f"workloads/{self.workload}") for host in self.pool.stores]
-        self.parts: list[Json] = [json.loads(part) for part in stored if part]
-        if len(self.parts) < len(stored) or any(part["recipe"] != self.parts[0]["recipe"] for part in self.parts):
-            raise Failure(f"Not every store has the same workload {self.workload}. Load it first.")
+        self.parts = self.stored()
+        if self.pool.part and self.parts[0]["kind"] == "totals":
+            # Every part has rows of every key, so some of the parts have no known answer.
+            size, self.workload = len(self.pool.stores), self.workload + FOR_GROUP
+            if f",group={size}," not in f"{self.parts[0]['recipe'][0]},":
+                raise Failure(f"Pools that are split off need totals of their own. Add group={size} to its recipe.")
+            self.parts = self.stored()
         if self.pool.layout == Layout.LOOPBACK and (self.is_private or self.rounds > 1 or self.parts[0]["copies"] > 1):
             raise Failure(f"{self.name} needs the router, which a pool on loopback lacks. Use `bench/drive local`.")
+
+    def stored(self) -> list[Json]:
+        found = [Bucket(self.pool, host).get(f"workloads/{self.workload}") for host in self.pool.stores]
+        parts = [json.loads(part) for part in found if part]
+        if len(parts) < len(found) or any(part["recipe"] != parts[0]["recipe"] for part in parts):
+            raise Failure(f"Not every store has the same workload {self.workload}. Load it first.")
+        return parts
 
     @property
     def data(self) -> str:

@@ -80,7 +80,7 @@ class Step:
         for turn in self.turns:
             self.check_turn(turn)
             for run in turn.runs:
-                night = Night(self.pool, run.workload)
+                night = Night(turn.pools(self.pool)[0], run.workload)
                 if has_scripts(night.parts[0]["jobs"]) and not (turn.has_catalog and turn.output_format == "parquet"):
                     raise Failure("A night of writes needs the setting catalog=iceberg, and no format.")
                 if (paced_by := pace_setter(night, run)) and (turn.label, paced_by) not in cleans:

@@ -20,6 +20,8 @@ from .writes import SCRIPTS, WAREHOUSE
 
 TRANSFERS_AT_ONCE = 4
 OUTPUTS = "out/"
+# Ends the name of a workload's second form, which a recipe's `group` makes for the pools that are split off.
+FOR_GROUP = ".group"
 
 
 def environment(pool: Pool) -> dict[str, str]:
@@ -81,6 +83,14 @@ class Store:
         if not parsed:
             raise Failure(f"{recipe} is not a workload's recipe, such as night=night,scale=1,seed=7.")
         name, kind, options = parsed[1], parsed[2], parsed[3].split(",")[1:]
+        groups = [int(option.removeprefix("group=")) for option in options if re.fullmatch(r"group=[1-9]\d*", option)]
+        options = [option for option in options if option not in (f"group={size}" for size in groups)]
+        self.make(name, recipe, kind, options, self.parts)
+        for size in groups:
+            self.make(name + FOR_GROUP, recipe, kind, options, size)
+
+    def make(self, name: str, recipe: str, kind: str, options: list[str], parts: int) -> None:
+        """Each run of so many neighbouring stores has the whole of it."""
         known = self.bucket.get(f"workloads/{name}")
         if known and json.loads(known)["recipe"] == [recipe, self.parts]:
             return
@@ -88,7 +98,7 @@ class Store:
         self.bucket.delete(f"workloads/{name}")
         self.delete(f"in/{name}/")
         shutil.rmtree(folder, ignore_errors=True)
-        place = [f"--workload={kind}", f"--part={self.part}", f"--parts={self.parts}"]
+        place = [f"--workload={kind}", f"--part={self.part % parts}", f"--parts={parts}"]
         output_of([TOOL, "bench", "prepare", folder, *place, *(f"--{option}" for option in options)])
         files = sorted(folder.glob("data/*/*.parquet"))
         size = sum(file.stat().st_size for file in files)
