@@ -143,6 +143,27 @@ class ResumedNightTest {
   }
 
   @Test
+  void theFillingOfALazyCacheIsNoEffect() throws Exception {
+    String start =
+        "CREATE TABLE d (n INT); CACHE LAZY TABLE c AS SELECT 0 AS n; INSERT INTO d SELECT ";
+    write("d", start + "1 DIV n FROM c", "");
+    assertThat(cluster.run(command("1")).exitCode()).isOne();
+    write("d", start + "1 + n FROM c", "");
+    cluster.run(command("1")).orThrow();
+    assertThat(rows("SELECT n FROM d")).containsExactly("1");
+  }
+
+  @Test
+  void anInsertIntoSeveralTablesThatIsHalfDoneIsNotRepeated() throws Exception {
+    write(
+        "e",
+        "CREATE TABLE e (n INT); CREATE TABLE f (n INT); FROM range(2) INSERT INTO e SELECT id INSERT INTO f SELECT 1 DIV id",
+        ", \"retries\": 1, \"retry_delay_s\": 0");
+    assertRefused(cluster.run(command("1")), "statement 3 has acted, at least in part");
+    assertThat(rows("SELECT n FROM e")).containsExactlyInAnyOrder("0", "1");
+  }
+
+  @Test
   void aSecondRunWaitsForTheJobsOfOneThatDied() throws Exception {
     write("c", "CREATE TABLE c (n INT); INSERT INTO c SELECT id FROM range(4)", "");
     cluster.kill(cluster.nodes(Role.WORKER).getFirst());

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientTest {
   private static final String TOKEN = "the-secret";
@@ -56,6 +57,31 @@ class ClientTest {
 
     assertThat(client(dying, next).submit(SUBMISSION).id()).isEqualTo("j1");
     assertThat(keys).hasSizeGreaterThan(1).doesNotContainNull().containsOnly(keys.getFirst());
+  }
+
+  /** A try with no reply may have made a job that the restore has since forgotten. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewKeyNamesTheIncarnationOnlyIfNoEarlierTryMayHaveActed(boolean replyLost)
+      throws IOException {
+    String restored =
+        serve(
+            exchange -> {
+              if (exchange.getRequestURI().getPath().equals(Api.RESTORE)) {
+                reply(exchange, 200, "{\"incarnation\": \"two\", \"reopened\": []}");
+              } else if ("incarnation=two".equals(exchange.getRequestURI().getQuery())) {
+                reply(exchange, 200, JOB);
+              } else {
+                reply(exchange, 400, "{\"code\": \"KEY_IN_DOUBT\", \"message\": \"Restored.\"}");
+              }
+            });
+    Client client =
+        replyLost ? client(serve(exchange -> exchange.close()), restored) : client(restored);
+    if (replyLost) {
+      assertThatThrownBy(() -> client.submit(SUBMISSION)).hasMessage("Restored.");
+    }
+    assertThat(client.submit(SUBMISSION).id()).isEqualTo("j1");
+    assertThatThrownBy(() -> client.submit(SUBMISSION.withKey("monday"))).hasMessage("Restored.");
   }
 
   @Test

@@ -1,0 +1,35 @@
+# Growing a pool from no workers, and probes
+
+## The metric
+
+`daybreak_workers_needed` was 0 while jobs with no deadline waited, and 1 for a whole night if the pool had no workers. The sizing divided today's slots by today's workers, and so gave up without any.
+But a job's last run gives its work whatever the pool, and the ledger keeps the workers that have gone. The sizing now takes the next workers to be like the last 16.
+
+A job with no deadline had to ask for something:
+
+| Option | Why not, or why |
+|---|---|
+| One worker | A night of such jobs would run on one machine |
+| An hour from now | The pool shrinks as the work does, so the end keeps receding |
+| **An hour from its submission, at least 15 minutes from now, and at least twice its least time** | It ends, an old job causes no rush, and no job asks for slots that it cannot fill |
+
+`bench/autoscale-night.py FOLDER 16 60` ran 16 jobs, due in 60 s, on an idle machine of 32 cores. The autoscaler's workers count from their start to their exit, and the fixed pool only during the night.
+
+| Run | Autoscaled, from none | 4 fixed workers | Ratio |
+|---|---|---|---|
+| 1 | 48.1 s, 191 worker-s | 45.9 s, 183 worker-s | 1.04 |
+| 2 | 52.4 s, 198 worker-s | 47.2 s, 189 worker-s | 1.05 |
+| 3 | 52.0 s, 198 worker-s | 46.2 s, 185 worker-s | 1.07 |
+
+Each time it went to 5 workers within 5 s, and back to none. Three fixed workers were not run: by these figures they would take 61 s or more.
+The jobs were alike, had run once before, and were all submitted at once, and a worker starts here in seconds. A first night, a night whose jobs come late, and machines that take minutes to start are not measured.
+
+## Probes
+
+A worker's `/readyz` passes if a leader has pinged it within 10 s. One rule covers a refused version, wrong credentials and a missing leader. Its `/healthz` does not fail for those, since an orchestrator would then restart every worker during an outage of the coordinators, and lose their runs.
+
+A coordinator is ready once it has as many workers' links as any other. It waits for two minutes at most, so that one worker which cannot reach it does not stop a rolling restart.
+
+A coordinator at a new address took 30 to 55 s to be ready, and 30 s even with the JDK's cache of names at 1 s. Ratis's gRPC has a cache of its own, of 30 s, which reads `networkaddress.cache.ttl` as a system property and not as a security property.
+Nodes now set both to 2 s. Three coordinators were restarted in turn, each on an empty folder and at a new address, on a busy machine.
+They were ready 2.8 to 4.2 s after they listened (six restarts, three of them under a running job), and with both caches at 30 s after 4.8, 34.1 and 34.1 s. No worker was lost and no work redone either way. What each cache costs by itself was not measured.
