@@ -42,6 +42,9 @@ The first version erased a folder whose incarnation had a lower *number* than th
 could leave two coordinators refusing to start (4 of 600 seeds). Comparing the times at which incarnations began failed under a clock that jumped. Folders now note the random name of theirs.
 It also found that a coordinator with `--state-is-current` answered the others before it adopted the state, so that they could hear from all and restore against the operator's word.
 
+A coordinator that reached the state through a link took it for moved, and waited unless a leader answered. To let any running coordinator vouch would have mended that, but would also have hidden
+the loss of state and mark together from those that start beside one survivor. Two paths of one folder now count as one URL.
+
 ## What it cannot find
 
 A copy of everything, mark included, has the bytes of a restart. So has a state that returns to a former URL, whose mark stopped when it left. Both need `daybreak restore`.

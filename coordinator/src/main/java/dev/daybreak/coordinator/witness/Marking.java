@@ -9,6 +9,10 @@ import dev.daybreak.coordinator.witness.RestoreRule.Move;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.ObjectStores;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -76,19 +80,34 @@ public final class Marking {
             .flatMap(folder -> folder.read().stream())
             .max(Comparator.naturalOrder())
             .orElse(null);
-    return new Look(last, mark, RestoreRule.find(recorded, position, stateUrl, mark));
+    String foundAt = recorded != null && isHere(recorded) ? recorded.state() : stateUrl;
+    return new Look(last, mark, RestoreRule.find(recorded, position, foundAt, mark));
+  }
+
+  /** A link to the folder that the state was in is no new URL. */
+  private boolean isHere(Incarnation recorded) {
+    try {
+      return recorded.state().equals(stateUrl)
+          || (ObjectStores.isLocal(stateUrl)
+              && ObjectStores.isLocal(recorded.state())
+              && Files.isSameFile(Path.of(stateUrl), Path.of(recorded.state())));
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** The mark before {@code mark} was changed. That of a state at another URL is the original's. */
   private Stream<MarkFolder> former(@Nullable Incarnation recorded) {
     return Stream.ofNullable(recorded)
-        .filter(each -> each.state().equals(stateUrl) && !each.mark().equals(configured.url()))
+        .filter(each -> isHere(each) && !each.mark().equals(configured.url()))
         .map(each -> new MarkFolder(store, each.mark()));
   }
 
   /** Whether the state names another mark than this process was given. */
   public boolean isElsewhere(Look look) {
-    return former(look.recorded()).findAny().isPresent();
+    return look.recorded() instanceof Incarnation recorded
+        && recorded.state().equals(stateUrl)
+        && !recorded.mark().equals(configured.url());
   }
 
   /**
