@@ -33,3 +33,8 @@ Delta Kernel replays the log, over one listing of the folder (`DeltaFolder`). It
 Partition values and renamed columns were there already, and Iceberg's deletion vectors are Delta's, byte for byte. Only one thing was new: without `id` mapping, a file's own field ids must be ignored.
 
 Kernel's reader of checkpoints brings `parquet-hadoop` and `snappy-java`. `TIMESTAMP AS OF` goes by the log files' times of modification, which a listing does not carry here.
+
+## Beside Spark
+
+Twenty small cases of options, quoting, types and folders were put to Spark 4.1.4. Three gave other rows, since the quick readers kept rules of `--table`: a space before a quote, a JSON key in another case,
+and a file beside partition folders. The first two now follow Spark. The third is refused, since Spark drops that file's rows. Seconds since 1970 as a JSON `TIMESTAMP` still need a `mode`.

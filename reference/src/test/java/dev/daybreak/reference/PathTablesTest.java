@@ -79,6 +79,16 @@ class PathTablesTest extends TextTableTests {
   }
 
   @Test
+  void theQuickReadersTakeValuesAsSparksDo() throws IOException {
+    write("c/a.csv", " \"x\",2026-01-31 08:00:00.123456789\n");
+    assertThat(view("(s STRING, t TIMESTAMP_NTZ) USING csv OPTIONS (path '$D/c')", "length(s), t"))
+        .isEqualTo("4,2026-01-31 08:00:00.123456");
+    write("j/a.json", "{\"ID\": 1, \"p\": {\"A\": 2, \"b\": 3}}\n");
+    assertThat(view("(id INT, p STRUCT<a INT, b INT>) USING json OPTIONS (path '$D/j')", "id, p.*"))
+        .isEqualTo(",,3");
+  }
+
+  @Test
   void textHasEachLine() throws IOException {
     write("app.log", "one\r\n\r\n \"two\", 2\rthree");
     assertThat(spark("SELECT length(value) FROM text.`$D`")).isEqualTo("0 3 5 9");
@@ -119,6 +129,8 @@ class PathTablesTest extends TextTableTests {
     assertThat(spark("SELECT * FROM csv.`$D/p/day=*`")).isEqualTo("1,a 2,b");
     assertThat(view("USING csv OPTIONS (path '$D/p/day=2', basePath '$D/p')", "*"))
         .isEqualTo("2,2,b");
+    assertThatThrownBy(() -> spark("TABLE csv.`$D`"))
+        .hasMessageContaining("beside the partition folders");
     assertThat(spark("SELECT * FROM csv.`file://$D/q/`")).isEqualTo("3 4");
     assertThat(
             view(

@@ -4,8 +4,6 @@ import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Type;
-import java.net.URI;
-import java.net.URISyntaxException;
 import java.util.List;
 
 /** A column that any scan can give and no table lists: Spark's description of each row's file. */
@@ -14,26 +12,17 @@ public final class FileMetadata {
 
   private static final List<String> FIELDS = List.of("file_path", "file_name", "file_size");
 
-  public static final Type TYPE = of(new PinnedFile("/", 0, "")).type();
+  public static final Type TYPE = of("/", 0).type();
 
   private FileMetadata() {}
 
-  /** As in Spark, the path is a URI, and the name is its last part. */
-  public static Expr of(PinnedFile file) {
-    String path = escaped(file.url());
+  /** As in Spark, the path is escaped as a URI is, and the name is its last part. */
+  public static Expr of(String path, long size) {
     return NestedExprs.struct(
         FIELDS,
         List.of(
             Literal.of(path.startsWith("/") ? "file:" + path : path),
             Literal.of(path.substring(path.lastIndexOf('/') + 1)),
-            Literal.of(Type.BIGINT, file.size())));
-  }
-
-  private static String escaped(String url) {
-    try {
-      return new URI(null, null, "/." + url, null).toString().substring(2);
-    } catch (URISyntaxException e) {
-      throw new IllegalStateException(e);
-    }
+            Literal.of(Type.BIGINT, size)));
   }
 }

@@ -27,7 +27,11 @@ public sealed interface Source extends Syntax {
       implements Source {
     /** A name such as parquet.`/lake/scans` means files, and any other a table or a view. */
     static Source named(Position at, Name name) {
-      return name.parts().size() == 2 && name.last().contains("/")
+      return name.parts().size() == 2
+              && name.parts()
+                  .getFirst()
+                  .matches("(?i)parquet|orc|avro|csv|json|text|delta|hudi|iceberg|xml|binaryfile")
+              && name.last().contains("/")
           ? new Files(at, name.parts().getFirst(), List.of(name.last()), Map.of(), null, List.of())
           : new Named(at, name);
     }

@@ -19,6 +19,8 @@ import dev.daybreak.storage.source.ConstantColumns;
 import dev.daybreak.storage.source.Partitions;
 import dev.daybreak.storage.source.RowSource;
 import dev.daybreak.storage.source.ScanRequest;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -98,10 +100,20 @@ final class LateDecoding {
     folder = Partitions.folderOf(file.url());
     for (int i = 0; i < inSource.length; i++) {
       if (symbols.get(i).name().equals(FileMetadata.NAME)) {
-        partitionValues[i] = ConstantColumns.of(Constants.evaluate(FileMetadata.of(file)));
+        partitionValues[i] =
+            ConstantColumns.of(
+                Constants.evaluate(FileMetadata.of(escaped(file.url()), file.size())));
       } else if (inSource[i] < 0 && !folder.equals(before)) {
         partitionValues[i] = ConstantColumns.of(Partitions.valueOf(symbols.get(i), folder));
       }
+    }
+  }
+
+  private static String escaped(String url) {
+    try {
+      return new URI(null, null, "/." + url, null).toString().substring(2);
+    } catch (URISyntaxException e) {
+      throw new IllegalStateException(e);
     }
   }
 

@@ -6,6 +6,7 @@ import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.table.TableFormat;
 import dev.daybreak.plan.table.TableSchema;
 import java.util.List;
 import java.util.Optional;
@@ -32,6 +33,13 @@ public record ScanRequest(
   /** Whether the types were inferred, and so must not change any value. */
   public boolean inferred() {
     return schema.origin() != TableSchema.Origin.DECLARED;
+  }
+
+  /** Whether a key of JSON must be spelt as its column is declared, as in Spark's reader. */
+  public boolean heedsCase() {
+    return !inferred()
+        && schema.format() == TableFormat.JSONL
+        && schema.text().options().reader() != null;
   }
 
   /** Whether the scan may stand for {@code SELECT *} over columns that a sample of files gave. */

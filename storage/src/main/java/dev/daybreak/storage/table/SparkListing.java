@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Which of the files below a path Spark reads, and which of their folders give it columns. */
@@ -23,24 +24,21 @@ final class SparkListing {
   static Listing narrowed(Listing all, String url, SparkReader reader) {
     long depth = url.substring(0, url.length() - 1).chars().filter(each -> each == '/').count();
     boolean recursive = reader.flag("recursivefilelookup");
-    boolean partitioned =
-        all.files().stream()
-            .anyMatch(
-                file ->
-                    !Partitions.in(
-                            Partitions.folderOf(file.url()).substring(baseOf(file, depth).length()))
-                        .isEmpty());
+    Predicate<PinnedFile> inPartition =
+        file ->
+            !Partitions.in(Partitions.folderOf(file.url()).substring(baseOf(file, depth).length()))
+                .isEmpty();
+    Predicate<PinnedFile> atTop =
+        file -> baseOf(file, depth).equals(Partitions.folderOf(file.url()));
+    boolean partitioned = !recursive && all.files().stream().anyMatch(inPartition);
+
     Glob names =
         reader.option("pathglobfilter") instanceof String glob
             ? new Glob(glob, Glob.MAX_STEPS)
             : null;
     List<PinnedFile> files =
         all.files().stream()
-            .filter(
-                file ->
-                    recursive
-                        || partitioned
-                        || baseOf(file, depth).equals(Partitions.folderOf(file.url())))
+            .filter(file -> recursive || partitioned || atTop.test(file))
             .filter(
                 file ->
                     names == null
@@ -48,6 +46,15 @@ final class SparkListing {
                             .match(file.url().substring(file.url().lastIndexOf('/') + 1))
                             .named())
             .toList();
+    for (PinnedFile file : files) {
+      // Spark passes over such a file at the top, which would lose its rows in silence.
+      if (partitioned && !inPartition.test(file)) {
+        throw new JobException(
+            ErrorCode.BAD_DATA,
+            "%s lies beside the partition folders of %s. Move it, or leave it out with the option pathGlobFilter."
+                .formatted(file.url(), url));
+      }
+    }
     Set<String> bases =
         recursive
             ? Set.of()

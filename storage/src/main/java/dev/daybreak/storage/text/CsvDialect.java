@@ -9,15 +9,18 @@ import org.jspecify.annotations.Nullable;
  * @param quote or {@link #NONE}
  * @param escape or {@link #NONE}, if a quote inside quotes is doubled
  * @param padded whether spaces before an unquoted value are no part of it
+ * @param spacedQuotes whether spaces may stand before the quote that opens a field. To Spark, they
+ *     make it text
  */
-record CsvDialect(int delimiter, int quote, int escape, boolean padded) {
+record CsvDialect(int delimiter, int quote, int escape, boolean padded, boolean spacedQuotes) {
   /** Equal to no byte. */
   static final int NONE = 256;
 
   static CsvDialect of(char delimiter, TextOptions options) {
     int quote = characterOf(options.quote(), '"');
     int escape = characterOf(options.escape(), NONE);
-    return new CsvDialect(delimiter, quote, escape == quote ? NONE : escape, false);
+    return new CsvDialect(
+        delimiter, quote, escape == quote ? NONE : escape, false, options.reader() == null);
   }
 
   private static int characterOf(@Nullable String declared, int otherwise) {
@@ -25,6 +28,6 @@ record CsvDialect(int delimiter, int quote, int escape, boolean padded) {
   }
 
   CsvDialect withPadding() {
-    return new CsvDialect(delimiter, quote, escape, true);
+    return new CsvDialect(delimiter, quote, escape, true, spacedQuotes);
   }
 }

@@ -34,6 +34,7 @@ final class CsvTokenizer {
   private final int space;
 
   private final boolean padded;
+  private final boolean spacedQuotes;
   private int[] starts = new int[16];
   private int[] lengths = new int[16];
   private boolean[] escaped = new boolean[16];
@@ -48,6 +49,7 @@ final class CsvTokenizer {
     escape = dialect.escape();
     space = delimiter == ' ' ? CsvDialect.NONE : ' ';
     padded = dialect.padded();
+    spacedQuotes = dialect.spacedQuotes();
   }
 
   int fields() {
@@ -163,7 +165,7 @@ final class CsvTokenizer {
       }
       int first = at;
       boolean resumed = insideQuotes && start == from;
-      if (resumed || (at < limit && bytes[at] == quote)) {
+      if (resumed || (at < limit && bytes[at] == quote && (at == start || spacedQuotes))) {
         at = readQuoted(text, resumed ? from : at + 1);
         blank = false;
         anyQuoted = true;

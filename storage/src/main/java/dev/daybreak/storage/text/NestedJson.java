@@ -46,6 +46,7 @@ final class NestedJson {
   private final Type type;
   private final String path;
   private final boolean inferred;
+  private final boolean heedsCase;
   private final boolean takesAny;
   private final boolean mixed;
   private final boolean emptyIsNull;
@@ -67,6 +68,7 @@ final class NestedJson {
     this.type = type;
     this.path = path;
     inferred = request.inferred();
+    heedsCase = request.heedsCase();
     takesAny = !inferred || request.schema().text().irregular().contains(path);
     mixed = isMixed(path, request);
     emptyIsNull = type.nested() && request.schema().text().options().readBySpark();
@@ -74,13 +76,17 @@ final class NestedJson {
         type.children().stream()
             .map(child -> new NestedJson(TextSchema.pathOf(path, child), child.type(), request))
             .toList();
-    type.children().forEach(child -> positions.put(NameCase.fold(child.name()), positions.size()));
+    type.children().forEach(child -> positions.put(keyOf(child.name()), positions.size()));
     scalar =
         type.nested()
             ? null
             : new TextColumn(new Symbol(0, TextSchema.leafName(path), type), request, 1);
     starts = new int[children.size()];
     ends = new int[starts.length];
+  }
+
+  private String keyOf(String name) {
+    return heedsCase ? name : NameCase.fold(name);
   }
 
   static JsonParser parserOf(byte[] bytes, int start, int length) {
@@ -240,7 +246,7 @@ final class NestedJson {
     fields.buffer().clear();
     for (String name; (name = parser.nextName()) != null; ) {
       parser.nextToken();
-      if (!(positions.get(NameCase.fold(name)) instanceof Integer position)) {
+      if (!(positions.get(keyOf(name)) instanceof Integer position)) {
         requireUnwanted(name);
         parser.skipChildren();
       } else if (ends[position] > 0) {

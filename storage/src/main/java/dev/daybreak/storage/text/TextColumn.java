@@ -97,7 +97,9 @@ final class TextColumn {
     refusesNested = text.assumed().notNested().contains(symbol.name());
     strings = refusesNumbers || refusesNested ? new BitSet() : null;
     parser = type.bytes() ? null : new TextParser(type);
-    if (parser != null && inferred && type.kind() == Type.Kind.TIMESTAMP) {
+    if (parser != null
+        && (inferred || options.reader() != null)
+        && type.kind() == Type.Kind.TIMESTAMP) {
       parser.dropFinerDigits();
     }
     if (parser != null && type.zoned() && text.zone() != null) {

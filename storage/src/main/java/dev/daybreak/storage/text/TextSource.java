@@ -161,6 +161,12 @@ public final class TextSource implements RowSource {
         request.checkKnown(name, url);
       }
       int column = columnByKey.getOrDefault(ScanRequest.keyOf(name), -1);
+      if (column >= 0
+          && column < columns.size()
+          && request.heedsCase()
+          && !request.columns().get(column).name().equals(name)) {
+        return -1;
+      }
       if (column >= columns.size()) {
         folders.computeIfAbsent(
             column, _ -> new TextFolderCheck(Objects.requireNonNull(file), name));
