@@ -42,7 +42,7 @@ On real processes the job then took 431 s under 17 wipes, against 308 s clean, w
 
 ## Peak disk
 
-The goal was a third of 8.7 GB, which is 3.5 stages. A stage's input and output are two, and a checkpoint on peers is two more. While the next is taken there are five.
+The goal was a third of 8.7 GB, which is 3.5 stages. A stage's input and output are two, and a checkpoint on peers is two more. With the side scans that is 3.6 GB, and more while the next checkpoint is taken.
 Only checkpoints in the store could reach the goal; [checkpoints](checkpoints.md) models them.
 
 | Clean, on real processes | Peak, GB | Between checkpoints, GB | Written, GB |
@@ -50,9 +50,19 @@ Only checkpoints in the store could reach the goal; [checkpoints](checkpoints.md
 | Before | 8.7 | | 104 |
 | The window alone (first 100 s) | 6.6 | 4 to 6 | |
 | Also deleting read stages of up to a fifth of the job | 6.6 | 3.5 | 78 |
+| Up to two fifths, and for as long as a job that was once over its budget lasts (kept) | 3.9 | | 79 |
+
+The last two took 308 and 304 s on a loaded machine. The job had taken 315 s on a quiet one.
 
 With ample disks a deep job now holds more than it did (20% of what it writes, against 13%), since stages stay until two checkpoints shield them. Its times in `contest deep` are the same to three digits.
 
 ## Rules that went
 
 The pressed checkpoint and its constant, the second kind of copied stage, the interval that went with the root of the rate of loss, and the second, "trusted" estimate of that rate.
+
+Constants went from 81 to 80. Rules did not fall: with [slow machines](slow-peers.md), the manual's tables of failures, copies and disks went from 44 rows to 60, some of which had been prose.
+
+## The full night
+
+`contest night` was traced, and not tuned. On seed 2 (1.34 times its floor) two things showed. The largest exchange has splits of 1.8 GB, so the twelve that a worker fetches at once spill, and the disks reach 92% of their speed.
+And the last quarter is all exchanges, with cores 52 to 72% busy. The same night shrunk to 60 workers takes 1.22 to 1.31 (four seeds), so most of the loss comes with width.

@@ -39,6 +39,17 @@ Four first guesses accused sound machines.
 - Three slow tasks in 10 s took four sound workers out of a clean night that its disks bound. It now takes three for each slot and three more, less the time in which peers had the disk. That made naming slower, from 13 to 23 s to about 50.
 - The term after a failed fetch went by the task's age, which includes its time in the queue. It now goes by the sampled waits.
 
+## On real processes
+
+Six one-slot workers ran 85 jobs, once for each fault, on a loaded machine where the clean night took 35 s. Every output had the right bytes.
+
+| Fault | Time, s | Before, s | Named after |
+|---|--:|--:|---|
+| A disk reads at 2 MB/s | 48 | 198 | 21 s: "its disk reads only 1.9 MB/s" |
+| A link sends at 20 Mbit/s | 35 | | 8 s: "it sends only 3.6 MB/s to peers that wait for it" |
+| Two cannot fetch from two others (readers still had the long term) | 32 | 54 | 5 s: "it cannot fetch from w2" |
+| A worker is stopped for 0.9 s of each second | 42 | 46 | Not in the 35 s that it lasted |
+
 ## Left as it was
 
 A fetch that *fails* still has its own rules (`MissingInputs`), which know about pools where no worker reaches another. They share the action, and a holder's first term is now ten times the wait.
