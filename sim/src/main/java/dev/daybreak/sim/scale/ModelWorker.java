@@ -170,7 +170,11 @@ final class ModelWorker {
   private void tellWhomTasksAwait() {
     List<List<String>> waits =
         tasks.values().stream()
-            .filter(task -> !task.started && time.now() - task.transfer.since >= Tuning.PING_MICROS)
+            .filter(
+                task ->
+                    !task.started
+                        && !task.gathered
+                        && time.now() - task.transfer.since >= Tuning.PING_MICROS)
             .map(task -> task.transfer.awaitedHolders())
             .filter(holders -> !holders.isEmpty())
             .toList();
