@@ -31,6 +31,8 @@ A commit may now have no data file. So the search for a job's files in a table, 
 
 A new table gets the hidden property `daybreak.merge-on-read`, and not the three modes. Those would make Spark write delete files too, which it never folds in. Under the default, a table of tiny files is still rewritten.
 
+On a real pool and a table of 4 million rows, a `MERGE` of a scattered 1% then wrote 1.2 MB, and one of the newest 1% wrote 3.5 MB. Both left DuckDB's answers.
+
 ## Thirty nights
 
 `bench/merge_nights.py --rows 8000000`: 174 MB in 16 partitions, eight cores of a quiet machine, three runs of each version. One run of each was cut off before night 30. Cells are the range of a scan's time over that of a fresh copy, each a median of nine.
