@@ -211,7 +211,7 @@ def test_the_client_knows_every_code_of_the_pool() -> None:
 def test_a_submission_with_no_answer_tells_its_key(monkeypatch: pytest.MonkeyPatch) -> None:
     keys = []
 
-    def send(_connection: object, _method: str, _path: str, body: dict[str, str]) -> None:
+    def send(_connection: object, _method: str, _path: str, body: dict[str, str], **_: object) -> None:
         keys.append(body["key"])
         raise Unreachable("No leader answered.")
 

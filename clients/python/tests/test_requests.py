@@ -33,7 +33,7 @@ class Money(Decimal):
 def sent(monkeypatch: pytest.MonkeyPatch) -> dict[str, Any]:
     bodies: dict[str, Any] = {}
 
-    def send(_self: object, _method: str, _path: str, body: dict[str, Any]) -> object:
+    def send(_self: object, _method: str, _path: str, body: dict[str, Any], **_: object) -> object:
         bodies.update(body)
         return {"id": "j1", "team": "default", "state": "waiting", "output": "", "progress": 0}
 
