@@ -22,7 +22,8 @@ was a new generation. The rule is about what each folder holds, and in what orde
 
 | Seeds | What happened | Fix |
 |---|---|---|
-| 2 of 5,000 | **Two histories were spliced.** A backup was put back while the mark lagged, which was harmless. Later the state that it had replaced came back, under intact folders. Their leader added its changes to a tail that its own log did not have, and the next generation lacked a confirmed job. The 6,000 seeds before had seldom undone a restore | A new leader writes its whole log if the state was in doubt, or ends in another epoch than its log |
+| 3 of 5,000 | **Two histories were spliced.** A backup was put back while the mark lagged, which was harmless. Later the state that it had replaced came back, under intact folders. Their leader added its changes to a tail that its own log did not have, and the next generation lacked a confirmed job. The 6,000 seeds before had seldom undone a restore | A new leader writes its whole log if the state was in doubt, or ends in another epoch than its log |
+| 1 of 5,000 | **Confirmed jobs were lost unnoticed.** The mark went back with everything else, so a declared restore reused incarnation 1. A backup of the first incarnation 1, further along, then passed for current | The mark's names end in a hash of the incarnation's name |
 | 28 of 4,000 | Numbers of incarnations repeat once a mark is lost or moved. Folders of the old number 1 refused the new number 1, even after `daybreak restore` | Folders note the incarnation's name |
 | 1 of 1,500 | The first fix compared the times of incarnations, and a clock had jumped | The same |
 | 1 of 1,500 | The state went back under intact folders, and took with it the list of a job that was creating a table. It ended as `OUTCOME_UNKNOWN` although it had sent nothing | None. It is safe, and the manual says so |

@@ -12,6 +12,13 @@ import org.jspecify.annotations.Nullable;
  * @param mark the URL of its {@link MarkFolder}
  */
 public record Incarnation(int number, @Nullable Restore restore, String state, String mark) {
+  /** Tells apart incarnations of one number, since numbers repeat once a mark has gone back. */
+  static long tagOf(@Nullable Incarnation incarnation) {
+    return incarnation != null && incarnation.restore instanceof Restore began
+        ? 1 + Integer.toUnsignedLong(began.incarnation().hashCode())
+        : 0;
+  }
+
   /** Takes null for the state of a release up to 0.5.0, which counts as the first. */
   public static int numberOf(@Nullable Incarnation incarnation) {
     return incarnation == null ? 0 : incarnation.number;

@@ -11,14 +11,20 @@ import java.util.Comparator;
  * @param incarnation the number of the pool's {@link Incarnation}
  * @param position of a job log that the witness has held
  * @param index of a Raft entry by which the job log had got there; 0 if none is known
+ * @param tag the incarnation's {@link Incarnation#tagOf tag}; 0 if none is known
  */
-public record PoolMark(int incarnation, Position position, long index)
+public record PoolMark(int incarnation, Position position, long index, long tag)
     implements Comparable<PoolMark> {
   private static final Comparator<PoolMark> ORDER =
       comparingInt(PoolMark::incarnation)
           .thenComparingLong(mark -> mark.position.epoch())
           .thenComparingLong(mark -> mark.position.version())
-          .thenComparingLong(PoolMark::index);
+          .thenComparingLong(PoolMark::index)
+          .thenComparingLong(PoolMark::tag);
+
+  public PoolMark(int incarnation, Position position, long index) {
+    this(incarnation, position, index, 0);
+  }
 
   /** The mark of an incarnation that has done nothing yet. */
   static PoolMark startOf(int incarnation) {

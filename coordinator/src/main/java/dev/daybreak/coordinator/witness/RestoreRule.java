@@ -67,8 +67,9 @@ public final class RestoreRule {
     if (mark.incarnation() > own && mark.position().equals(Position.START)) {
       return Finding.RESTORE_BEGUN;
     }
+    boolean ofAnother = mark.tag() != 0 && mark.tag() != Incarnation.tagOf(recorded);
     if (mark.incarnation() > own
-        || (mark.incarnation() == own && position.isBefore(mark.position()))) {
+        || (mark.incarnation() == own && (ofAnother || position.isBefore(mark.position())))) {
       return Finding.BEHIND;
     }
     boolean moved = recorded != null && !recorded.state().equals(stateUrl);

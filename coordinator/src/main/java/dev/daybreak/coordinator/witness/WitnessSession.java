@@ -181,7 +181,12 @@ public final class WitnessSession {
   private void raiseMark(Position position, Map<String, Mark> entries) {
     if (owesMark) {
       long index = entries.values().stream().mapToLong(Mark::index).max().orElse(0);
-      var mark = new PoolMark(requireNonNull(incarnation).number(), position, index);
+      var mark =
+          new PoolMark(
+              requireNonNull(incarnation).number(),
+              position,
+              index,
+              Incarnation.tagOf(incarnation));
       marking.folderOf(incarnation).raise(mark);
       marked = mark;
       owesMark = false;

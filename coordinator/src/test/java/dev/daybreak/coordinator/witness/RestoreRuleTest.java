@@ -65,7 +65,8 @@ class RestoreRuleTest {
   @Test
   void theHighestNameInAMarksFolderCounts(@TempDir Path folder) throws IOException {
     for (String saved :
-        List.of("0-8589934593-900-40", "1-0-0-0", "1-4294967297-10-7", "1-4294967297-9-6")) {
+        List.of(
+            "0-8589934593-900-40-0", "1-0-0-0-0", "1-4294967297-10-7-0", "1-4294967297-9-6-0")) {
       Files.createFile(folder.resolve(saved));
     }
     var marks = new MarkFolder(ObjectStores.fromEnvironment(), folder.toString());
@@ -73,7 +74,7 @@ class RestoreRuleTest {
     marks.raise(PoolMark.startOf(0));
     assertThat(marks.read()).contains(highest);
     marks.pruneBelow(highest);
-    assertThat(folder.toFile().list()).containsExactly("1-4294967297-10-7");
+    assertThat(folder.toFile().list()).containsExactly("1-4294967297-10-7-0");
     assertThat(MarkFolder.urlIn("s3://b/", "s3://b/state", "pool"))
         .isEqualTo("s3://b/.daybreak-mark-83e053f034f5af8b");
   }

@@ -61,6 +61,12 @@ class SimulationTest {
         .forEach(seed -> assertDoesNotThrow(() -> Simulation.runRestores(seed, null)));
   }
 
+  /** The mark goes back, so that two incarnations have one number, and then the first returns. */
+  @Test
+  void aBackupOfAnotherIncarnationIsNotCurrent() {
+    assertThat(Simulation.runRestores(10_445, null).restores()).isEqualTo(3);
+  }
+
   @Test
   void aSeedOfTablesReplaysExactly() {
     for (long seed = 1; seed <= 10; seed++) {
