@@ -28,7 +28,9 @@ was a new generation. The rule is about what each folder holds, and in what orde
 | 1 of 1,500 | The first fix compared the times of incarnations, and a clock had jumped | The same |
 | 1 of 1,500 | The state went back under intact folders, and took with it the list of a job that was creating a table. It ended as `OUTCOME_UNKNOWN` although it had sent nothing | None. It is safe, and the manual says so |
 
-About one seed in eleven waits for the operator. In those that were traced, folders were of a later generation than the state, which coordinators refuse to erase unasked.
+After those fixes 2,500 fresh seeds passed, which is too few to rule out a bug as rare as the first two.
+
+About one seed in eight waits for the operator. In those that were traced, folders were of a later generation than the state, which coordinators refuse to erase unasked.
 
 ## On real processes
 
