@@ -94,6 +94,19 @@ Neither of these has been timed.
   30 jobs over 10,000 files still ended together, and took 9 to 15 s with either build. Their `admission_queue_s` was 0.01 s: turns lapse while the leader's cores are half idle, so `Turnstile` orders nothing there.
   Dumps showed seconds of listing, one for each job, and then threads in line for the lock of `CallWindow`, which is now held for less.
 
+## Small pools
+
+`bench/compare daybreak --rounds 1 --scale 0.6 --seed 7741 --faults` ran the shared night on one 32-core machine, in turns, with builds that had no start-up caches. Every answer was right.
+8640a49c has many other changes than these.
+
+| Seconds | 0.5.0 | 8640a49c |
+|---|---|---|
+| Eight workers | 15.0, 11.3, 11.2 | 12.9, 12.6, 14.0 |
+| Thirty, with `--workers 30 --memory 2g` | Cut off, 17.7, 18.3 | 18.2, 17.1, 14.7 |
+
+The host was busy during the first run of 0.5.0, which its time limit then ended. **On eight workers the median is 14% longer, where 5% is allowed, and the cause is not known.**
+The workers' CPU was 163 to 182 s, against 152 and 156. No crew is narrowed at that size, and short jobs still have one worker, so bisect the other changes too.
+
 ## What only 220 and 600 machines can answer
 
 Run each against the default, in turns on one pool. The properties are the coordinators'.
