@@ -17,6 +17,8 @@ Until that step is logged nothing has read them, so a new leader may pick anothe
 | A plain operator, with a rule in each rewrite | One forgotten rule doubles a call |
 | **An operator in a shared definition that is never inlined** | Chosen. Rewrites see only its uses, which they may copy |
 
+A DataFrame that is used twice arrives as two equal plans. The first version called its function for each, so a join with its own totals was empty. The second use now copies the first (`PythonSteps.once`).
+
 A job with such a node takes no shared exchange, since that starts a job over.
 
 ## The runner

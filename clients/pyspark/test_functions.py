@@ -94,6 +94,21 @@ def test_functions_stand_wherever_a_value_can(spark):
         numbers.join(other, half("id") == F.col("other"), "left").count()
 
 
+def test_a_later_step_calls_a_function_anew(spark):
+    new_id = F.udf(lambda: str(uuid.uuid4()))
+    parts = spark.range(2).withColumn("order", new_id()).crossJoin(spark.range(3)).withColumn("part", new_id())
+    assert rows(parts.agg(F.count_distinct("order"), F.count_distinct("part"))) == [(2, 6)]
+
+
+def test_a_frame_that_is_used_twice_has_one_answer(spark):
+    tagged = spark.range(50).withColumn("tag", F.udf(lambda: str(uuid.uuid4()))())
+    assert tagged.join(tagged.groupBy("tag").count(), "tag").count() == 50
+    mapped = spark.range(50).mapInPandas(
+        lambda frames: (f.map(lambda _: uuid.uuid4().hex) for f in frames), "id string"
+    )
+    assert mapped.union(mapped).distinct().count() == 50
+
+
 def test_pandas_and_arrow_functions(spark):
     @F.pandas_udf("long")
     def late(batches: Iterator[pd.Series]) -> Iterator[pd.Series]:

@@ -1,5 +1,6 @@
 package dev.daybreak.connect.plan;
 
+import com.google.protobuf.Message;
 import dev.daybreak.connect.arrow.DataTypes;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
@@ -19,6 +20,7 @@ import org.apache.spark.connect.proto.CommonInlineUserDefinedFunction;
 import org.apache.spark.connect.proto.GroupMap;
 import org.apache.spark.connect.proto.MapPartitions;
 import org.apache.spark.connect.proto.PythonUDF;
+import org.apache.spark.connect.proto.Relation;
 
 /** The steps and values that call Python. Their pickles are only passed on. */
 public final class PythonSteps {
@@ -68,6 +70,32 @@ public final class PythonSteps {
         PythonCalls.CALL,
         Nodes.concat(
             List.of(tree.text(function.getFunctionName()), descriptionOf(function, tree)), args));
+  }
+
+  /**
+   * The step's frame. A DataFrame that is used twice, as in a join with its own totals, arrives
+   * twice, and both uses must see one answer of its functions.
+   */
+  Frame once(Relation step, Frame bound) {
+    if (steps.outer() != null || !callsPython(step)) {
+      return bound;
+    }
+    Frames.Rows first = tree.pythonSteps.putIfAbsent(step, bound.rows);
+    if (first == null) {
+      return bound;
+    }
+    if (!first.fields().equals(bound.rows.fields())) {
+      throw Messages.unsupported(
+          "Using a Python function's DataFrame twice, once with a column that it has dropped,");
+    }
+    return new Frame(steps.frames().again(first), bound.columns, bound.local, tree);
+  }
+
+  /** Its inputs do not count. */
+  private static boolean callsPython(Message part) {
+    return part instanceof CommonInlineUserDefinedFunction
+        || Messages.children(part).stream()
+            .anyMatch(child -> !(child instanceof Relation) && callsPython(child));
   }
 
   /** For mapInPandas and mapInArrow. */

@@ -49,7 +49,9 @@ record Steps(
     Frame frame = start(first);
     for (Link link : chain) {
       frame =
-          step(link.relation, frame, link.wanted).known(link.relation.getCommon(), List.of(frame));
+          new PythonSteps(this)
+              .once(link.relation, step(link.relation, frame, link.wanted))
+              .known(link.relation.getCommon(), List.of(frame));
     }
     return frame;
   }
@@ -148,7 +150,7 @@ record Steps(
           case SET_OP -> new SetOperations(this).of(relation.getSetOp(), input);
           default -> throw Messages.unsupported(relation.getRelTypeCase());
         };
-    return frame.known(relation.getCommon(), inputs);
+    return new PythonSteps(this).once(relation, frame).known(relation.getCommon(), inputs);
   }
 
   private Frame step(Relation relation, Frame input, Set<String> wanted) {

@@ -9,6 +9,7 @@ import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Aliased;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Expression.Star;
+import dev.daybreak.sql.syntax.Frames;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Limits;
 import dev.daybreak.sql.syntax.OrderItem;
@@ -17,15 +18,21 @@ import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.Source;
 import dev.daybreak.sql.syntax.Window;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.apache.spark.connect.proto.Relation;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes syntax. Each part gets a position of its own, since a column's name can depend on those.
  */
 public final class Trees {
+  /** The rows of each step of the plan that calls Python. */
+  final Map<Relation, Frames.Rows> pythonSteps = new HashMap<>();
+
   /** Past any text, so that no part is taken for one that was written. */
   private int offset = Limits.CHARACTERS + 1;
 

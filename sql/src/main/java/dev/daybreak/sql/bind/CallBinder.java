@@ -44,6 +44,7 @@ final class CallBinder {
   private final Memberships tests;
   private final NestedBinder nested;
   private boolean mayUnnest;
+  private long sharedSite;
   private @Nullable Table unnested;
 
   CallBinder(ExprBinder exprs, Scope scope, Memberships tests, NestedBinder nested) {
@@ -63,6 +64,12 @@ final class CallBinder {
     bindList.run();
     mayUnnest = false;
     return unnested;
+  }
+
+  /** The site of this SELECT's calls that are equal if their arguments are. It is negative. */
+  long sharedSite() {
+    sharedSite = sharedSite == 0 ? -context.random.nextSite() : sharedSite;
+    return sharedSite;
   }
 
   Expr call(Invocation call) {

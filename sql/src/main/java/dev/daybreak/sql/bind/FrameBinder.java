@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** Binds a DataFrame, one step at a time. */
 final class FrameBinder implements Frames {
@@ -103,6 +104,25 @@ final class FrameBinder implements Frames {
   public Rows map(Rows arguments, String function, Expression description) {
     return new Step(
         new PythonFunctions(context).map(((Step) arguments).table, function, description));
+  }
+
+  @Override
+  public Rows again(Rows rows) {
+    Table table = ((Step) rows).table;
+    Node copy = Trees.copy(table.node(), context);
+    List<Symbol> before = table.node().outputs();
+    UnaryOperator<Symbol> renamed = symbol -> copy.outputs().get(before.indexOf(symbol));
+    return new Step(
+        new Table(
+            copy,
+            table.columns().stream()
+                .map(
+                    column ->
+                        column.value() instanceof Symbol symbol
+                            ? column.with(renamed.apply(symbol))
+                            : column)
+                .toList(),
+            table.order().stream().map(key -> key.on(renamed.apply(key.symbol()))).toList()));
   }
 
   @Override

@@ -62,8 +62,9 @@ record PythonFunctions(Context context) {
             Literal.of(Type.INTEGER, code.evalType()),
             Literal.of(code.version()),
             Literal.of(code.pickle()));
-    // As in Spark, equal calls of a function that claims to be deterministic are made once.
-    long site = function.deterministic ? 0 : context.random.nextSite();
+    // As in Spark, equal calls of a function that claims to be deterministic are made once in a
+    // SELECT.
+    long site = function.deterministic ? exprs.calls.sharedSite() : context.random.nextSite();
     return Optional.of(
         RowValues.of(
             RowValues.Kind.PYTHON, site, Nodes.concat(describing, values), function.result));

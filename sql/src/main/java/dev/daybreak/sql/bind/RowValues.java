@@ -100,9 +100,13 @@ final class RowValues {
     if (!Trees.freeSymbols(rows).isEmpty() || !rows.outputs().containsAll(Exprs.symbols(values))) {
       throw unsupported("in a correlated subquery or a lateral view");
     }
-    // A call with no site is the same wherever its arguments are, so other rows may make it anew.
+    // A call with a negative site is the same wherever its arguments are, so other rows may make it
+    // anew.
     calls.stream()
-        .filter(call -> call.args().get(1).equals(Build.bigint(0)) && isElsewhere(call, rows))
+        .filter(
+            call ->
+                ((Literal.Exact) call.args().get(1)).value().signum() < 0
+                    && isElsewhere(call, rows))
         .forEach(columns::remove);
     if (calls.stream().anyMatch(call -> isElsewhere(call, rows))) {
       throw unsupported("in this place");

@@ -34,5 +34,8 @@ public interface Frames {
    */
   Rows map(Rows arguments, String function, Expression description);
 
+  /** A second use of the rows, which has the same answers of their Python functions. */
+  Rows again(Rows rows);
+
   boolean isAggregate(String function);
 }
