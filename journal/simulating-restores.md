@@ -16,7 +16,7 @@ was a new generation. The rule is about what each folder holds, and in what orde
 - **Stops follow submissions.** With backups and stops at even odds over the storm, a mark that was never raised for jobs failed 1 seed of 150: most backups were from an earlier term, and each term's
   first testimony is marked. With a backup in a job's first second, and a stop within three more, it fails 17.
 - **One planted bug is not caught.** Leaving an epoch's first change unmarked passed 300 seeds. To do harm it needs two undeclared restores, the first onto images, and no job between two elections.
-  A crash between that change and its mark opens the same narrow gap in the real rule. Marking each leader's epoch at its first testimony would close it.
+  A crash between that change and its mark opens the same narrow gap in the real rule. That has not been reproduced. Marking each leader's epoch at its first testimony, and comparing versions as well as epochs, may close it.
 
 ## What it found
 
@@ -40,6 +40,7 @@ Three coordinators on MinIO ran keyed appends, and the table's rows were counted
 |---|---|
 | An older state, with three folders intact or one; images alone; every folder empty | No job failed, and no key was refused |
 | An older state with images; again after the keys were reopened; with `--state-is-current` given falsely | Found. Unfinished jobs ended, and forgotten keys were refused |
+| The mark's store answering 503 while a table is being created | Nothing was confirmed, and no table appeared |
 | The mark deleted, with `--state-is-current` | No job failed |
 | An upgrade from 0.5.0 with a script waiting; then 0.5.0's state and images put back | It went on; found |
 | Backups of 0.4.0 and 0.5.0, with empty folders | It waited, and named both commands. Each did as it says |
