@@ -1,6 +1,7 @@
 package dev.daybreak.scheduler.lineage;
 
 import static dev.daybreak.scheduler.core.Micros.SECOND;
+import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.scheduler.Tuning;
@@ -9,11 +10,11 @@ import dev.daybreak.scheduler.core.State;
 import dev.daybreak.scheduler.membership.Worker;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,13 +53,13 @@ public final class PeerWaits {
      * a busy disk shows which.
      */
     boolean isAmbiguous() {
-      Map<Worker, Double> byPeer = new HashMap<>();
-      waits.stream()
-          .filter(wait -> wait.holder != null)
-          .forEach(
-              wait ->
-                  byPeer.merge(
-                      wait.reader == worker ? wait.holder : wait.reader, wait.tasks, Double::sum));
+      Map<Worker, Double> byPeer =
+          waits.stream()
+              .filter(wait -> wait.holder != null)
+              .collect(
+                  Collectors.groupingBy(
+                      wait -> wait.reader == worker ? requireNonNull(wait.holder) : wait.reader,
+                      Collectors.summingDouble(Wait::tasks)));
       return !isAtDisk()
           && byPeer.values().stream().anyMatch(tasks -> tasks > (1 - Tuning.SIGNIFICANT) * tasks());
     }
