@@ -99,3 +99,15 @@ The splits go by the files' sizes alone. Row groups would give more even ones, b
 ## Wide rows
 
 Buckets went by rows, so a million rows of 200 columns had two writers on eight slots. A stage's bytes depend on how it was cut, so they cannot decide files. A row is instead weighed by its columns' types. Long texts still count as short ones.
+
+## What those gained
+
+Four two-slot workers on eight cores of a quiet machine, with a fresh seed. Old and new took turns three times, and each figure is a pool's second run. The answers were equal.
+
+| Job | What changed for it | Seconds, before | After | Core-seconds, before | After | MB written |
+|---|---|---|---|---|---|---|
+| Copy 500,000 rows of 200 columns | Its order is kept | 6.3 to 6.9 | 1.4 to 1.5 | 10.0 to 10.9 | 5.4 to 6.3 | 126, then 132 |
+| The latest row of each key, of those | Rows are weighed | 6.5 to 6.7 | 3.1 to 3.2 | 13.8 to 15.4 | 12.5 to 14.5 | 119 |
+| `MERGE` of the newest 1% of 8 million rows | Its table's order was kept, and [merge-on-read](delete-files.md) is the default | 1.4 to 1.7 | 0.9 to 1.0 | 8.3 to 8.5 | 4.0 to 4.3 | 210, then 3.7 |
+
+The last row's two changes were not timed apart. Narrow loads were not timed, nor was any peer.
