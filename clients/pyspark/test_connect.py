@@ -96,6 +96,10 @@ def test_a_view_keeps_the_meaning_of_one_that_is_replaced(spark):
         spark.table("v").where("id > 0").selectExpr("id - 1 AS id").createOrReplaceTempView("v")
     assert (rows(spark.table("v")), spark.table("copy").count()) == ([(0,)], 3)
     assert [table.name for table in spark.catalog.listTables() if table.isTemporary] == ["copy", "v"]
+    spark.sql("CREATE TEMP VIEW follower AS SELECT * FROM v")
+    spark.table("follower").createTempView("reader")
+    with pytest.raises(UnsupportedOperationException, match="through the SQL view follower"):
+        spark.range(9).createOrReplaceTempView("v")
 
 
 def test_a_checkpoint_outlasts_its_source_and_a_cache_follows_it(spark):

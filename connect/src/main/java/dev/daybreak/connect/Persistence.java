@@ -2,6 +2,7 @@ package dev.daybreak.connect;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import dev.daybreak.connect.plan.CachedFrames;
 import dev.daybreak.connect.plan.PlanText;
 import dev.daybreak.plan.ErrorCode;
@@ -28,6 +29,13 @@ record Persistence(Statements statements) {
     return Views.HIDDEN + "cache_" + Long.toUnsignedString(relation.getCommon().getPlanId());
   }
 
+  /** Two programs that share a session give the same ids to different plans. */
+  private static String digestOf(Relation plan) {
+    return Hashing.sha256()
+        .hashUnencodedChars(PlanText.query(CachedFrames.without(plan), PlanText.Form.TABLE))
+        .toString();
+  }
+
   void persist(Relation relation, StorageLevel level) {
     Session.State state = statements.session.state();
     String view = viewOf(relation);
@@ -46,7 +54,7 @@ record Persistence(Statements statements) {
         "CREATE OR REPLACE TEMPORARY VIEW %s AS %s; CACHE LAZY TABLE %1$s".formatted(view, query),
         next -> {
           next.persisted.put(view, Base64.getEncoder().encodeToString(level.toByteArray()));
-          next.views.put(view, new Views.View("", List.of()));
+          next.views.put(view, new Views.View(digestOf(plan), List.of()));
         });
   }
 
@@ -137,6 +145,7 @@ record Persistence(Statements statements) {
             && state.persisted.containsKey(view)
             && state.views.get(view) instanceof Views.View kept
             && kept.query() != null
+            && kept.query().equals(digestOf(relation))
         ? CachedFrames.reading(view, relation)
         : relation;
   }

@@ -9,6 +9,7 @@ import dev.daybreak.script.SessionChanges;
 import dev.daybreak.sql.syntax.CatalogStatement;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.Names;
+import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.sql.syntax.TableNames;
@@ -20,6 +21,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.spark.connect.proto.CreateDataFrameViewCommand;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +41,13 @@ record Views(Session.State state) {
   /**
    * @param query null if it could not be defined again with the same meaning
    * @param keeps the folded names of the views whose meaning it keeps
+   * @param follows those that a view written in SQL looks up at each use
    */
-  record View(@Nullable String query, List<String> keeps) {}
+  record View(@Nullable String query, List<String> keeps, List<String> follows) {
+    View(@Nullable String query, List<String> keeps) {
+      this(query, keeps, List.of());
+    }
+  }
 
   /** Another schema, zone or mode would give a definition another meaning. */
   static void noteChanges(Session.State state, List<String> touched) {
@@ -50,7 +57,7 @@ record Views(Session.State state) {
                 part.equals(SessionChanges.SCHEMA)
                     || part.equals(SessionChanges.ALL_SETTINGS)
                     || part.matches(".*spark\\.sql\\.(session\\.timeZone|ansi\\.enabled)"))) {
-      state.views.replaceAll((_, view) -> new View(null, view.keeps));
+      state.views.replaceAll((_, view) -> new View(null, view.keeps, view.follows));
     }
   }
 
@@ -80,7 +87,7 @@ record Views(Session.State state) {
         Matcher plain = PLAIN_VIEW.matcher(sql);
         yield changing(
             Names.fold(view.name()),
-            new View(plain.matches() ? plain.group(1) : null, List.of()),
+            new View(plain.matches() ? plain.group(1) : null, List.of(), namesIn(view)),
             sql);
       }
       case Statement.DropView drop -> changing(Names.fold(drop.name()), null, sql);
@@ -90,7 +97,10 @@ record Views(Session.State state) {
           changing(Names.fold(drop.name().toString()), null, sql);
       case CatalogStatement.CreateView view
           when view.alters() && state.views.containsKey(Names.fold(view.name().toString())) ->
-          changing(Names.fold(view.name().toString()), new View(view.sql(), List.of()), sql);
+          changing(
+              Names.fold(view.name().toString()),
+              new View(view.sql(), List.of(), namesIn(view)),
+              sql);
       case Statement.Tuning(var _, var action, var table)
           when action == Statement.Tuning.Action.CACHE
               || action == Statement.Tuning.Action.CACHE_LAZY
@@ -114,6 +124,9 @@ record Views(Session.State state) {
 
   /** With no view, the name is dropped. With no statement, one is written for the view. */
   private Statements.Order changing(String name, @Nullable View next, @Nullable String sql) {
+    if (next != null) {
+      requireNoHiddenReader(name, next);
+    }
     Map<String, View> changed = new LinkedHashMap<>();
     Map<String, View> readers =
         new TreeMap<>(
@@ -139,6 +152,29 @@ record Views(Session.State state) {
           later.views.putAll(changed);
           later.views.compute(name, (_, _) -> result);
         });
+  }
+
+  /** A DataFrame's view would change its meaning with a view in SQL that follows this one. */
+  private void requireNoHiddenReader(String name, View next) {
+    com.google.common.graph.Traverser<String> followers =
+        com.google.common.graph.Traverser.forGraph(
+            read -> Maps.filterValues(state.views, view -> view.follows.contains(read)).keySet());
+    for (String follower : followers.breadthFirst(name)) {
+      if (!follower.equals(name)
+          && Stream.concat(state.views.values().stream(), Stream.of(next))
+              .anyMatch(view -> view.keeps.contains(follower))) {
+        throw Messages.unsupported(
+            "Replacing %s while a DataFrame's view reads it through the SQL view %s (use a new name)"
+                .formatted(name, follower));
+      }
+    }
+  }
+
+  private static List<String> namesIn(Statement view) {
+    return TableNames.within(view, new SqlText("")).stream()
+        .map(name -> Names.fold(name.toString()))
+        .distinct()
+        .toList();
   }
 
   private static View turned(String reader, View view, String name, String hidden) {
