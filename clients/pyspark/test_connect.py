@@ -102,7 +102,9 @@ def test_a_view_keeps_the_meaning_of_one_that_is_replaced(spark):
         spark.range(9).createOrReplaceTempView("v")
 
 
-def test_a_checkpoint_outlasts_its_source_and_a_cache_follows_it(spark):
+def test_a_checkpoint_outlasts_its_source_and_a_cache_follows_it(spark, monkeypatch):
+    # The client gives a checkpoint to its active session, which is the first that a process has made.
+    monkeypatch.setattr(type(spark), "active", lambda: spark)
     spark.range(3).write.saveAsTable("source")
     cached = spark.table("source").cache()
     kept = cached
