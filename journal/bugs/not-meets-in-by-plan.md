@@ -29,12 +29,12 @@ Random queries against Spark 4.1.4, of up to six layers. The generator puts unkn
 | | Spark's answer | Fails | Wrong |
 |---|--:|--:|--:|
 | The first 15,591, before | 14,197 | 0 | 1,394 |
-| All 23,589 that guided the work, after | 12,870 | 10,718 | 1 |
+| All 23,589 that guided the work, after | 12,942 | 10,646 | 1 |
 | The last 4,000 of those while they were new, before | 3,664 | 0 | 336 |
 | The same, with the fix as it then was | 2,237 | 1,760 | 3 |
 
 In the one, Spark contradicts itself: it gives three rows with `n = 2` under `WHERE n > 1`, and none under `WHERE n IN (…)` of a subquery that has 2.
-Of the 210 recorded queries that had agreed, 42 now fail.
+Of the 210 recorded queries that had agreed, 39 now fail.
 
 What was tried on the way:
 

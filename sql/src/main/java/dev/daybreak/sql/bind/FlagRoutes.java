@@ -55,8 +55,6 @@ final class FlagRoutes {
     }
   }
 
-  private static final Set<Function> CONNECTIVES = Set.of(Function.AND, Function.OR, Function.NOT);
-
   final Set<Integer> negated = new HashSet<>();
   final Set<Integer> doubted = new HashSet<>();
 
@@ -173,7 +171,7 @@ final class FlagRoutes {
       }
       Set<Route> found =
           atMost(of(value, needed), negatesColumn(value) ? Trust.FILTERS : throughLists);
-      routes.put(column, isOneTerm(value) ? found : atMost(found, Trust.LISTS));
+      routes.put(column, isRewritten(value) ? atMost(found, Trust.LISTS) : found);
     }
   }
 
@@ -198,11 +196,13 @@ final class FlagRoutes {
                         .anyMatch(read -> !of(read, Trust.NONE).isEmpty()));
   }
 
-  private static boolean isOneTerm(Expr value) {
-    return !(value instanceof Call call)
-        || Flags.isOne(call)
-        || (!CONNECTIVES.contains(call.function())
-            && call.args().stream().allMatch(FlagRoutes::isOneTerm));
+  /** Spark rewrites a NOT or an OR before it looks for a term beside its own negation. */
+  private static boolean isRewritten(Expr value) {
+    return value instanceof Call call
+        && !Flags.isOne(call)
+        && (negates(call)
+            || call.function() == Function.OR
+            || call.args().stream().anyMatch(FlagRoutes::isRewritten));
   }
 
   /** Whether Spark merges a list that reads such a field depends on how cheap the field is. */
