@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.daybreak</groupId>
   <artifactId>daybreak</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <description>A cluster scheduler and runtime for multi-stage batch SQL jobs.</description>
 

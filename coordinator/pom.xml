@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.daybreak</groupId>
     <artifactId>daybreak</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>daybreak-coordinator</artifactId>
   <description>The coordinator node.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.daybreak</groupId>
     <artifactId>daybreak</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>daybreak-sql</artifactId>
   <description>From SQL text to an operator tree.</description>

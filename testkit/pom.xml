@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.daybreak</groupId>
     <artifactId>daybreak</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>daybreak-testkit</artifactId>
   <description>An embedded S3 store, DuckDB and a stand-in planner, for tests, simulators and the demo.</description>

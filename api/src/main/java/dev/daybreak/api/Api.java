@@ -140,7 +140,7 @@ public final class Api {
   /** The header that names a request. All its copies act once, and get the same answer. */
   public static final String REQUEST_NAME = "Idempotency-Key";
 
-  public static final String VERSION = "0.5.0";
+  public static final String VERSION = "0.6.0";
   public static final String DEFAULT_TEAM = "default";
   public static final int MAX_REQUEST_BYTES = 1 << 20;
 
