@@ -121,15 +121,17 @@ class SparkScriptsTest {
   }
 
   @Test
-  void hivesLongSpellingOfParquetDefinesATableButNotOverFiles() {
+  void hivesLongSpellingOfParquetDefinesATableOrAnExternalOne() {
     String table =
         "CREATE TABLE a.t (n INT) ROW FORMAT SERDE '%1$s.serde.ParquetHiveSerDe' STORED AS INPUTFORMAT '%1$s.MapredParquetInputFormat' OUTPUTFORMAT '%1$s.MapredParquetOutputFormat'"
             .formatted("org.apache.hadoop.hive.ql.io.parquet");
     assertThat(new StatementText(table, 1, 1).parse(Language.SPARK, Map.of()))
         .isInstanceOf(CatalogStatement.class);
-    assertThatThrownBy(
-            () -> new StatementText(table + " LOCATION '/t'", 1, 1).parse(Language.SPARK, Map.of()))
-        .hasMessageContaining("over files");
+    var external =
+        (CatalogStatement.CreateView)
+            new StatementText(table + " LOCATION '/t'", 1, 1).parse(Language.SPARK, Map.of());
+    assertThat(external.external().format()).isEqualTo("parquet");
+    assertThat(external.external().paths()).containsExactly("/t");
   }
 
   @Test
