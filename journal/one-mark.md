@@ -48,3 +48,8 @@ the loss of state and mark together from those that start beside one survivor. T
 ## What it cannot find
 
 A copy of everything, mark included, has the bytes of a restart. So has a state that returns to a former URL, whose mark stopped when it left. Both need `daybreak restore`.
+
+One narrow case is known only on paper. A leader dies after its first change is witnessed and before it is marked, and that state is backed up. An older backup is put back undeclared, which is harmless, and the pool
+runs jobs in an epoch no later than that leader's. Then the newer backup is put back, also undeclared. Its later epoch once made it pass for current. Versions are now compared too, so it passes only if its unmarked
+changes are at least as many as all that were marked since. Marking each leader's epoch at its first testimony should close the rest. It was left, since it changes how folders are judged, and the simulator
+does not yet reach the case.

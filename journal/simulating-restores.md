@@ -16,7 +16,7 @@ was a new generation. The rule is about what each folder holds, and in what orde
 - **Stops follow submissions.** With backups and stops at even odds over the storm, a mark that was never raised for jobs failed 1 seed of 150: most backups were from an earlier term, and each term's
   first testimony is marked. With a backup in a job's first second, and a stop within three more, it fails 17.
 - **One planted bug is not caught.** Leaving an epoch's first change unmarked passed 300 seeds. To do harm it needs two undeclared restores, the first onto images, and no job between two elections.
-  A crash between that change and its mark opens the same narrow gap in the real rule. That has not been reproduced. Marking each leader's epoch at its first testimony, and comparing versions as well as epochs, may close it.
+  A crash between that change and its mark opens the same narrow gap in the real rule. That has not been reproduced. Versions are now compared as well as epochs, which [narrows it](one-mark.md#what-it-cannot-find).
 
 ## What it found
 

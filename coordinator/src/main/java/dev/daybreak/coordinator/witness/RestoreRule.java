@@ -67,9 +67,12 @@ public final class RestoreRule {
     if (mark.incarnation() > own && mark.position().equals(Position.START)) {
       return Finding.RESTORE_BEGUN;
     }
+    // Within one history versions only rise. A later epoch with fewer changes is of a discarded
+    // one.
+    boolean lacksChanges =
+        position.isBefore(mark.position()) || position.version() < mark.position().version();
     boolean ofAnother = mark.tag() != 0 && mark.tag() != Incarnation.tagOf(recorded);
-    if (mark.incarnation() > own
-        || (mark.incarnation() == own && (ofAnother || position.isBefore(mark.position())))) {
+    if (mark.incarnation() > own || (mark.incarnation() == own && (ofAnother || lacksChanges))) {
       return Finding.BEHIND;
     }
     boolean moved = recorded != null && !recorded.state().equals(stateUrl);

@@ -24,10 +24,17 @@ class RestoreRuleTest {
   /** The state is of incarnation 1, at epoch 5 and version 20. */
   @ParameterizedTest
   @CsvSource({
-    "here,1,5,20,CURRENT", "here,1,4,30,CURRENT", "here,1,0,0,CURRENT", "here,1,5,21,BEHIND",
-        "here,1,6,19,BEHIND",
-    "here,2,1,1,BEHIND", "here,2,0,0,RESTORE_BEGUN", "here,0,5,20,UNPROVEN",
-        "there,1,5,20,UNPROVEN", "there,2,0,0,RESTORE_BEGUN"
+    "here,1,5,20,CURRENT",
+    "here,1,4,20,CURRENT",
+    "here,1,4,30,BEHIND",
+    "here,1,0,0,CURRENT",
+    "here,1,5,21,BEHIND",
+    "here,1,6,19,BEHIND",
+    "here,2,1,1,BEHIND",
+    "here,2,0,0,RESTORE_BEGUN",
+    "here,0,5,20,UNPROVEN",
+    "there,1,5,20,UNPROVEN",
+    "there,2,0,0,RESTORE_BEGUN"
   })
   void onlyAStateAtOrPastItsOwnMarkIsCurrent(
       String url, int incarnation, long epoch, long version, Finding expected) {
