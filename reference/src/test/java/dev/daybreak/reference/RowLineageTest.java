@@ -42,7 +42,9 @@ class RowLineageTest {
       ReferenceScript.run(
           """
           CREATE SCHEMA lake;
-          CREATE TABLE lake."table" %s TBLPROPERTIES ('format-version' = '3') AS SELECT range AS n, range %% 2 AS p FROM range(%d);
+          CREATE TABLE lake."table" %s TBLPROPERTIES ('format-version' = '3',
+            'write.delete.mode' = 'copy-on-write', 'write.update.mode' = 'copy-on-write', 'write.merge.mode' = 'copy-on-write')
+          AS SELECT range AS n, range %% 2 AS p FROM range(%d);
           INSERT INTO lake."table" VALUES (-1, 0), (-2, 0)"""
               .formatted(partitioning, rows),
           Map.of(),
