@@ -42,3 +42,24 @@ So a view that is replaced while it has such readers stays under a hidden name, 
 They also found that a Python `Decimal` has at least ten digits, and that a filter after `agg` may have aggregates of its own. A test with a file that changes showed that a query fills a lazy cache
 by changing its session, which had been thrown away. What still differs: a filter on a column that was dropped before `distinct` is refused, a pivot counts NaN where Spark loses it,
 and a few names without an alias are spelt otherwise (`1 PRECEDING` for `-1 FOLLOWING`).
+
+## PySpark's docstrings
+
+578 of 716 pass, where the goal is 600 and Spark 4.1.2 passes 696. The first run passed 505. The 138 failures, by the first example of each that fails:
+
+| Cause | Docstrings |
+|---|--:|
+| Sketches: KLL, theta, HLL, count-min, histograms | 34 |
+| Spark's own random numbers or partitions | 18 |
+| The type `TIME`, and geometry | 16 |
+| Writing ORC, XML or partitioned folders; other options of files | 11 |
+| Forms of Python functions: `foreach`, barriers, named arguments, table functions, a name's case | 10 |
+| Intervals of months as values | 7 |
+| Streaming | 6 |
+| RDDs and code in Java | 6 |
+| The last digit of a statistic | 5 |
+| The text of Spark's plans | 4 |
+| Single functions, such as `product`, `schema_of_csv`, `to_xml` and `transpose` | 21 |
+
+Sketches alone would reach the goal. They were left, because a sketch must not depend on how rows were split, and building one from a collected set would serve only small groups.
+Of twelve sample jobs eleven agree with Spark. The twelfth writes a partitioned folder.
