@@ -20,8 +20,6 @@ final class Restores {
   /** How long the operator waits for a healthy pool to serve, before declaring a restore. */
   private static final long PATIENCE = 40 * SECOND;
 
-  private static final int STEPS_OF_A_START = 20;
-
   /** The state and the mark are by the objects' names below their URLs. */
   private record Backup(
       Generation generation,
@@ -273,14 +271,11 @@ final class Restores {
     new Marking(store, new Witness(store, state), state, replicas.markUrl()).declareRestore();
   }
 
-  /** A slow store may outlast the storm, and each step of a start waits for it. */
-  private long deadline() {
-    return world.time.now() + PATIENCE + STEPS_OF_A_START * world.store.delayMicros;
-  }
-
   /** Once all faults are healed. A pool that does not come up needs the operator. */
   boolean awaitService() {
-    if (world.time.runUntil(deadline(), () -> !stopped && replicas.serves())) {
+    // A slow store may outlast the storm, and the operator's patience is for a healthy one.
+    world.store.delayMicros = 0;
+    if (world.time.runUntil(world.time.now() + PATIENCE, () -> !stopped && replicas.serves())) {
       return false;
     }
     world.promises.require(mayBeFound(), "The pool does not come up after a plain restart");
@@ -288,7 +283,7 @@ final class Restores {
     declare();
     startAll();
     world.promises.require(
-        world.time.runUntil(deadline(), replicas::serves),
+        world.time.runUntil(world.time.now() + PATIENCE, replicas::serves),
         "The pool does not come up after a declared restore");
     return true;
   }
