@@ -125,6 +125,15 @@ def test_a_cache_is_filled_once(pool, spark):
     assert cached.unpersist().count() == 1
 
 
+def test_a_saved_table_takes_rows_as_one_of_parquet_does(spark):
+    frame = spark.createDataFrame([("mon", "OSL")], "day string, hub string")
+    frame.write.partitionBy("day").saveAsTable("days")
+    spark.sql("INSERT INTO days VALUES ('BGO', 'tue')")
+    with pytest.raises(AnalysisException, match="has 2 columns"):
+        frame.select("day").write.mode("append").saveAsTable("days")
+    assert rows(spark.table("days").select("day", "hub")) == [("mon", "OSL"), ("tue", "BGO")]
+
+
 def test_a_union_by_name_matches_the_fields_of_structs(spark):
     one, other = (
         spark.sql(f"SELECT array(named_struct({parts})) AS s") for parts in ("'a', 1, 'b', 2", "'b', 3, 'a', 4")

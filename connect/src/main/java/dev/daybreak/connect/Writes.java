@@ -6,6 +6,8 @@ import com.google.common.collect.Streams;
 import dev.daybreak.connect.plan.Messages;
 import dev.daybreak.connect.plan.PlanText;
 import dev.daybreak.connect.plan.Trees;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.script.Exports;
 import dev.daybreak.sql.syntax.Names;
 import java.util.Collections;
@@ -18,6 +20,7 @@ import java.util.stream.Collectors;
 import org.apache.spark.connect.proto.Expression.UnresolvedAttribute;
 import org.apache.spark.connect.proto.MergeAction;
 import org.apache.spark.connect.proto.MergeIntoTableCommand;
+import org.apache.spark.connect.proto.Read;
 import org.apache.spark.connect.proto.Relation;
 import org.apache.spark.connect.proto.WriteOperation;
 import org.apache.spark.connect.proto.WriteOperationV2;
@@ -103,6 +106,7 @@ record Writes(Statements statements, String operation) {
     if (write.getMode() == WriteOperation.SaveMode.SAVE_MODE_APPEND
         && new CatalogCalls(statements, "").exists(table)) {
       requireNone(options);
+      requireAllColumns(write.getInput(), table);
       return "INSERT INTO TABLE %s BY NAME %s".formatted(Sql.name(table), rows);
     }
     if (overwrites(write)) {
@@ -115,7 +119,7 @@ record Writes(Statements statements, String operation) {
                 ? "CREATE TABLE IF NOT EXISTS "
                 : "CREATE TABLE ")
         + Sql.name(table)
-        + using(write.getSource())
+        + using(write.hasSource() ? write.getSource() : "parquet")
         + Sql.properties("OPTIONS", options)
         + listed(" PARTITIONED BY ", write.getPartitioningColumnsList())
         + listed(" CLUSTER BY ", write.getClusteringColumnsList())
@@ -126,6 +130,24 @@ record Writes(Statements statements, String operation) {
             : "")
         + " AS "
         + rows;
+  }
+
+  /** An insert by name would fill a missing column with nulls, which Spark's append refuses. */
+  private void requireAllColumns(Relation input, String table) {
+    Relation target =
+        Relation.newBuilder()
+            .setRead(
+                Read.newBuilder()
+                    .setNamedTable(Read.NamedTable.newBuilder().setUnparsedIdentifier(table)))
+            .build();
+    int wanted = statements.schemaOf(target).getStruct().getFieldsCount();
+    int given =
+        statements.schemaOf(new Preparation(statements).of(input)).getStruct().getFieldsCount();
+    if (given != wanted) {
+      throw new JobException(
+          ErrorCode.TYPE_MISMATCH,
+          "The table %s has %d columns, and the DataFrame %d.".formatted(table, wanted, given));
+    }
   }
 
   Statements.Order of(WriteOperationV2 write) {
