@@ -134,6 +134,25 @@ def test_a_saved_table_takes_rows_as_one_of_parquet_does(spark):
     assert rows(spark.table("days").select("day", "hub")) == [("mon", "OSL"), ("tue", "BGO")]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A known issue")
+def test_a_frame_keeps_its_list_of_files(pool, spark):
+    path = str(pool.folder / "loaded")
+    spark.range(3).write.parquet(path)
+    new = spark.range(5).join(spark.read.parquet(path), "id", "left_anti")
+    new.write.mode("append").parquet(path)
+    assert new.count() == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A known issue")
+def test_a_cache_follows_an_overwritten_path(pool, spark):
+    path = str(pool.folder / "overwritten")
+    spark.range(3).write.parquet(path)
+    cached = spark.read.parquet(path).cache()
+    cached.count()
+    spark.range(5).write.mode("overwrite").parquet(path)
+    assert cached.count() == 5
+
+
 def test_a_union_by_name_matches_the_fields_of_structs(spark):
     one, other = (
         spark.sql(f"SELECT array(named_struct({parts})) AS s") for parts in ("'a', 1, 'b', 2", "'b', 3, 'a', 4")
