@@ -27,6 +27,8 @@ def pool(tmp_path_factory):
     shape = ["--workers", 2, "--slots", 2, "--memory", "512m", "--warehouse", pool.folder / "warehouse", "--connect"]
     pool.command("up", "--dir", pool.file.parent, *shape)
     yield pool
+    # The client asks a process's first session for settings, as when it makes a function, until that is stopped.
+    SESSIONS[0].stop()
     pool.command("down", "--dir", pool.file.parent)
 
 
