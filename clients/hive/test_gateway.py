@@ -604,7 +604,7 @@ def test_a_waiting_query_follows_its_pools_folder(tmp_path, sql):
         job = pool.client.submit(sql, tables={"sales": pool.sales}, output="rows:", dialect="spark")
         pool.command("down", "--dir", pool.file.parent)
         pool.file = pool.file.parent.rename(tmp_path / "moved") / pool.file.name
-        pool.command("up", "--dir", pool.file.parent)
+        pool.command("up", "--dir", pool.file.parent, "--state-is-current")
 
         def end_or_stall():
             status = pool.client.status(job.id)

@@ -244,7 +244,7 @@ def test_each_row_counts_once_though_workers_and_the_leader_die(pool, spark):
 
     with ThreadPoolExecutor() as threads:
         answer = threads.submit(rows, spark.sql(query))
-        for victim in (lambda: "w1", pool.leader, lambda: "w2"):
+        for victim in (lambda: "worker-1", pool.leader, lambda: "worker-2"):
             until(lambda: progress() or answer.done())
             assert not answer.done(), answer.result()
             pool.signal(victim(), signal.SIGKILL)
@@ -260,9 +260,12 @@ def test_random_values_are_the_references_though_workers_die(pool):
     )
     (sql := pool.folder / "draws.sql").write_text(query)
     output, expected = pool.folder / "drawn.csv", pool.folder / "expected.csv"
+    # No command runs between the job's start and the kill, since the job could end meanwhile.
+    pool.hold_work()
     job = json.loads(pool.command("submit", sql, "--dialect", "spark", "--output", output, "--json"))["id"]
-    until(lambda: json.loads(pool.command("status", job, "--json"))["splits_done"] > 0)
-    pool.signal("w1", signal.SIGKILL)
+    pool.release_work()
+    until(lambda: pool.client.status(job).progress > 0)
+    pool.signal("worker-1", signal.SIGKILL)
     assert not output.exists()
     up(pool)
     pool.command("wait", job)
