@@ -255,17 +255,14 @@ def test_each_row_counts_once_though_workers_and_the_leader_die(pool, spark):
 
 
 def test_random_values_are_the_references_though_workers_die(pool):
-    # The digests keep the job running for some seconds after its first split.
-    query = """SELECT left(uuid(), 3) u, count(*) n, sum(rand()) r, max(sha2(repeat(uuid(), 100), 512)) d
+    # The digests keep the job running for some seconds.
+    query = """SELECT left(uuid(), 3) u, count(*) n, sum(rand()) r, max(sha2(repeat(uuid(), 30), 512)) d
         FROM range(4000000) TABLESAMPLE (50 PERCENT) GROUP BY 1"""
     (sql := pool.folder / "draws.sql").write_text(query)
     output, expected = pool.folder / "drawn.csv", pool.folder / "expected.csv"
-    # No command runs between the job's start and the kill, since the job could end meanwhile.
-    pool.hold_work()
     job = json.loads(pool.command("submit", sql, "--dialect", "spark", "--output", output, "--json"))["id"]
-    pool.release_work()
-    until(lambda: pool.client.status(job).progress > 0)
-    pool.signal("worker-1", signal.SIGKILL)
+    time.sleep(1)
+    pool.signal("worker", signal.SIGKILL)
     assert not output.exists()
     up(pool)
     pool.command("wait", job)
