@@ -12,8 +12,10 @@
 | `initcap('İzmir')` parted the letter from its dot | It was lowered first | The first letter is not |
 | A DEL around a fraction was trimmed | Spark trims it only around integers, booleans and times | So do we |
 | `from_csv` kept the last line break in a corrupt record | Spark strips one | So do we |
+| `json_tuple` kept the other fields beside such a half | Each field is a call of its own | The text is first checked for all keys |
+| `from_json` read a date such as `"-12136971"` as Gregorian days | Spark counts them in the Julian calendar before 1582 | So do we |
+| A CSV export with `lineSep '\r\n'` kept an LF within a field | Spark writes it as the separator | So do we (`FolderOutputsTest`) |
 | DuckDB's `->>` gave `-0` | DuckDB reads it as an integer | `0` |
 
-These remain, and the manual lists them. Spark makes every field of a `json_tuple` null for one half of a pair, where only that field is null here. Its `\b` knows accented letters on Java 17 but not on 21.
+These remain, and the manual lists them. Spark's `\b` knows accented letters on Java 17 but not on 21.
 DuckDB's `regexp_split_to_array` takes each part for the start of a text, and its `regexp_extract_all` repeats some empty matches.
-One is not listed: `from_json` reads a date such as `"-12136971"` as days, which Spark counts in the Julian calendar. That needs a year before 25,000 BC.

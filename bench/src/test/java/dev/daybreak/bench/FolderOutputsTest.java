@@ -112,6 +112,25 @@ class FolderOutputsTest {
     }
   }
 
+  /** The expected bytes are those of Spark 4.1.4. */
+  @Test
+  void anLfInAFieldOfCsvIsWrittenAsTheLineSeparator(@TempDir Path scratch) throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.WAREHOUSE, scratch)) {
+      var expected =
+          Map.of(
+              "csv", "\"a\r\nb\"\r\n\"b\r\r\nc\"\r\n\"c\rd\"\r\n",
+              "text", "a\nb\r\nb\r\nc\r\nc\rd\r\n");
+      for (String format : expected.keySet()) {
+        String out = rig.folder + "/" + format;
+        rig.run(
+            "INSERT OVERWRITE DIRECTORY '%s' USING %s OPTIONS (lineSep '\r\n') SELECT * FROM VALUES ('a\nb'), ('b\r\nc'), ('c\rd') t(x) ORDER BY x"
+                .formatted(out, format));
+        assertThat(Files.readString(Path.of(out, Iterables.getOnlyElement(pathsIn(rig, out)))))
+            .isEqualTo(expected.get(format));
+      }
+    }
+  }
+
   @Test
   void theFilesDoNotDependOnThePool(@TempDir Path scratch) throws Exception {
     try (var rig = new ScriptRig(ScriptRig.Kind.WAREHOUSE, scratch)) {

@@ -170,9 +170,16 @@ record ExportRows(Query query, List<String> partitions, List<Field> fields, Stri
               "to_" + settings.format(),
               entries.isEmpty() ? List.of(row) : List.of(row, spark.call("map", entries)));
     }
-    return settings.lineEnd().isEmpty()
-        ? line
-        : spark.call("concat", List.of(line, Literal.of(settings.lineEnd())));
+    if (settings.lineEnd().isEmpty()) {
+      return line;
+    }
+    if (settings.format().equals("csv") && !settings.isHiveText()) {
+      // Spark writes an LF within a field as the line separator too.
+      line =
+          spark.call(
+              "replace", List.of(line, Literal.of("\n"), Literal.of(settings.lineEnd() + "\n")));
+    }
+    return spark.call("concat", List.of(line, Literal.of(settings.lineEnd())));
   }
 
   /** Empty if there is none. */

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
@@ -38,6 +39,7 @@ final class JsonQueries {
   private static final Pattern STEP =
       Pattern.compile(
           "\\G(?:\\.(?!\\*)\\s*+([^.\\[]++)|\\['(?!\\*')\\s*+([^']++)']|\\[(\\s*+\\d{1,9}|\\*)])");
+  private static final Pattern SURROGATE = Pattern.compile("\\\\u[dD][89a-fA-F]");
   private static final int EVERY = -1;
 
   /** What a string in a list takes of the heap, beside its characters. */
@@ -66,6 +68,7 @@ final class JsonQueries {
   static void define(SparkKernels kernels) {
     define(kernels, "get_json_object", JsonQueries::atPath);
     define(kernels, "json_tuple", JsonQueries::member);
+    kernels.defineForNullsToo("text of json_tuple", JsonQueries::unlessCut);
     define(
         kernels,
         "json_array_length",
@@ -117,7 +120,38 @@ final class JsonQueries {
         found = asText(parser);
       }
     }
-    return ifWhole(found);
+    return found;
+  }
+
+  /**
+   * The text, or null if one of the keys that follow it names a string with half of a surrogate
+   * pair. Spark then makes every field of a json_tuple null.
+   */
+  private static @Nullable Span unlessCut(Args args) {
+    if (args.isNull(0)) {
+      return null;
+    }
+    Span text = args.span(0);
+    if (text.find('\\', 0) == text.length() || !SURROGATE.matcher(args.text(0)).find()) {
+      return text;
+    }
+    List<String> keys =
+        IntStream.range(1, args.size()).filter(i -> !args.isNull(i)).mapToObj(args::text).toList();
+    try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), args.text(0))) {
+      if (parser.nextToken() != JsonToken.START_OBJECT) {
+        return null;
+      }
+      for (; !parser.nextValue().isStructEnd(); parser.skipChildren()) {
+        if (parser.hasToken(JsonToken.VALUE_STRING)
+            && keys.contains(parser.currentName())
+            && ifWhole(parser.getString()) == null) {
+          return null;
+        }
+      }
+      return text;
+    } catch (JacksonException _) {
+      return null;
+    }
   }
 
   private static @Nullable String atPath(Args args, JsonParser parser) {

@@ -242,7 +242,7 @@ final class JsonReader implements SparkKernels.Body {
       if (options.given().containsKey("dateformat")) {
         throw e;
       }
-      return Integer.parseInt(text);
+      return Civil.fromJulian(Integer.parseInt(text));
     }
   }
 

@@ -6,6 +6,9 @@ import java.time.Month;
 import java.time.Year;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Calendar;
+import java.util.GregorianCalendar;
+import java.util.TimeZone;
 import java.util.stream.IntStream;
 
 /** The proleptic Gregorian calendar over days since 1970-01-01, without an object for each date. */
@@ -14,6 +17,7 @@ public final class Civil {
   public static final long MICROS_PER_MINUTE = 60 * MICROS_PER_SECOND;
   public static final long MICROS_PER_HOUR = 60 * MICROS_PER_MINUTE;
   public static final long MICROS_PER_DAY = 24 * MICROS_PER_HOUR;
+  public static final long FIRST_GREGORIAN_DAY = days(1582, 10, 15);
 
   /** Keeps every date within 32 bits. */
   private static final int MAX_YEAR = 5_800_000;
@@ -73,6 +77,23 @@ public final class Civil {
     long century = Math.floorDiv(marchYear, 100);
     long leapDays = (marchYear >> 2) - century + (century >> 2);
     return 365 * marchYear + leapDays + dayOfYear - DAYS_BEFORE_1970;
+  }
+
+  /**
+   * The day with the same date as one that {@code java.sql.Date} counted, whose calendar is Julian
+   * until October 1582. A leap day that only that calendar has becomes 1 March.
+   */
+  public static long fromJulian(long days) {
+    if (days >= FIRST_GREGORIAN_DAY) {
+      return days;
+    }
+    GregorianCalendar calendar = new GregorianCalendar(TimeZone.getTimeZone(ZoneOffset.UTC));
+    calendar.setTimeInMillis(days * (MICROS_PER_DAY / 1000));
+    int year = calendar.get(Calendar.YEAR);
+    return days(
+        calendar.get(Calendar.ERA) == GregorianCalendar.BC ? 1 - year : year,
+        calendar.get(Calendar.MONTH) + 1,
+        calendar.get(Calendar.DAY_OF_MONTH));
   }
 
   public static boolean isValid(long year, long month, long day) {

@@ -208,7 +208,10 @@ public final class Generators {
             .toList();
     Expr struct =
         Lambdas.let(
-            texts.getFirst(),
+            new Call(
+                Function.TRY_SPARK,
+                Nodes.concat(List.of(Literal.of("text of json_tuple")), texts),
+                Type.VARCHAR),
             json ->
                 NestedExprs.struct(
                     numbered("c", texts.size() - 1),

@@ -10,8 +10,6 @@ import java.time.DateTimeException;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.Calendar;
-import java.util.GregorianCalendar;
 import java.util.TimeZone;
 
 /**
@@ -22,33 +20,18 @@ import java.util.TimeZone;
  * @param zone the writer's
  */
 public record LegacyCalendar(String zone) {
-  private static final long FIRST_GREGORIAN_DAY = Civil.days(1582, 10, 15);
   private static final long FIRST_UNMOVED_MICROS = Civil.days(1900, 1, 1) * MICROS_PER_DAY;
 
   /** Whether a DATE or a timestamp is so early that the calendars may differ on it. */
   static boolean moves(Type type, long value) {
-    return value < (type.equals(Type.DATE) ? FIRST_GREGORIAN_DAY : FIRST_UNMOVED_MICROS);
+    return value < (type.equals(Type.DATE) ? Civil.FIRST_GREGORIAN_DAY : FIRST_UNMOVED_MICROS);
   }
 
   long toGregorian(Type type, long value) {
     if (!moves(type, value)) {
       return value;
     }
-    return type.equals(Type.DATE) ? day(value) : instant(value);
-  }
-
-  /** A leap day that only the Julian calendar has becomes 1 March. */
-  private static long day(long days) {
-    if (days >= FIRST_GREGORIAN_DAY) {
-      return days;
-    }
-    GregorianCalendar calendar = new GregorianCalendar(TimeZone.getTimeZone(ZoneOffset.UTC));
-    calendar.setTimeInMillis(days * (MICROS_PER_DAY / 1000));
-    int year = calendar.get(Calendar.YEAR);
-    return Civil.days(
-        calendar.get(Calendar.ERA) == GregorianCalendar.BC ? 1 - year : year,
-        calendar.get(Calendar.MONTH) + 1,
-        calendar.get(Calendar.DAY_OF_MONTH));
+    return type.equals(Type.DATE) ? Civil.fromJulian(value) : instant(value);
   }
 
   private long instant(long micros) {
@@ -56,7 +39,8 @@ public record LegacyCalendar(String zone) {
       ZoneId id = ZoneId.of(zone, ZoneId.SHORT_IDS);
       long offsetMillis = TimeZone.getTimeZone(id).getOffset(Math.floorDiv(micros, 1000));
       long local = Math.addExact(micros, offsetMillis * 1000);
-      long seconds = day(Civil.dateOf(local)) * 86_400 + Civil.timeOf(local) / MICROS_PER_SECOND;
+      long seconds =
+          Civil.fromJulian(Civil.dateOf(local)) * 86_400 + Civil.timeOf(local) / MICROS_PER_SECOND;
       long instant =
           LocalDateTime.ofEpochSecond(seconds, 0, ZoneOffset.UTC)
               .atZone(id)
