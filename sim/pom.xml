@@ -27,4 +27,16 @@
       <artifactId>daybreak-scheduler</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- A case that spins ignores JUnit, and would keep its core while later ones hang too. -->
+          <forkedProcessTimeoutInSeconds>720</forkedProcessTimeoutInSeconds>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

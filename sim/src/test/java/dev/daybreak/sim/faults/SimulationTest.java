@@ -6,9 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import dev.daybreak.scheduler.Tuning;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
+/** A case that hangs fails with its stack. It has a thread of its own, since it may be spinning. */
+@Timeout(value = 4, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SimulationTest {
   @Test
   void aThousandSeedsKeepThePromises() {
