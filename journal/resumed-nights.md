@@ -13,6 +13,6 @@
 | Who decides where a script goes on? | The client cuts the text; the leader reads its log | The leader. Only it has the session, whose variables may come from tables that the script has changed since |
 | Where does it go on? | At the statement that failed; after the last one that changed stored data | After the last effect. The failing statement's cause is often a temporary view just before it, whose edit would be ignored. And a check between the two must see the mended input. It costs a second session in the script's record |
 | Are cached views computed again? | Yes; keep their rows | Kept, for a day. A script may copy a cached view's rows and then delete them from their source. A refilled cache could delete rows that were never copied |
-| How is a change of a finished job found? | Send it again under its key, and let the fingerprint decide; compare what it names | Compare. The fingerprint covers every table and parameter of the night, so mending one table's path would have refused all the jobs that had succeeded |
+| How is a change of a finished job found? | Send it again under its key, and let the fingerprint decide; compare what it names; compare what it has used | Parameters by the text, and tables by use, which each turn logs. By the text alone, a table behind a stored view or an `IDENTIFIER` was missed. The fingerprint covers every table and parameter of the night, so mending one table's path would have refused all the jobs that had succeeded |
 
 A job that waits for one that fails ends as `UPSTREAM_FAILED`. That uses none of its retries: it is submitted again once all jobs before it have succeeded.

@@ -35,7 +35,7 @@ Apart from that writer, every run under faults gave exactly its clean result.
 
 - **1.** A header that recurred within a file made `inferSchema` take its columns for strings, so `max(id)` was `'id'`. Spark skips such lines. b5bf8d43 mends it.
 - **2.** A line was cut short in a column that the query does not read. Spark keeps 7,919, 7,918 or 7,917 rows as fewer columns are selected, and Daybreak always 7,919.
-- **8.** Two first appends raced to create one table, and the loser got `TABLE_OR_VIEW_ALREADY_EXISTS`. That is not mended: the job was changed to create the table first. In Spark the writers took turns.
+- **8.** Two first appends raced to create one table, and the loser got `TABLE_OR_VIEW_ALREADY_EXISTS`. In Spark the writers took turns. A first append is now a `CREATE TABLE AS` with the option `daybreak.append`, which is bound as an insert by name once the table exists. A second statement would have needed a second key, and `CREATE IF NOT EXISTS` before an insert would leave an empty table if the rows fail.
 - **8 and 9.** A dynamic overwrite leaves `_SUCCESS`, and Spark's does not.
 - **10.** Three errors have another class. A misspelt option is refused. Two slips that Spark refuses are answered: `row_number` with no order, and a Parquet `BIGINT` that is declared a string. Two lines come of overwriting a folder with its own rows, which works here, while Spark fails and loses the folder.
 

@@ -152,6 +152,26 @@ def test_a_saved_table_takes_rows_as_one_of_parquet_does(spark):
     assert rows(spark.table("in_order")) == [("mon", "OSL", 1), ("mon", "OSL", None), ("mon", "OSL", None)]
 
 
+@pytest.mark.parametrize("form", ["iceberg", "parquet"])
+def test_racing_first_appends_all_land(pool, spark, form):
+    def append(n):
+        frame = spark.range(n, n + 1).withColumn("day", F.lit("mon"))
+        frame.write.mode("append").partitionBy("day").saveAsTable("raced_" + form, format=form)
+
+    def running():
+        return sum(job["state"] == "running" and "#" not in job["name"] for job in jobs(pool))
+
+    pool.hold_work()
+    with ThreadPoolExecutor() as threads:
+        written = threads.map(append, range(3))
+        try:
+            until(lambda: running() == 3)
+        finally:
+            pool.release_work()
+        list(written)
+    assert rows(spark.table("raced_" + form)) == [(n, "mon") for n in range(3)]
+
+
 def test_large_local_frames_are_uploaded_and_keep_their_order(spark):
     sent = [(n, f"é{n}", Decimal(n) / 100, [Row(a=n), None], {"k": None}) for n in range(20_000, 0, -1)]
     schema = "n int, text string, cents decimal(30,2), parts array<struct<a: int>>, map map<string, int>"

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param statements empty unless it is a script
  * @param script the id of the script whose statement it is, if any
  * @param runs this run, and then the last successes of the same job before it, newest first
+ * @param tablesUsed those of the submission's tables that it has read or written, also through
+ *     views
  */
 public record JobDetail(
     JobStatus status,
@@ -24,15 +26,17 @@ public record JobDetail(
     List<String> findings,
     List<StatementStatus> statements,
     @Nullable String script,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Run> runs) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Run> runs,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> tablesUsed) {
 
   public JobDetail withAfter(List<JobStatus> jobs) {
     return new JobDetail(
-        status, submission, profile, jobs, time, findings, statements, script, runs);
+        status, submission, profile, jobs, time, findings, statements, script, runs, tablesUsed);
   }
 
   public JobDetail withStatements(List<StatementStatus> all) {
-    return new JobDetail(status, submission, profile, after, time, findings, all, script, runs);
+    return new JobDetail(
+        status, submission, profile, after, time, findings, all, script, runs, tablesUsed);
   }
 
   /**

@@ -190,25 +190,27 @@ public record Submission(
         job);
   }
 
-  /** A parameter or a table that the text names, and that an earlier job had another value of. */
-  public Optional<String> changedSince(Submission earlier, String text) {
+  /**
+   * A parameter that the text names, or one of the tables, that an earlier job had another value
+   * of.
+   */
+  public Optional<String> changedSince(Submission earlier, String text, List<String> used) {
     Stream<String> values =
         Stream.concat(parameters.keySet().stream(), earlier.parameters.keySet().stream())
-            .filter(each -> !Objects.equals(parameters.get(each), earlier.parameters.get(each)));
-    // The log keeps only the tables that a query uses.
-    Stream<String> places =
-        tables.keySet().stream()
+            .filter(each -> !Objects.equals(parameters.get(each), earlier.parameters.get(each)))
             .filter(
                 each ->
-                    earlier.tables.containsKey(each)
+                    Pattern.compile("(?iU)(?<!\\w)" + Pattern.quote(each) + "(?!\\w)")
+                        .matcher(text)
+                        .find());
+    // A query's record also has its team's tables, and the catalog's.
+    Stream<String> places =
+        used.stream()
+            .filter(
+                each ->
+                    tables.containsKey(each)
                         && !Objects.equals(tables.get(each), earlier.tables.get(each)));
-    return Stream.concat(values, places)
-        .filter(
-            each ->
-                Pattern.compile("(?iU)(?<!\\w)" + Pattern.quote(each) + "(?!\\w)")
-                    .matcher(text)
-                    .find())
-        .findFirst();
+    return Stream.concat(values, places).findFirst();
   }
 
   /** The parts that decide its plan. */

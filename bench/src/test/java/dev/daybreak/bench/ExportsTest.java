@@ -2,8 +2,12 @@ package dev.daybreak.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.script.Resources;
+import dev.daybreak.script.SessionState;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.testkit.DuckDb;
 import java.nio.file.Path;
@@ -14,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** INSERT OVERWRITE DIRECTORY. */
 class ExportsTest {
@@ -55,6 +60,40 @@ class ExportsTest {
       rig.run(into.formatted("h", "SELECT 1, 'a'"));
       assertThat(text.apply("/h/part-00000.txt")).isEqualTo("1\u0001a\n");
       assertThat(text.apply("/c/part-00000.csv")).isEqualTo("1.0E7,2026-01-31\n");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLimitOfRowsForEachFileIsObeyedOrRefused(boolean bySetting, @TempDir Path scratch)
+      throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.WAREHOUSE, scratch);
+        DuckDb duck = DuckDb.open()) {
+      String setting = "spark.sql.files.maxRecordsPerFile";
+      String export =
+          "INSERT OVERWRITE DIRECTORY '%s/p' USING parquet %s SELECT id FROM range(10)"
+              .formatted(rig.folder, bySetting ? "" : "OPTIONS (maxRecordsPerFile 4)");
+      SessionState session =
+          bySetting ? SessionState.INITIAL.withSetting(setting, "4") : SessionState.INITIAL;
+      Resources local = rig.resourcesOver(rig.stores);
+      Resources withoutFolders =
+          Reflection.newProxy(
+              Resources.class,
+              (_, method, arguments) ->
+                  method.getName().equals("folderOutputs")
+                      ? Resources.FolderOutputs.NEVER
+                      : method.invoke(local, arguments));
+
+      assertThatThrownBy(() -> rig.bind(export, session, withoutFolders))
+          .hasMessageContainingAll("maxRecordsPerFile", "--folder-outputs");
+
+      rig.run((bySetting ? "SET " + setting + " = 4;" : "") + export);
+      assertThat(
+              duck.rows(
+                  "SELECT max(n) <= 4, sum(n) FROM (SELECT count(*) AS n FROM read_parquet('"
+                      + rig.folder
+                      + "/p/*.parquet', filename = true) GROUP BY filename)"))
+          .containsExactly(List.of("true", "10"));
     }
   }
 

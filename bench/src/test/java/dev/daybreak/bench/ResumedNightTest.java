@@ -116,6 +116,42 @@ class ResumedNightTest {
     assertThat(attempts("a")).hasSize(2);
   }
 
+  @Test
+  void aTableBehindAStoredViewMayNotChangeOnceItIsRead() throws Exception {
+    for (String file : List.of("one", "two")) {
+      Files.writeString(night.resolve(file + ".csv"), "n\n1\n");
+    }
+    cluster
+        .run(
+            "sql",
+            "--dialect",
+            "spark",
+            "--table",
+            "feed=" + night.resolve("one.csv"),
+            "CREATE VIEW fed AS SELECT * FROM feed")
+        .orThrow();
+    String start = "CREATE TABLE g AS SELECT * FROM fed; INSERT INTO g SELECT ";
+    write("g", start + "1 DIV 0", "");
+    assertThat(runWithTables("one", "one").exitCode()).isOne();
+
+    write("g", start + "2", "");
+    assertRefused(runWithTables("two", "one"), "another value of feed");
+    runWithTables("one", "two").orThrow();
+    assertRefused(runWithTables("two", "two"), "whose feed was different");
+    runWithTables("one", "one").orThrow();
+    assertThat(rows("SELECT n FROM g")).containsExactlyInAnyOrder("1", "2");
+  }
+
+  private Result runWithTables(String feed, String unused) throws Exception {
+    Path file = night.resolve("night.json");
+    String tables =
+        "\"tables\": {\"feed\": {\"path\": \"%s.csv\"}, \"unused\": {\"path\": \"%s.csv\"}}, \"jobs";
+    Files.writeString(
+        file,
+        Files.readString(file).replaceFirst("\"tables.*\"jobs", tables.formatted(feed, unused)));
+    return cluster.run(command("1"));
+  }
+
   private static void assertRefused(Result run, String why) {
     assertThat(run.err()).contains(why);
     assertThat(run.exitCode()).isEqualTo(2);

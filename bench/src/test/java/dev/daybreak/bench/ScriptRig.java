@@ -107,13 +107,13 @@ final class ScriptRig implements AutoCloseable {
   }
 
   Bound bind(String statement, Resources resources) {
+    return bind(statement, SessionState.INITIAL, resources);
+  }
+
+  Bound bind(String statement, SessionState session, Resources resources) {
     var environment = new Environment(Instant.now(), ZoneOffset.UTC, Map.of(), Language.SPARK);
     return StatementBinder.bind(
-        new StatementText(statement, 1, 1),
-        SessionState.INITIAL,
-        environment,
-        resources,
-        OutputFormat.CSV);
+        new StatementText(statement, 1, 1), session, environment, resources, OutputFormat.CSV);
   }
 
   /** As it comes back from the log. */

@@ -13,6 +13,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.script.Exports;
 import dev.daybreak.sql.FileTables;
+import dev.daybreak.sql.syntax.CatalogStatement;
 import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.TypeName;
 import java.util.Collections;
@@ -171,6 +172,10 @@ record Writes(Statements statements, String operation) {
     if (overwrites(write)) {
       // The table is replaced, schema and all.
       options.remove("overwriteSchema");
+    } else if (write.getMode() == WriteOperation.SaveMode.SAVE_MODE_APPEND
+        && !options.containsKey("path")) {
+      // Another writer may create the table first.
+      options.put(CatalogStatement.CreateTable.APPEND, "true");
     }
     return (overwrites(write)
             ? "CREATE OR REPLACE TABLE "

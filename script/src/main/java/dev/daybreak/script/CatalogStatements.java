@@ -136,7 +136,7 @@ final class CatalogStatements {
           new TableDefinitions(binding).definitionOf(create, DeclaredFormat.ICEBERG));
     }
     return switch (create.ifTaken()) {
-      case FAIL -> throw CatalogChanges.taken("table", old.name());
+      case FAIL, APPEND -> throw CatalogChanges.taken("table", old.name());
       case KEEP -> null;
       case REPLACE -> {
         if (create.location() != null && !Catalog.isSameFolder(old.folder(), create.location())) {
@@ -218,7 +218,7 @@ final class CatalogStatements {
       return new CatalogIntent.CreateStored(kind, spelt, folder, ifTaken, sql.get());
     }
     return switch (ifTaken) {
-      case FAIL -> throw CatalogChanges.taken(kind.word(), old.name());
+      case FAIL, APPEND -> throw CatalogChanges.taken(kind.word(), old.name());
       case KEEP -> null;
       case REPLACE ->
           new CatalogIntent.ReplaceStored(

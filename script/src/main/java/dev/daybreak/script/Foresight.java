@@ -184,7 +184,9 @@ final class Foresight {
         new Target(
             kind,
             name,
-            ifTaken == CatalogStatement.IfTaken.KEEP ? Effect.ENSURES : Effect.CREATES));
+            ifTaken == CatalogStatement.IfTaken.KEEP || ifTaken == CatalogStatement.IfTaken.APPEND
+                ? Effect.ENSURES
+                : Effect.CREATES));
   }
 
   /** A bare new name is in the schema of the old one. */

@@ -429,6 +429,9 @@ record RowChanges(Binding binding) {
     if (existing == null && create.mustExist()) {
       throw CatalogNames.missing("table", binding.tableName(create.name()));
     }
+    if (existing != null && create.ifTaken() == CatalogStatement.IfTaken.APPEND) {
+      return appending(create, query);
+    }
     if (existing != null && create.ifTaken() == CatalogStatement.IfTaken.KEEP) {
       return new Bound.SessionChange(binding.session());
     }
@@ -466,6 +469,24 @@ record RowChanges(Binding binding) {
                             create, TableFormats.withTypes(limited, rows.fields()), old),
                         existing)
                     .queryOf(TableFormats.stored(rows, partitions, format), tables)));
+  }
+
+  /** As in Spark, only an append in Iceberg's own format may leave columns out. */
+  private Bound appending(CatalogStatement.CreateTable create, Query query) {
+    var insert = new Change.Insert(create.name(), false, List.of(), List.of(), true, null, query);
+    var statement = new RowChange(create.at(), false, List.of(), List.of(insert));
+    List<Target> targets = lookAtAll(statement.changes());
+    if (create.format().name() instanceof String format && !format.matches("(?i)iceberg|delta")) {
+      int wanted = targets.getFirst().table.columns().size();
+      int given = binding.check(binding.scriptOf(query)).fields().size();
+      if (given != wanted) {
+        throw new JobException(
+            ErrorCode.TYPE_MISMATCH,
+            "The table %s has %d columns, and the query %d."
+                .formatted(binding.tableName(create.name()), wanted, given));
+      }
+    }
+    return writes(statement, targets, null);
   }
 
   private static String spelled(CatalogStatement.PartitionField field) {

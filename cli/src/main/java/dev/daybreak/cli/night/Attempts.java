@@ -2,6 +2,7 @@ package dev.daybreak.cli.night;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.daybreak.api.JobDetail;
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.JobStatus;
 import dev.daybreak.api.Submission;
@@ -74,7 +75,8 @@ final class Attempts {
 
   /** Otherwise the night would report as done what has not been. */
   private void requireSame(Submission job, JobStatus attempt) {
-    Submission old = client.detail(attempt.id()).submission();
+    JobDetail detail = client.detail(attempt.id());
+    Submission old = detail.submission();
     if (old.sql().isEmpty()) {
       // The history has dropped all but its outcome.
       return;
@@ -86,7 +88,8 @@ final class Attempts {
                 ? Optional.of("dialect")
                 : !Objects.equals(old.write(), job.write())
                     ? Optional.of("way of writing")
-                    : job.changedSince(old, job.sql() + " " + OUTPUT_AS_WRITTEN);
+                    : job.changedSince(
+                        old, job.sql() + " " + OUTPUT_AS_WRITTEN, detail.tablesUsed());
     if (changed.isPresent()) {
       throw new JobException(
           ErrorCode.INVALID_ARGUMENT,

@@ -273,7 +273,8 @@ public sealed interface BlockingCall {
       List<Change> jobs,
       @Nullable Blob assignment,
       @Nullable Blob intent,
-      @Nullable Blob inserts)
+      @Nullable Blob inserts,
+      List<String> tables)
       implements OfScript {}
 
   /** The statements before this one have only changed the session, and this one cannot be run. */

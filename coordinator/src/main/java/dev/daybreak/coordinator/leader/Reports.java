@@ -262,7 +262,8 @@ public final class Reports {
         findings,
         List.of(),
         job.parent(),
-        all);
+        all,
+        job.tablesUsedBefore(Integer.MAX_VALUE));
   }
 
   private JobDetail.Run runOf(LoggedJob job) {

@@ -328,8 +328,11 @@ public final class ScriptCalls {
       case Bound.CatalogChange(CatalogIntent change) ->
           intent = Blob.of(new Intent(jobs.nextId(), change, call.grants()));
     }
+    List<String> tables =
+        job.named().stream().filter(job.submission().tables()::containsKey).sorted().toList();
     var bound =
-        new BlockingCall.Bound(n, session, List.copyOf(jobs.changes), assignment, intent, inserts);
+        new BlockingCall.Bound(
+            n, session, List.copyOf(jobs.changes), assignment, intent, inserts, tables);
     Batch.requireLoggable(
         Nodes.concat(
             bound.jobs(),
@@ -338,7 +341,15 @@ public final class ScriptCalls {
                     call.job(),
                     0,
                     session,
-                    new Turn(n, List.of(), assignment, intent, Instant.EPOCH, inserts, false)))));
+                    new Turn(
+                        n,
+                        List.of(),
+                        assignment,
+                        intent,
+                        Instant.EPOCH,
+                        inserts,
+                        false,
+                        tables)))));
     return bound;
   }
 

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ public interface ScriptPlanning {
    * A script whose statements are bound, and all that it may reach. An operator has no grants.
    *
    * @param listed gains each table that binding lists, by its name
+   * @param named gains each name outside the catalog that binding looks up
    */
   record Job(
       Submission submission,
@@ -41,6 +43,7 @@ public interface ScriptPlanning {
       Map<String, TableDefinition> namedTables,
       @Nullable Grants grants,
       Map<String, TableDigest> listed,
+      Set<String> named,
       @Nullable Inserts begun,
       boolean folderOutputs) {
     public Job(
@@ -64,6 +67,7 @@ public interface ScriptPlanning {
           namedTables,
           grants,
           Collections.synchronizedMap(new TreeMap<>()),
+          ConcurrentHashMap.newKeySet(),
           begun,
           folderOutputs);
     }
@@ -71,7 +75,14 @@ public interface ScriptPlanning {
     /** For a later statement of the same turn, whose clock must be later too. */
     Job after(long millis) {
       return new Job(
-          submission, at.plusMillis(millis), namedTables, grants, listed, begun, folderOutputs);
+          submission,
+          at.plusMillis(millis),
+          namedTables,
+          grants,
+          listed,
+          named,
+          begun,
+          folderOutputs);
     }
 
     public String team() {

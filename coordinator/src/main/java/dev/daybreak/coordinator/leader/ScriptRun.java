@@ -297,7 +297,8 @@ final class ScriptRun extends JobRun {
                 next.intent(),
                 leader.now().wall(),
                 next.inserts(),
-                ScriptCalls.cascades(next.intent()));
+                ScriptCalls.cascades(next.intent()),
+                next.tables());
         propose(turned(next.session(), turn), next.jobs(), granted);
       }
       case BlockingCall.Unbound(int statement, BlockingCall.Failed cause, var session) ->

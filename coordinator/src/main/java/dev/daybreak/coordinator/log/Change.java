@@ -81,14 +81,16 @@ public sealed interface Change {
      *
      * @param session null if it is a new one
      * @param from its first statement, from 0. Those before it ran in an earlier attempt
+     * @param used those of its tables that those have used
      */
     public record Script(
         int statements,
         @Nullable Blob session,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-            int from) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) int from,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            List<String> used) {
       public Script(int statements, @Nullable Blob session) {
-        this(statements, session, 0);
+        this(statements, session, 0, List.of());
       }
     }
 

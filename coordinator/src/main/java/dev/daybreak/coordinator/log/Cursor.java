@@ -65,7 +65,8 @@ public record Cursor(
                     n < turns.size() - 1 || change.unswept() ? turn.intent() : null,
                     turn.at(),
                     null,
-                    turn.cascades()));
+                    turn.cascades(),
+                    turn.tables()));
     return new Cursor(
         change.session() == null ? session : change.session(),
         Stream.concat(past, Stream.of(change.turn())).toList(),

@@ -162,6 +162,24 @@ public record LoggedJob(
     return ending != null && ending.profile() == null;
   }
 
+  /**
+   * Those of its own tables that its statements before this one have used, by whatever way, in any
+   * attempt. A query keeps no others.
+   */
+  public List<String> tablesUsedBefore(int statement) {
+    if (!(submitted.script() instanceof Change.Submitted.Script script)) {
+      return List.copyOf(submission().tables().keySet());
+    }
+    return Stream.concat(
+            script.used().stream(),
+            Stream.ofNullable(cursor)
+                .flatMap(each -> each.turns().stream())
+                .filter(turn -> turn.statement() < statement)
+                .flatMap(turn -> turn.tables().stream()))
+        .distinct()
+        .toList();
+  }
+
   /** What {@link #withoutBulk} frees. Release 0.4.0 left a stripped job its result's columns. */
   public long bulkBytes() {
     long columns =

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param inserts how far an insert into several tables had got before these jobs. Only the last
  *     turn keeps it
  * @param cascades whether its change has several parts, of which a failure may leave some done
+ * @param tables those of the script's own tables that were looked up since the turn before
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Turn(
@@ -28,14 +29,16 @@ public record Turn(
     Instant at,
     @Nullable Blob inserts,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        boolean cascades) {
+        boolean cascades,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> tables) {
   public Turn(
       int statement,
       List<String> jobs,
       @Nullable Blob assignment,
       @Nullable Blob intent,
       Instant at) {
-    this(statement, jobs, assignment, intent, at, null, false);
+    this(statement, jobs, assignment, intent, at, null, false, List.of());
   }
 
   /** The turn of a statement that is not run, or of the script's end. */

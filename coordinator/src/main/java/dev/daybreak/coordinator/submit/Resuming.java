@@ -27,9 +27,10 @@ import org.jspecify.annotations.Nullable;
  * up the session, after the last one that did are run again, so that checks see the mended input.
  *
  * @param statement from 0
+ * @param used those of its own tables that the statements before have used
  * @param session in which that is bound; null for a new one
  */
-record Resuming(LoggedJob earlier, int statement, @Nullable Blob session) {
+record Resuming(LoggedJob earlier, int statement, List<String> used, @Nullable Blob session) {
   /** Refuses a job that may have acted further than the log says. It is quick. */
   static Resuming of(JobLog log, String team, String id) {
     if (!(log.find(id) instanceof LoggedJob job) || !job.team().equals(team)) {
@@ -46,7 +47,7 @@ record Resuming(LoggedJob earlier, int statement, @Nullable Blob session) {
       throw refusal(id, "its outcome is unknown. Look at what it writes, and submit what is left");
     }
     if (!(job.submitted().script() instanceof Change.Submitted.Script start)) {
-      return new Resuming(job, 0, null);
+      return new Resuming(job, 0, List.of(), null);
     }
     if (job.stripped()) {
       throw refusal(id, "the history no longer has its statements");
@@ -63,7 +64,10 @@ record Resuming(LoggedJob earlier, int statement, @Nullable Blob session) {
       }
     }
     return new Resuming(
-        job, point.statement(), point.session() == null ? start.session() : point.session());
+        job,
+        point.statement(),
+        job.tablesUsedBefore(point.statement()),
+        point.session() == null ? start.session() : point.session());
   }
 
   /** As an insert into several tables that is half done has, or any turn that 0.5.0 logged. */
@@ -98,10 +102,15 @@ record Resuming(LoggedJob earlier, int statement, @Nullable Blob session) {
             "its statement %d has run, and has been changed. Only those from %d on may change"
                 .formatted(n + 1, statement + 1));
       }
-      if (request.changedSince(old, sql).orElse(null) instanceof String name) {
+      if (request.changedSince(old, sql, List.of()).orElse(null) instanceof String name) {
         throw refusal(
             id, "its statement %d has run with another value of %s".formatted(n + 1, name));
       }
+    }
+    if (request.changedSince(old, "", used).orElse(null) instanceof String name) {
+      throw refusal(
+          id,
+          "its first %d statements have run with another value of %s".formatted(statement, name));
     }
   }
 

@@ -80,7 +80,8 @@ record ScriptIntake(SqlScripts scripts, BlockingCalls calls, Sessions sessions) 
     var start = new Change.Submitted.Script(statements.size(), packed);
     if (resuming != null && resuming.statement() > 0) {
       start =
-          new Change.Submitted.Script(statements.size(), resuming.session(), resuming.statement());
+          new Change.Submitted.Script(
+              statements.size(), resuming.session(), resuming.statement(), resuming.used());
       List<String> cached = ScriptCalls.unpack(resuming.session(), script.dialect()).rowFolders();
       scripts.results().rowFolders().handOver(List.of(), cached, now);
     }

@@ -121,6 +121,7 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
             SqlPlanning.asReadBy(asked, given),
             Stored.digest(job.team() + " " + asked.sql()),
             job.listed(),
+            job.named(),
             job.folderOutputs());
     TableWrite write = TableWrite.of(asked.output(), asked.overwrite(), asked.write());
     var target =
@@ -162,6 +163,7 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
             Map.of(),
             attempt.job(),
             new TreeMap<>(),
+            Set.of(),
             false),
         use);
   }
@@ -191,6 +193,7 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
             Map.of(),
             job,
             Map.of(),
+            Set.of(),
             false),
         use);
   }
@@ -227,6 +230,7 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
             script, Requests.visible(script.tables(), job.namedTables(), job.grants())),
         Stored.digest(job.team() + " " + sql + Seeds.parametersOf(script)),
         job.listed(),
+        job.named(),
         job.folderOutputs());
   }
 

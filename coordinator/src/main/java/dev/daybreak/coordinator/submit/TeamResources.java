@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param subject the same whenever any leader plans this same statement
  * @param listed gains each table that is pinned, by its name
+ * @param named gains each of {@code tables} that is looked up
  */
 record TeamResources(
     ObjectStore store,
@@ -42,6 +43,7 @@ record TeamResources(
     Map<String, TableDefinition> tables,
     String subject,
     Map<String, TableDigest> listed,
+    Set<String> named,
     boolean writesFolders)
     implements Resources {
   @Override
@@ -56,6 +58,7 @@ record TeamResources(
 
   @Override
   public TableSpec table(String name) {
+    named.add(name);
     return requireNonNull(tables.get(name)).toSpec(SqlCompiler::declaredType);
   }
 
@@ -150,6 +153,7 @@ record TeamResources(
         tables,
         subject,
         listed,
+        named,
         writesFolders);
   }
 

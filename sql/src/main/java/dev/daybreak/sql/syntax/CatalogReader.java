@@ -114,10 +114,17 @@ record CatalogReader(Terminals terminals, QueryReader queries) {
           .text()
           .malformed(at, "A table needs one of a list of columns, LIKE, and AS with a query.");
     }
+    CatalogStatement.IfTaken ifTaken = ifTaken(at, rule.REPLACE(), rule.ifNotExists());
+    if (rule.query() != null
+        && ifTaken == CatalogStatement.IfTaken.FAIL
+        && options.options.remove(CatalogStatement.CreateTable.APPEND, "true")) {
+      options.properties.remove(CatalogStatement.CreateTable.APPEND);
+      ifTaken = CatalogStatement.IfTaken.APPEND;
+    }
     return new CatalogStatement.CreateTable(
         at,
         queries.target(rule.target()),
-        ifTaken(at, rule.REPLACE(), rule.ifNotExists()),
+        ifTaken,
         columns,
         rule.LIKE() == null ? null : terminals.path(rule.path()),
         options.partitioning,

@@ -36,7 +36,9 @@ public sealed interface CatalogStatement extends Statement {
   enum IfTaken {
     FAIL,
     KEEP,
-    REPLACE
+    REPLACE,
+    /** Only for a table with a query, whose rows are then inserted by name. */
+    APPEND
   }
 
   /**
@@ -60,6 +62,9 @@ public sealed interface CatalogStatement extends Statement {
       implements CatalogStatement {
     /** The property of an Iceberg table that was made as EXTERNAL. */
     public static final String EXTERNAL = "external";
+
+    /** The option that asks for {@link IfTaken#APPEND}. */
+    public static final String APPEND = "daybreak.append";
   }
 
   /**
