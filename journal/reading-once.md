@@ -45,4 +45,6 @@ All but the first are of cold JVMs. A table that is joined to its own totals is 
 ## Checks
 
 With the rules forced on wherever they are legal, `RandomQueriesTest` and `RandomJoinsTest` ran on fresh seeds: 1,200 queries for `EarlyAggregates`, and 1,400 for `SiblingTotals`, which also ran the written cases and TPC's.
-Two differed from DuckDB. One was [its optimizer's fault](fewer-pairs.md#checks), and the other the scale of a union's decimal, which no plan affects.
+Two differed from DuckDB. One was [its optimizer's fault](fewer-pairs.md#checks), and the other the test's.
+DuckDB rounds a union's decimal to the scale of a side with 38 digits, and Daybreak keeps the digits, as [the manual](../docs/sql.md) says.
+So the test casts DuckDB's coarser side, but it could not type a side that read a `WITH`. Now it can.

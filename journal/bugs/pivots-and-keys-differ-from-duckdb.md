@@ -16,4 +16,4 @@ The first rule had been taken for Spark's alone. DuckDB compares a pivot's text 
 ## Fix
 
 Each follows DuckDB. In Spark's dialect the same queries showed no rule of DuckDB's that changes an answer of Spark's. About ten that Spark refuses
-are answered, such as `row_number() OVER ()` and the use of an alias that is given twice.
+are answered, such as the use of an alias that is given twice. `row_number() OVER ()` was too, until 0.6.0.

@@ -127,6 +127,10 @@ class RandomQueriesTest {
       assertThat(db.rows(sql)).containsExactly(List.of("0.1", "("), List.of("0.5", ")"));
       assertThat(db.rows(unrounded(db, sql)))
           .containsExactly(List.of("0.1234", "("), List.of("0.5000", ")"));
+      String named =
+          "WITH w AS (SELECT 0.5 AS x)\n(SELECT sum(x) AS a FROM w)\nUNION (SELECT 0.1234)";
+      assertThat(db.rows(unrounded(db, named)))
+          .containsExactlyInAnyOrder(List.of("0.1234"), List.of("0.5000"));
     }
   }
 

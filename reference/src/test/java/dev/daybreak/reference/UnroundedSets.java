@@ -20,7 +20,23 @@ final class UnroundedSets {
   private UnroundedSets() {}
 
   static String of(DuckDb db, String sql) {
-    String bare = TEXT.matcher(sql).replaceAll(text -> " ".repeat(text.group().length()));
+    if (!sql.startsWith("WITH ")) {
+      return of(db, "", sql);
+    }
+    int body = partner(withoutTexts(sql), sql.indexOf('('), 1) + 1;
+    String with = of(db, "", sql.substring(0, body));
+    return with + of(db, with, sql.substring(body));
+  }
+
+  private static String withoutTexts(String sql) {
+    return TEXT.matcher(sql).replaceAll(text -> " ".repeat(text.group().length()));
+  }
+
+  /**
+   * @param with the statement's WITH clause, without which a side that reads it has no types
+   */
+  private static String of(DuckDb db, String with, String sql) {
+    String bare = withoutTexts(sql);
     Matcher operation = OPERATION.matcher(bare);
     // The widest operation holds all the others, or stands beside them.
     int start = 0;
@@ -40,13 +56,13 @@ final class UnroundedSets {
     if (end == 0) {
       return sql;
     }
-    String left = of(db, sql.substring(start, leftEnd));
-    String right = of(db, sql.substring(rightStart, end));
-    return of(db, sql.substring(0, start))
-        + widened(db, left, right)
+    String left = of(db, with, sql.substring(start, leftEnd));
+    String right = of(db, with, sql.substring(rightStart, end));
+    return of(db, with, sql.substring(0, start))
+        + widened(db, with, left, right)
         + sql.substring(leftEnd, rightStart)
-        + widened(db, right, left)
-        + of(db, sql.substring(end));
+        + widened(db, with, right, left)
+        + of(db, with, sql.substring(end));
   }
 
   private static int partner(String sql, int parenthesis, int step) {
@@ -59,12 +75,12 @@ final class UnroundedSets {
     }
   }
 
-  private static String widened(DuckDb db, String side, String other) {
+  private static String widened(DuckDb db, String with, String side, String other) {
     List<String> columns;
     List<String> others;
     try {
-      columns = db.columns(side);
-      others = db.columns(other);
+      columns = db.columns(with + " FROM (" + side + ")");
+      others = db.columns(with + " FROM (" + other + ")");
     } catch (IllegalStateException e) {
       // A side that reads an outer query has no types of its own.
       return side;

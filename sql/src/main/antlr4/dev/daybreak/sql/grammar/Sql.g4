@@ -259,12 +259,14 @@ string : (STRING | PREFIXED_STRING)+ | DOLLAR_STRING | PARAMETER ;
 amount : NUMBER | string | group ;
 intervalRest : TO UNIT | intervalPart* ;
 intervalPart : sign=('-' | '+')? (NUMBER | STRING) UNIT ;
-group : '(' (arguments queryRest | bareQuery) ')' ;
+// TABLE t is a query, and no column with an alias.
+group : '(' ({_input.LA(1) == TABLE}? bareQuery | arguments queryRest | bareQuery) ')' ;
 list : ('[' | ARRAY_BRACKET) (exprs (FOR name (',' name)? IN source=expr (IF filter=expr)?)?)? ']' ;
 entry : expr ':' expr ;
 call : (plainWord | LEFT | RIGHT | LIKE | ILIKE | RLIKE | WINDOW) callArguments ;
 callArguments
-  : '(' ( (DISTINCT | ALL)? side=(BOTH | LEADING | TRAILING)? arguments? (PLACING placing=expr)?
+  : '(' ( {_input.LA(1) == TABLE}? bareQuery
+        | (DISTINCT | ALL)? side=(BOTH | LEADING | TRAILING)? arguments? (PLACING placing=expr)?
           (FROM origin=expr)? (FOR length=expr)? orderBy? nullTreatment?
         | bareQuery) ')'
   ;
@@ -272,7 +274,7 @@ arguments : argument (',' argument)* ','? ;
 argument
   : ((name | '(' name (',' name)* ')') '->' | LAMBDA name (',' name)* ':') expr           # lambda
   | anyName (':=' | '=>') expr                                                            # namedArgument
-  | expr (AS anyName)?                                                                    # plainArgument
+  | expr (AS anyName | word)?                                                             # plainArgument
   ;
 callOptions
   : nullTreatment? (WITHIN GROUP '(' orderBy ')')? (FILTER '(' WHERE? expr ')' nullTreatment?)?

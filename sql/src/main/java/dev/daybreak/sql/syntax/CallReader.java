@@ -74,7 +74,7 @@ final class CallReader {
     List<Expression> args = new ArrayList<>(first);
     args.addAll(
         inside.bareQuery() == null
-            ? arguments(inside.arguments())
+            ? arguments(inside.arguments(), name.equals("struct"))
             : List.of(new Subquery(Position.of(inside), queries.query(inside.bareQuery()))));
     OrderByContext order = inside.orderBy();
     if (options != null && options.orderBy() != null) {
@@ -217,7 +217,10 @@ final class CallReader {
         : call;
   }
 
-  List<Expression> arguments(@Nullable ArgumentsContext rule) {
+  /**
+   * @param fields whether they make a struct, whose fields Spark names with or without AS
+   */
+  List<Expression> arguments(@Nullable ArgumentsContext rule, boolean fields) {
     List<Expression> args = new ArrayList<>();
     for (ArgumentContext argument : rule == null ? List.<ArgumentContext>of() : rule.argument()) {
       Position at = Position.of(argument);
@@ -231,6 +234,16 @@ final class CallReader {
                 new NamedArgument(at, terminals.word(named.anyName()), value);
             case PlainArgumentContext plain when plain.AS() != null ->
                 new Aliased(at, value, terminals.name(plain.anyName()));
+            case PlainArgumentContext plain when plain.word() != null -> {
+              if (!fields || !terminals.spark()) {
+                throw terminals
+                    .text()
+                    .malformed(
+                        Position.of(plain.word()),
+                        "Syntax error at or near \"%s\".".formatted(plain.word().getText()));
+              }
+              yield new Aliased(at, value, terminals.name(plain.word()));
+            }
             default -> value;
           });
     }

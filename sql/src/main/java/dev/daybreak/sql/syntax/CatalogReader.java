@@ -353,7 +353,7 @@ record CatalogReader(Terminals terminals, QueryReader queries) {
     return new CatalogStatement.Call(
         Position.of(rule),
         terminals.path(rule.path()),
-        queries.exprs.calls.arguments(rule.arguments()));
+        queries.exprs.calls.arguments(rule.arguments(), false));
   }
 
   private void requireOnlyProperties(Stream<TableOptionContext> clauses) {

@@ -352,7 +352,8 @@ final class ExpressionReader {
     if (rule.bareQuery() != null) {
       return List.of(new Subquery(Position.of(rule), queries.query(rule.bareQuery())));
     }
-    List<Expression> items = calls.arguments(rule.arguments());
+    List<Expression> items =
+        calls.arguments(rule.arguments(), rule.arguments().argument().size() > 1);
     if (rule.queryRest().getChildCount() == 0) {
       return items;
     }

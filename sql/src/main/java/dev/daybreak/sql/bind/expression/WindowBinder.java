@@ -100,7 +100,14 @@ public final class WindowBinder {
       return bind(skip.value() ? plain.ignoringNulls() : plain, window);
     }
 
-    Windows.Spec spec = inRowOrder(spec(window), call.name());
+    Windows.Spec written = spec(window);
+    if (exprs.context.spark && written.order().isEmpty() && needsOrderInSpark(call.name())) {
+      throw text.error(
+          ErrorCode.SYNTAX_ERROR,
+          call,
+          "%s needs an ORDER BY in its window, as in Spark.".formatted(call.name()));
+    }
+    Windows.Spec spec = inRowOrder(written, call.name());
     List<Expr> args = call.args().stream().map(exprs::bindWindowInput).toList();
     if (isAggregate(call.name())) {
       Expr filter =
@@ -132,6 +139,11 @@ public final class WindowBinder {
             && (args.size() < 3 || Literals.isKeywordNull(args.getLast()))
         ? Literals.NULL
         : result;
+  }
+
+  /** To Spark, first_value and last_value are aggregates. */
+  private static boolean needsOrderInSpark(String name) {
+    return FUNCTIONS.contains(name) && !name.matches("(first|last)_value");
   }
 
   private boolean isAggregate(String name) {
