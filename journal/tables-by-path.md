@@ -16,8 +16,19 @@ Binding the kernels in SQL, over a scan of lines, would have been shorter. An er
 
 Spark judges a record only by the columns that its plan reads, so `count(*)` under `DROPMALFORMED` counts bad records. That was not copied: a check and a load must see the same rows.
 
-Types from a sample would set a late `2.5` aside, where Spark infers a wider type. So beside a mode, JSON's types come from every line, by the rules of `schema_of_json`, and over 64 MiB the columns must be declared.
+Types from a sample would set a late `2.5` aside, where Spark infers a wider type. So beside a mode, types come from every line, and over 1 GiB the columns must be declared. CSV at first still took a sample there, which nulled such a value.
 Failing only on well-formed misfits would have lifted that limit, but a late key would then be lost in silence.
+
+## Inference
+
+JSON first had two: that of `--table`, which keeps an object with no keys as text, and Spark's own, beside a mode. Spark's now serves both, unless a large table is sampled. There a column on which the two would differ is refused.
+
+Building a type for each line is slow, and a DataFrame must read every line of any size. So a line is first stripped of its values (`JsonSkeletons`). The leader types only the skeletons that it has not seen.
+A DataFrame runs a job that takes the distinct skeletons, and then their distinct leaves, since 20 optional keys can give a million skeletons but only 20 leaves.
+
+Spark takes a CSV table's header from the first piece that it reads, which is of the largest file, and infers from every line that differs from it. Headers in another order thus make strings, and swap the columns. Refusing them would have needed each file's first line at every pin, so Spark's answer is given.
+
+All 315 pairs of 15 Parquet types and 21 declared types were put to both engines. They agree but for 18, in which Spark takes a date's days, a timestamp's microseconds or a decimal's digits for another type. Those are refused.
 
 ## External tables are views
 

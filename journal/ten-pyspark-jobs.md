@@ -48,7 +48,7 @@ Each time the folder ended as one order of the two writes, with `_SUCCESS` and n
 
 Of 84 further probes, 15 differed. Two are mended: an append by `saveAsTable` that lacks a column, and a partition folder that was not spelt as in `partitionBy`. Of the rest, seven are refusals and six give another result.
 
-| Differs | Daybreak |
+| Differed | Daybreak, then |
 |---|---|
 | JSON with no schema and a bad line (two probes), or a line that is an array | Refused |
 | `replaceWhere`, `overwrite-mode`, a file beside partitions, overwriting `k=01` as `k=1` | Refused |

@@ -268,6 +268,27 @@ def test_a_repeated_header_says_nothing_of_types(pool, spark, under):
     assert rows(frame.selectExpr("max(id)")) == [(10,)]
 
 
+def test_a_header_in_another_order_counts_as_values(pool, spark):
+    (folder := pool.folder / "reordered").mkdir()
+    (folder / "a.csv").write_text("id,kg\n1,20\n")
+    (folder / "b.csv").write_text("kg,id\n40,3\n50,4\n")
+    assert spark.read.csv(str(folder), header=True, inferSchema=True).dtypes == [("kg", "string"), ("id", "string")]
+
+
+def test_json_with_no_schema_sets_bad_lines_aside(pool, spark):
+    (folder := pool.folder / "dirty" / "day=7").mkdir(parents=True)
+    (folder / "a.json").write_text('{"id": 1, "none": {}}\n{"id": 2, "p\n[{"id": 2.5}, {"p": {"a b": [1]}}]\n')
+    frame = spark.read.json(str(folder.parent))
+    assert frame.schema.simpleString() == "struct<_corrupt_record:string,id:double,p:struct<a b:array<bigint>>,day:int>"
+    assert rows(frame.selectExpr("count(*)", "sum(id)", "max(_corrupt_record)")) == [(4, 3.5, '{"id": 2, "p')]
+    dropping = spark.read.json(str(folder), mode="dropMalformed")
+    assert (dropping.columns, dropping.count()) == (["id", "p"], 3)
+    with pytest.raises(PySparkException, match="a.json"):
+        spark.read.json(str(folder), mode="FAILFAST").collect()
+    (folder / "a.json").write_text('[{"id": 1,\n "p": "x"},\n {"id": 2}]')
+    assert rows(spark.read.json(str(folder), multiLine=True)) == [(1, "x"), (2, None)]
+
+
 def test_names_that_differ_in_case_are_not_written_or_replaced(pool, spark):
     with pytest.raises(AnalysisException, match="already exists"):
         spark.sql("SELECT 1 AS a, 2 AS A").write.json(str(pool.folder / "twins"))

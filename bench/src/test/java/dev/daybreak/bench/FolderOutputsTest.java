@@ -206,6 +206,22 @@ class FolderOutputsTest {
   }
 
   @Test
+  void stringsThatSpellOneNumberAreTwoPartitions(@TempDir Path scratch) throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.WAREHOUSE, scratch)) {
+      rig.run(
+          """
+          CREATE TABLE lake.x (n INT, k STRING) USING csv PARTITIONED BY (k) LOCATION '%s/out';
+          INSERT INTO lake.x VALUES (1, '1'), (2, '01');
+          INSERT OVERWRITE lake.x PARTITION (k = '1') VALUES (9)"""
+              .formatted(rig.folder));
+      assertThat(rig.run("TABLE lake.x")).containsExactly("2,01", "9,1");
+      rig.refuses(
+          "ALTER TABLE lake.x ADD PARTITION (k = '1') LOCATION '%s/out/k=01'".formatted(rig.folder),
+          "LOCATION");
+    }
+  }
+
+  @Test
   void anOverwriteLosesNoFileThatItHasNotRead(@TempDir Path scratch) throws Exception {
     try (var rig = new ScriptRig(ScriptRig.Kind.WAREHOUSE, scratch)) {
       String out = rig.folder + "/out";

@@ -6,17 +6,23 @@ import com.google.common.collect.Maps;
 import dev.daybreak.connect.arrow.DataTypes;
 import dev.daybreak.connect.plan.PlanText;
 import dev.daybreak.engine.spark.CsvTypes;
+import dev.daybreak.engine.spark.JsonColumns;
+import dev.daybreak.engine.spark.JsonSkeletons;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.SparkReader;
 import dev.daybreak.sql.FileTables;
 import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.TypeName;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.spark.connect.proto.DataType;
 import org.apache.spark.connect.proto.Read;
 import org.apache.spark.connect.proto.Relation;
@@ -24,10 +30,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Settles what Spark settles at the first use of a {@code spark.read}: its files, and the types of
- * CSV.
+ * CSV and JSON. For those, a job of its own reads every row.
  */
 record FileReads(Statements statements) {
   private static final int MAX_REMEMBERED_CHARACTERS = 100_000;
+
+  private static final String LINE = "line of json";
+
+  /** Above the kinds of values that one key has, but for the widths of large numbers. */
+  private static final int KINDS_OF_VALUES = 10;
 
   /** A row that has so many of the header's names is taken for it. */
   private static final int MAX_COMPARED_COLUMNS = 50;
@@ -43,16 +54,12 @@ record FileReads(Statements statements) {
     Map<String, String> options = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     options.putAll(source.getOptionsMap());
     String format = Names.fold(source.getFormat()).replaceFirst("^com\\.databricks\\.spark\\.", "");
+    boolean json = format.equals("json");
     boolean infers =
-        format.equals("csv")
-            && Boolean.parseBoolean(options.remove("inferSchema"))
+        (json || (format.equals("csv") && Boolean.parseBoolean(options.remove("inferSchema"))))
             && source.getSchema().isEmpty();
     options.keySet().removeIf(name -> FileTables.meansNothing(name, format));
-    if (format.equals("json")
-        && (source.getSchema().isEmpty() || Boolean.parseBoolean(options.get("multiLine")))) {
-      // These readers have no mode, and fail on a bad record.
-      options.computeIfPresent("mode", (_, mode) -> mode.matches("(?i)PERMISSIVE") ? null : mode);
-    } else if (format.matches("csv|json")) {
+    if (format.matches("csv|json")) {
       options.putIfAbsent("mode", SparkReader.Mode.PERMISSIVE.name());
     }
     Relation.Builder typed = read.toBuilder();
@@ -69,29 +76,68 @@ record FileReads(Statements statements) {
     String name = nameOf(read);
     if (!statements.session.state().inferred.containsKey(name)) {
       Relation.Builder strings = typed.clone();
+      var plain = strings.getReadBuilder().getDataSourceBuilder();
       // A record that will be dropped still counts.
-      strings
-          .getReadBuilder()
-          .getDataSourceBuilder()
+      plain
           .clearOptions()
           .putAllOptions(
               Maps.transformEntries(
                   options, (key, value) -> key.equalsIgnoreCase("mode") ? "PERMISSIVE" : value));
-      String schema = inferred(kept(strings.build()), options);
+      if (json) {
+        plain.setSchema(Sql.word(LINE) + " STRING");
+      }
+      if (json || !Boolean.parseBoolean(options.get("multiLine"))) {
+        plain.putOptions(SparkReader.FOR_TYPES, "true");
+      }
+      String schema =
+          json
+              ? ofJson(kept(strings.build()), options, String.join(", ", source.getPathsList()))
+              : ofCsv(kept(strings.build()), options);
       statements.session.change(next -> remember(next.inferred, name, schema));
     }
     reader.setSchema(requireNonNull(statements.session.state().inferred.get(name)));
     return kept(typed.build());
   }
 
-  /** As in Spark, a job of its own reads every row. */
-  private String inferred(Relation strings, Map<String, String> options) {
+  private String ofJson(Relation lines, Map<String, String> options, String paths) {
+    Map<String, String> folded = new TreeMap<>();
+    options.forEach((name, value) -> folded.put(Names.fold(name), value));
+    folded.computeIfPresent("mode", (_, mode) -> mode.toUpperCase(Locale.ROOT));
+    int most = KINDS_OF_VALUES * JsonColumns.MAX_KEYS;
+    List<List<@Nullable String>> leaves =
+        statements.ask(
+            "SELECT DISTINCT explode(%s(s)) FROM (SELECT DISTINCT %s(%s, map(%s)) s FROM (%s)) LIMIT %d"
+                .formatted(
+                    Sql.word(JsonSkeletons.LEAVES),
+                    Sql.word(JsonSkeletons.OF_LINE),
+                    Sql.word(LINE),
+                    entries(folded, "allow.*"),
+                    PlanText.query(lines, PlanText.Form.TABLE),
+                    most));
+    if (leaves.size() == most) {
+      throw JsonColumns.tooManyKeys();
+    }
+    var columns = new JsonColumns(new SparkReader(folded, List.of(), true));
+    leaves.forEach(leaf -> columns.add(requireNonNull(leaf.getFirst())));
+    List<Field> found = columns.columns(paths);
+    if (found.isEmpty()) {
+      throw new JobException(
+          ErrorCode.BAD_DATA, "The JSON at %s has no keys. Give it a schema.".formatted(paths));
+    }
+    return DataTypes.sqlOf(DataTypes.nameOf(Type.struct(found)));
+  }
+
+  /** The options whose names match, as the arguments of a map. */
+  private static String entries(Map<String, String> options, String names) {
+    return options.entrySet().stream()
+        .filter(option -> option.getKey().matches(names))
+        .map(option -> Sql.text(option.getKey()) + ", " + Sql.text(option.getValue()))
+        .collect(Collectors.joining(", "));
+  }
+
+  private String ofCsv(Relation strings, Map<String, String> options) {
     List<DataType.StructField> fields = statements.schemaOf(strings).getStruct().getFieldsList();
-    String formats =
-        Stream.of("dateFormat", "timestampFormat")
-            .filter(options::containsKey)
-            .map(name -> Sql.text(name) + ", " + Sql.text(requireNonNull(options.get(name))))
-            .collect(Collectors.joining(", "));
+    String formats = entries(options, "(?i)(date|timestamp)Format");
     // Only the columns of folders are no strings.
     List<String> names =
         fields.stream()

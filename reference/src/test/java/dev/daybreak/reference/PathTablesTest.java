@@ -141,9 +141,103 @@ class PathTablesTest extends TextTableTests {
         .isEqualTo("5004,5005.5,array<string>");
     assertThat(view(definition.formatted("PERMISSIVE"), "count(*), count(b), max(_corrupt_record)"))
         .isEqualTo("5008,5004,[INFO] up");
-    write("c.json", "[{\"b\": 1}]\n");
-    assertThatThrownBy(() -> view(definition.formatted("PERMISSIVE"), "b"))
-        .hasMessageContaining("begins an array");
+    write("c.json", " [{\"b\": 1, \"c\": \"],\"}, {\"b\": 4}]\n[]\n[1]\n");
+    assertThat(view(definition.formatted("PERMISSIVE"), "count(*), sum(b), max(length(c))"))
+        .isEqualTo("5011,5010.5,2");
+    assertThatThrownBy(() -> view("(c INT) " + definition.formatted("PERMISSIVE"), "c"))
+        .hasMessageContainingAll("c.json, line 1", "only a line that is one object");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", mode 'PERMISSIVE'", ", multiLine true"})
+  void jsonThatIsReadAsAStringKeepsItsSpelling(String more) throws IOException {
+    String json = "(n STRING, p STRING) USING json OPTIONS (path '$D'%s)".formatted(more);
+    for (String id : List.of("\"id\"", "\"\\u0069d\"")) {
+      write("a.json", "{%s: 1, \"n\": 1.50, \"p\": [ 1e3 ]}".formatted(id));
+      assertThat(view(json, "*")).isEqualTo("1.50,[ 1e3 ]");
+    }
+  }
+
+  @Test
+  void aModeSetsNothingAsideInAFileOfOneText() throws IOException {
+    write("a.json", "[{\"id\": 1,\n \"d\": \"31.01.2026\"},\n {\"id\": 2.5}]");
+    String json =
+        "USING json OPTIONS (path '$D', multiLine true, mode 'PERMISSIVE', dateFormat 'dd.MM.yyyy')";
+    assertThat(view(json, "*")).isEqualTo("31.01.2026,1.0 ,2.5");
+    assertThat(view("(d DATE) " + json, "max(d)")).isEqualTo("2026-01-31");
+    assertThatThrownBy(() -> view("(id INT) " + json, "*")).hasMessageContaining("multiLine");
+  }
+
+  @Test
+  void anObjectThatNeverHasAKeyIsLeftOut() throws IOException {
+    write(
+        "a.json",
+        """
+        {"id":1,"e":{},"p":{"a":1,"e":{}},"l":[{}],"n":{"m":{}},"q":{"z":null}}
+        {"id":2,"e":null,"l":[],"big":[12345678901234567890,1],"q":{"\\u0079":""}}
+        """);
+    assertThat(spark("SELECT DISTINCT replace(typeof(struct(*)), ',', ' ') t FROM json.`$D`"))
+        .isEqualTo(
+            "struct<big:array<decimal(20 0)> id:bigint p:struct<a:bigint> q:struct<y:string z:string>>");
+    for (int file = 0; file < 2_050; file++) {
+      write("many/" + file + ".json", "{\"id\": 1, \"e\": {}}");
+    }
+    assertThat(spark("SELECT sum(id) FROM json.`$D/many`")).isEqualTo("2050");
+    assertThatThrownBy(() -> spark("SELECT * FROM json.`$D/many`"))
+        .hasMessageContaining("an object with no keys");
+  }
+
+  @Test
+  void theLargestFileGivesTheHeaderAndAnotherOneCountsAsValues() throws IOException {
+    write("a.csv", "id,kg\n1,20\n");
+    write("b.csv", "kg,id\n40,3\n50,4\n");
+    String csv = "USING csv OPTIONS (path '$D', header true, inferSchema true, multiLine %s)";
+    assertThat(view(csv.formatted(false), "kg, typeof(id)"))
+        .isEqualTo("1,string 40,string 50,string");
+    assertThat(view(csv.formatted(true), "id, typeof(id)")).isEqualTo("1,int 40,int 50,int");
+  }
+
+  @Test
+  void besideAModeTheTypesOfCsvComeFromEveryFile() throws IOException {
+    for (int file = 0; file < 200; file++) {
+      write(file + ".csv", file == 199 ? "2.5\n" : "1\n");
+    }
+    assertThat(
+            view("USING csv OPTIONS (path '$D', inferSchema true, mode 'PERMISSIVE')", "sum(_c0)"))
+        .isEqualTo("201.5");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      7::INT | TINYINT;BIGINT;DOUBLE;DECIMAL(10,0);DECIMAL(12,2) | BOOLEAN;FLOAT;DECIMAL(9,0);STRING
+      7::BIGINT | DECIMAL(20,0) | INT;DOUBLE;DECIMAL(19,0);STRING
+      7::FLOAT | DOUBLE | INT;DECIMAL(30,4)
+      7::DOUBLE | DOUBLE | FLOAT;BIGINT;STRING
+      7::DECIMAL(5,2) | DECIMAL(6,3);DECIMAL(30,4) | DECIMAL(4,2);DECIMAL(5,1);FLOAT
+      '7' | BINARY | INT;DATE
+      DATE '2026-01-02' | TIMESTAMP_NTZ | TIMESTAMP;STRING
+      TIMESTAMP '2026-01-02 03:04:05' | TIMESTAMP_NTZ | DATE;STRING
+      """)
+  void aDeclaredTypeOnlyWidensParquets(String value, String read, String refused)
+      throws IOException {
+    write(
+        Language.SPARK,
+        "SELECT x, array(x) xs FROM (SELECT %s x)".formatted(value),
+        table.resolve("a.parquet"));
+    String parquet = "(x %1$s, xs ARRAY<%1$s>) USING parquet OPTIONS (path '$D')";
+    for (String type : read.split(";", -1)) {
+      assertThat(view(parquet.formatted(type), "x = xs[0]")).as(type).isEqualTo("true");
+    }
+    for (String type : refused.split(";", -1)) {
+      for (String column : List.of("x", "xs")) {
+        assertThatThrownBy(() -> view(parquet.formatted(type), "hash(" + column + ")"))
+            .hasMessageContaining("cannot become");
+      }
+    }
   }
 
   @Test
@@ -284,7 +378,6 @@ class PathTablesTest extends TextTableTests {
           """
       USING csv OPTIONS (path '$D', hedaer true) | hedaer
       USING json OPTIONS (path '$D', header true) | header
-      (a INT) USING json OPTIONS (path '$D', multiLine true, mode 'PERMISSIVE') | multiLine
       USING csv OPTIONS (path '$D', encoding 'UTF-16') | UTF-16
       USING json OPTIONS (path '$D', mode 'DROPMALFORMED') | Declare the columns
       USING jdbc OPTIONS (path '$D') | JDBC

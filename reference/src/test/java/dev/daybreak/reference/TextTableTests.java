@@ -31,6 +31,11 @@ abstract class TextTableTests {
   String run(Language dialect, String sql) throws IOException {
     Path output = scratch.resolve("out.csv");
     Files.deleteIfExists(output);
+    write(dialect, sql, output);
+    return String.join(" ", Files.readAllLines(output).stream().skip(1).toList());
+  }
+
+  void write(Language dialect, String sql, Path output) {
     Reference.run(
         sql,
         Map.of("t", new TableSpec(table.toString(), null, List.of(), List.of(), options)),
@@ -38,7 +43,6 @@ abstract class TextTableTests {
         ObjectStores.fromEnvironment(),
         TestTable.options()
             .withEnvironment(new Environment(Instant.EPOCH, ZoneOffset.UTC, Map.of(), dialect)));
-    return String.join(" ", Files.readAllLines(output).stream().skip(1).toList());
   }
 
   String run(String sql) throws IOException {

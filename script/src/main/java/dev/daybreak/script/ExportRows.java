@@ -38,9 +38,15 @@ import java.util.stream.Stream;
  * then the text of each partition's folder.
  *
  * @param partitions the names of those folders, as the statement lists them
+ * @param texts those of them that are strings
  * @param fields the columns that the files hold
  */
-record ExportRows(Query query, List<String> partitions, List<Field> fields, String extension) {
+record ExportRows(
+    Query query,
+    List<String> partitions,
+    List<String> texts,
+    List<Field> fields,
+    String extension) {
   static ExportRows of(Query rows, List<String> partitionBy, ExportSettings settings) {
     Select select = rows.select();
     SparkDialect spark =
@@ -93,8 +99,16 @@ record ExportRows(Query query, List<String> partitions, List<Field> fields, Stri
         computed.isEmpty()
             ? select
             : new Select(Nodes.extend(select.root(), computed), columns, names, order, ids.next());
+    List<String> texts =
+        partitionBy.stream()
+            .filter(name -> select.fields().get(positionOf(name, select)).type().string())
+            .toList();
     return new ExportRows(
-        new Query(written, rows.tables(), codec.format()), partitionBy, fields, codec.extension());
+        new Query(written, rows.tables(), codec.format()),
+        partitionBy,
+        texts,
+        fields,
+        codec.extension());
   }
 
   private static int positionOf(String name, Select select) {

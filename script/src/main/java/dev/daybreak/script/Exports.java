@@ -176,6 +176,7 @@ public final class Exports {
         new FolderOutput(
             mode,
             written.partitions(),
+            written.texts(),
             scope,
             written.extension(),
             blockRows,

@@ -157,8 +157,17 @@ record ExternalTable(CatalogStatement.CreateView definition, TableSpec spec, Bin
     String scope = scopeOf(partition.values());
     return !scope.isEmpty()
         && Partitions.in(scope).size() == spec.partitionColumns().size()
-        && Partitions.meaningOf(below(Exports.folderOf(partition.location()) + "/"))
-            .equals(Partitions.meaningOf(scope));
+        && meaningOf(below(Exports.folderOf(partition.location()) + "/")).equals(meaningOf(scope));
+  }
+
+  /** The same for folders that give the same values. */
+  String meaningOf(String folders) {
+    return Partitions.meaningOf(
+        folders,
+        spec.partitionColumns().stream()
+            .filter(column -> column.type().string())
+            .map(Field::name)
+            .toList());
   }
 
   /** The folders of those that have files, such as {@code day=1/hub=OSL}. */

@@ -22,7 +22,6 @@ import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.WriteSettings;
 import dev.daybreak.storage.iceberg.CatalogLookup;
 import dev.daybreak.storage.iceberg.StoredSql;
-import dev.daybreak.storage.source.Partitions;
 import dev.daybreak.storage.store.ObjectStores;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -94,12 +93,12 @@ record ExternalTables(Binding binding) {
   private boolean hasFilesIn(Change.Delete drop, ExternalTable table) {
     List<String> scopes =
         drop.partitions().stream()
-            .map(values -> Partitions.meaningOf(table.scopeOf(values)) + "/")
+            .map(values -> table.meaningOf(table.scopeOf(values)) + "/")
             .toList();
     return scopes.contains("/")
         || table
             .partitions(drop.table())
-            .map(folder -> Partitions.meaningOf(folder) + "/")
+            .map(folder -> table.meaningOf(folder) + "/")
             .anyMatch(folder -> scopes.stream().anyMatch(folder::startsWith));
   }
 

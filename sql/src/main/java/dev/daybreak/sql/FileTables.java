@@ -137,6 +137,7 @@ public final class FileTables {
         true,
         json);
     define(SparkReader.HIVE_SEPARATORS, ONE_CHARACTER + "{3}", true, csv);
+    define(SparkReader.FOR_TYPES, FLAG, true, csv, json);
     define(SparkReader.ANY_CASE, FLAG, false, json);
     define("wholetext", OFF, false, TableFormat.TEXT);
     define("maxcharspercolumn maxcolumns", "-?\\d+", false, csv);
@@ -358,7 +359,10 @@ public final class FileTables {
               }
             });
     options.remove(KEPT_AS);
-    options.remove("encoding", "UTF-8");
+    if (format == TableFormat.CSV) {
+      // Any encoding of JSON has Spark spell a nested value anew, if that is read as a string.
+      options.remove("encoding", "UTF-8");
+    }
     options.remove("ignoreleadingwhitespace", "false");
     options.remove("ignoretrailingwhitespace", "false");
     return options;
@@ -398,28 +402,19 @@ public final class FileTables {
 
   private static boolean needsLines(
       Map<String, String> options, TableFormat format, List<Field> columns, Field corrupt) {
-    List<String> needing =
-        options.keySet().stream()
-            .filter(
-                name ->
-                    requireNonNull(OPTIONS.get(name)).byLines
-                        || (name.equals("mode")
-                            && (!"FAILFAST".equals(options.get(name)) || columns.contains(corrupt)))
-                        || (name.equals("sep") && !separatorOf(options).matches(ONE_CHARACTER)))
-            .toList();
-
-    if (columns.isEmpty()
-        && Boolean.parseBoolean(options.get("inferschema"))
-        && Boolean.parseBoolean(options.get("multiline"))) {
-      throw refusal(
-          "In SQL, the option inferSchema is not supported with multiLine. Declare the columns.");
-    }
-    if (!needing.isEmpty()
-        && format == TableFormat.JSONL
-        && Boolean.parseBoolean(options.get("multiline"))) {
-      throw refusal("The option %s is not supported with multiLine.".formatted(needing.getFirst()));
-    }
-    return !needing.isEmpty();
+    return options.keySet().stream()
+        .anyMatch(
+            name ->
+                requireNonNull(OPTIONS.get(name)).byLines
+                    || (name.equals("mode")
+                        && (!"FAILFAST".equals(options.get(name)) || columns.contains(corrupt)))
+                    || (name.equals("sep") && !separatorOf(options).matches(ONE_CHARACTER))
+                    // The quick readers take it only for CSV whose types are not inferred.
+                    || (name.equals("multiline")
+                        && Boolean.parseBoolean(options.get(name))
+                        && (format == TableFormat.JSONL
+                            || (columns.isEmpty()
+                                && Boolean.parseBoolean(options.get("inferschema"))))));
   }
 
   private static String separatorOf(Map<String, String> options) {
@@ -431,7 +426,7 @@ public final class FileTables {
     boolean csv = format == TableFormat.CSV;
     String nullText = options.getOrDefault("nullvalue", "");
     return new TextOptions(
-        csv ? reader.flag("header") : null,
+        csv ? reader.flag("header") && !reader.flag(SparkReader.FOR_TYPES) : null,
         csv ? separatorOf(options) : null,
         csv ? options.getOrDefault("quote", "\"") : null,
         csv && !"".equals(options.get("quote"))

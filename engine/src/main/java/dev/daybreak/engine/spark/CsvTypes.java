@@ -53,7 +53,12 @@ public final class CsvTypes {
         });
   }
 
-  public static long markOf(String field, DocumentOptions options) {
+  /** The marks of a column, with one more field. */
+  public static long with(long marks, String field, DocumentOptions options) {
+    return (marks & STRING) != 0 ? marks : marks | markOf(field, options);
+  }
+
+  static long markOf(String field, DocumentOptions options) {
     if (field.isEmpty() || field.equals(options.given().get("nullvalue"))) {
       return 0;
     }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param given by name, in lower case
  */
 public record DocumentOptions(Map<String, String> given, Map<String, DateTimeFormatter> patterns) {
-  private static final DocumentOptions NONE = unpack("");
+  static final DocumentOptions NONE = unpack("");
   private static final String SEPARATOR = "\0";
   private static final DateTimeFormatter INSTANT =
       DatePatterns.compile("yyyy-MM-dd'T'HH:mm:ss.SSSXXXXX", false);
@@ -37,11 +37,14 @@ public record DocumentOptions(Map<String, String> given, Map<String, DateTimeFor
 
   private static final Pattern KNOWN_TO_SHORTCUTS =
       Pattern.compile(
-          "mode|columnnameofcorruptrecord|timezone|(date|timestamp(ntz)?)format|allow(?!nonnumeric)\\w+|exact times"
+          "mode|columnnameofcorruptrecord|timezone|(date|timestamp(ntz)?)format|allow(?!nonnumeric)\\w+|exact times|as written"
               + "|ignorenullfields|sep|delimiter|quote|escape|nullvalue|header|ignore\\w+whitespace");
 
   /** A flag that no SQL can set: a timestamp is printed with any microseconds that it has. */
   public static final String EXACT_TIMES = "exact times";
+
+  /** Another: JSON that is read as a string keeps its spelling, as it does in Spark's files. */
+  public static final String AS_WRITTEN = "as written";
 
   /** As one argument of a kernel. */
   public static String pack(Map<String, String> options) {

@@ -20,6 +20,7 @@ final class IndexedJsonReader {
   private final @Nullable PlainValues plain;
   private final TextWriter text;
   private final JavaValues values;
+  private final boolean asWritten;
 
   /** Where each field's value is, or 0. */
   private final int[] found;
@@ -32,6 +33,7 @@ final class IndexedJsonReader {
     this.type = type;
     this.text = text;
     this.values = values;
+    asWritten = options.flag(DocumentOptions.AS_WRITTEN, false);
     List<String> names = type.children().stream().map(Field::name).toList();
     keys = new JsonKeys(names::indexOf);
     children =
@@ -71,7 +73,7 @@ final class IndexedJsonReader {
       case MAP -> kind == JsonIndex.OBJECT && readEntries(json, value, args, out);
       case ARRAY -> kind == JsonIndex.ARRAY && readElements(json, value, args, out);
       case VARCHAR -> {
-        if (kind == JsonIndex.STRING) {
+        if (kind == JsonIndex.STRING || (asWritten && kind != JsonIndex.ESCAPED_STRING)) {
           out.addBytes(json.bytes(), json.start(value), json.length(value));
         } else {
           text.clear();

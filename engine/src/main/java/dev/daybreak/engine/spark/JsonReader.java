@@ -49,6 +49,7 @@ final class JsonReader implements SparkKernels.Body {
           JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS);
 
   private @Nullable JsonFactory parsers;
+  private String text = "";
   private long values;
   private boolean malformed;
 
@@ -81,7 +82,8 @@ final class JsonReader implements SparkKernels.Body {
   private @Nullable Object parse(Args args) {
     Type type = args.resultType();
     parsers = parsers == null ? parsersFor(DocumentOptions.of(args, 2)) : parsers;
-    try (JsonParser parser = parsers.createParser(ObjectReadContext.empty(), args.text(0))) {
+    text = args.text(0);
+    try (JsonParser parser = parsers.createParser(ObjectReadContext.empty(), text)) {
       if (parser.nextToken() == null) {
         return null;
       }
@@ -107,6 +109,14 @@ final class JsonReader implements SparkKernels.Body {
     args.requireRoom(values * BYTES_PER_VALUE);
     if (parser.hasToken(JsonToken.VALUE_NULL)) {
       return null;
+    }
+    if (type.equals(Type.VARCHAR)
+        && !parser.hasToken(JsonToken.VALUE_STRING)
+        && DocumentOptions.of(args, 2).flag(DocumentOptions.AS_WRITTEN, false)) {
+      int from = (int) parser.currentTokenLocation().getCharOffset();
+      return parser.currentToken().isStructStart()
+          ? text.substring(from, (int) parser.skipChildren().currentLocation().getCharOffset())
+          : parser.getString();
     }
     if (!type.nested()) {
       return leaf(type, parser, args);

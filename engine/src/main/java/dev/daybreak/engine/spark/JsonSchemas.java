@@ -47,7 +47,7 @@ public final class JsonSchemas {
   }
 
   /** As a table has it: what no value has given a type is a string. */
-  public static Type settled(Type type) {
+  static Type settled(Type type) {
     return switch (type.kind()) {
       case ARRAY -> Type.array(settled(type.element()));
       case STRUCT ->
@@ -89,7 +89,7 @@ public final class JsonSchemas {
     };
   }
 
-  public static Type common(Type a, Type b) {
+  static Type common(Type a, Type b) {
     if (a.equals(b) || a.equals(Type.UNTYPED) || b.equals(Type.UNTYPED)) {
       return a.equals(Type.UNTYPED) ? b : a;
     }

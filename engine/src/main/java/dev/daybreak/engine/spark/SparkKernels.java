@@ -44,6 +44,7 @@ public final class SparkKernels {
     CsvRows.define(this);
     HiveRows.define(this);
     CsvTypes.define(this);
+    JsonSkeletons.define(this);
     DistinctEstimates.define(this);
     IntervalTexts.define(this);
     VariantKernels.define(this);

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param partitions the columns that become folders. The query gives their text after the files'
  *     own columns, and its order begins with them
+ * @param texts those of them that are strings, for which {@code 01} is not {@code 1}
  * @param scope the folders that an overwrite is confined to, such as {@code day=1/}, or nothing
  * @param extension such as {@code .csv.gz}
  * @param blockRows the rows of each of the first blocks
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record FolderOutput(
     Mode mode,
     List<String> partitions,
+    List<String> texts,
     String scope,
     String extension,
     long blockRows,
@@ -88,6 +90,6 @@ public record FolderOutput(
   }
 
   public FolderOutput having(String digest) {
-    return new FolderOutput(mode, partitions, scope, extension, blockRows, fileRows, digest);
+    return new FolderOutput(mode, partitions, texts, scope, extension, blockRows, fileRows, digest);
   }
 }

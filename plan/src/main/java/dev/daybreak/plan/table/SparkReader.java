@@ -22,6 +22,11 @@ public record SparkReader(Map<String, String> options, List<String> morePaths, b
   /** Has the keys of JSON match in any case, as they do for Hive. */
   public static final String ANY_CASE = "daybreak.anycase";
 
+  /**
+   * For a job that infers types. The header of CSV is a row too, and JSON's one column is the line.
+   */
+  public static final String FOR_TYPES = "daybreak.fortypes";
+
   /** What becomes of a record that does not fit its columns. */
   public enum Mode {
     FAILFAST,
@@ -43,6 +48,11 @@ public record SparkReader(Map<String, String> options, List<String> morePaths, b
 
   public Mode mode() {
     return Mode.valueOf(options.getOrDefault("mode", Mode.FAILFAST.name()));
+  }
+
+  /** Whether a record that does not fit leaves the job running. */
+  public boolean isLenient() {
+    return mode() != Mode.FAILFAST;
   }
 
   public String corruptColumn() {

@@ -167,7 +167,7 @@ public record OutputFolder(ObjectStore store, String url, String job, Consumer<S
     if (!added.stream().allMatch(path -> path.startsWith(output.scope()))) {
       throw new IllegalStateException("A file lies outside the partition that the statement names");
     }
-    refuseOtherSpellings(emptied);
+    refuseOtherSpellings(emptied, output.texts());
     Map<String, String> replaced = new TreeMap<>();
     for (List<ObjectInfo> old : SideBySide.map(emptied, folder -> list(store, url + folder))) {
       for (ObjectInfo file : old) {
@@ -194,10 +194,8 @@ public record OutputFolder(ObjectStore store, String url, String job, Consumer<S
             .formatted(Partitions.folderOf(mark), mark));
   }
 
-  /**
-   * Readers take {@code month=01} for {@code month=1}, so its rows would outlive their overwrite.
-   */
-  private void refuseOtherSpellings(List<String> partitions) {
+  /** As a number {@code month=01} is {@code month=1}, so its rows would outlive their overwrite. */
+  private void refuseOtherSpellings(List<String> partitions, List<String> texts) {
     Map<String, List<String>> byParent =
         foldersOf(partitions).stream().collect(Collectors.groupingBy(Partitions::folderOf));
     SideBySide.each(
@@ -207,10 +205,12 @@ public record OutputFolder(ObjectStore store, String url, String job, Consumer<S
           Set<String> written = new HashSet<>();
           each.getValue().forEach(folder -> written.add(folder.substring(parent.length())));
           Set<String> meant =
-              written.stream().map(Partitions::meaningOf).collect(Collectors.toSet());
+              written.stream()
+                  .map(name -> Partitions.meaningOf(name, texts))
+                  .collect(Collectors.toSet());
           for (String name : store.folders(parent.substring(0, parent.length() - 1))) {
             if (!written.contains(name)
-                && meant.contains(Partitions.meaningOf(name))
+                && meant.contains(Partitions.meaningOf(name, texts))
                 && !store.list(parent + name + "/", 1).isEmpty()) {
               throw new JobException(
                   ErrorCode.OUTPUT_EXISTS,

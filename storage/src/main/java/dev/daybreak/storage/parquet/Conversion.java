@@ -31,7 +31,10 @@ final class Conversion {
     this.from = from;
     this.to = to;
     inferred = scan.inferred();
-    misfit = misfitOf(from, to, inferred);
+    misfit =
+        scan.strict() && !Widening.isReadBySpark(from, to)
+            ? cannotBecome(from, to) + ". Declare it as it is, and cast it"
+            : misfitOf(from, to, inferred);
     Symbol raw = new Symbol(0, "value", from);
     cast =
         misfit != null || from.equals(to)

@@ -69,6 +69,9 @@ public final class ParquetSource implements PlacedRows {
         new ScanContext(
             schema.origin(),
             schema.ofFirstVersion(),
+            !request.inferred()
+                && schema.fieldIds() == null
+                && schema.text().options().reader() != null,
             readAhead.shelf(),
             task,
             buffers,

@@ -17,6 +17,7 @@ import dev.daybreak.plan.Type;
 import java.net.URLDecoder;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -74,14 +75,18 @@ public final class Partitions {
 
   /**
    * The same for paths of folders that readers take alike, as {@code month=01} and {@code Month=1}.
+   *
+   * @param texts the columns that are strings, and so keep their zeros
    */
-  public static String meaningOf(String folders) {
+  public static String meaningOf(String folders, List<String> texts) {
     return in(folders).entrySet().stream()
         .map(
             each ->
                 NameCase.fold(each.getKey())
                     + "="
-                    + each.getValue().replaceFirst("^0+(?=\\d+$)", ""))
+                    + (texts.stream().anyMatch(NameCase.sameAs(each.getKey()))
+                        ? each.getValue()
+                        : each.getValue().replaceFirst("^0+(?=\\d+$)", "")))
         .collect(joining("/"));
   }
 

@@ -114,6 +114,35 @@ public final class Widening {
         || (from.exact() && to.exact() && from.scale() <= to.scale());
   }
 
+  /**
+   * Whether Spark reads Parquet's values of one type as the other. It also takes a date's days or a
+   * decimal's digits for a number, which is left out here.
+   */
+  public static boolean isReadBySpark(Type from, Type to) {
+    if (from.equals(to) || (from.string() && to.string())) {
+      return true;
+    }
+    if (from.exact() && from.scale() == 0 && (from.whole() || !to.exact() || to.whole())) {
+      // It goes by the width in which they are stored.
+      boolean narrow = from.whole() ? from.wholeDigits() <= 10 : from.precision() <= 9;
+      boolean wide = from.equals(Type.BIGINT) || (!from.whole() && from.precision() <= 18);
+      return to.kind() == Type.Kind.DECIMAL
+          ? to.wholeDigits() >= (narrow ? 10 : 20)
+          : (narrow && (to.integral() || to.equals(Type.DOUBLE)))
+              || (wide && to.equals(Type.BIGINT));
+    }
+    return switch (from.kind()) {
+      case DECIMAL ->
+          to.kind() == Type.Kind.DECIMAL
+              && to.scale() >= from.scale()
+              && to.wholeDigits() >= from.wholeDigits();
+      case FLOAT -> to.equals(Type.DOUBLE);
+      case DATE -> to.equals(Type.TIMESTAMP);
+      case TIMESTAMP -> to.kind() == Type.Kind.TIMESTAMP;
+      default -> false;
+    };
+  }
+
   /** Whether the engine has a cast between these types. */
   public static boolean canCast(Type from, Type to) {
     return common(from, to) != null

@@ -255,7 +255,17 @@ final class Survey {
         spec.options().readBySpark() && onlyJson && parquetFiles.isEmpty()
             ? new TreeMap<>()
             : new LinkedHashMap<>();
-    seen.values().forEach(column -> columns.put(column.name(), column.inferred()));
+    for (ColumnEvidence column : seen.values()) {
+      if (spec.options().reader() != null
+          && column.text() instanceof TextValues text
+          && text.hasObjectsAsText()) {
+        column.refuse(
+            ErrorCode.NOT_SUPPORTED,
+            "In the sample of %s, \"%s\" is or holds an object with no keys, with hundreds, or with two that differ only in case. Leave it out of the query, or declare the columns."
+                .formatted(spec.url(), column.name()));
+      }
+      columns.put(column.name(), column.inferred());
+    }
     return columns;
   }
 

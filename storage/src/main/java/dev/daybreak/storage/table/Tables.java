@@ -25,8 +25,6 @@ import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.storage.store.Versions;
-import dev.daybreak.storage.text.SparkHeader;
-import dev.daybreak.storage.text.SparkJsonColumns;
 import dev.daybreak.storage.text.TextDeclaration;
 import dev.daybreak.storage.text.TextSample;
 import java.io.File;
@@ -62,9 +60,6 @@ public final class Tables {
 
   private static final int MAX_SAMPLE_BYTES = 4 << 20;
 
-  /** Spark infers from every record, and a statement that names so little text does too. */
-  private static final int INFERRED_WHOLE_BYTES = 64 << 20;
-
   /** So much text is read to its end for a declared column that its samples lack. */
   private static final int MAX_SEARCHED_TEXT_BYTES = 128 << 20;
 
@@ -99,6 +94,7 @@ public final class Tables {
   private final Catalog catalog;
   private final Footers footers;
   private final SnapshotSurvey snapshots = new SnapshotSurvey(FOOTER_CACHE_BYTES);
+  private final SparkColumns sparkColumns;
   private final FooterFetcher fetcher;
   private final long littleBytes;
   private final FileMemo<SampleKey, TextSample> samples =
@@ -128,6 +124,7 @@ public final class Tables {
     this.fetcher = fetcher;
     this.catalog = catalog;
     this.store = store;
+    this.sparkColumns = new SparkColumns(store, CACHE_BYTES / 4);
     this.footers = Footers.summing(store, footerCacheBytes);
     this.littleBytes = littleBytes;
   }
@@ -252,13 +249,11 @@ public final class Tables {
     if (spec.format() == TableFormat.TEXT) {
       return List.of(new Field("value", Type.VARCHAR));
     }
-    if (!(spec.options().reader() instanceof SparkReader reader)) {
-      return List.of();
-    }
-    if (spec.format() == TableFormat.CSV) {
-      return SparkHeader.columnsOf(store, listing.files(), spec.options(), INFERRED_WHOLE_BYTES);
-    }
-    return reader.byLines() ? SparkJsonColumns.of(store, listing.files(), reader) : List.of();
+    return spec.options().reader() instanceof SparkReader reader
+            && spec.format() instanceof TableFormat format
+            && format.isText()
+        ? sparkColumns.of(spec.url(), listing.files(), format, reader)
+        : List.of();
   }
 
   private PinnedTable describe(TableSpec given, Listing listing) {
@@ -300,12 +295,7 @@ public final class Tables {
     Survey survey = new Survey(files, spec, partitions.keys());
 
     int count = Math.min(files.size(), MAX_EXAMINED);
-    int sampleBytes =
-        examinedAs(spec) == TableFormat.JSONL
-                && spec.options().reader() != null
-                && textBytes(files, kinds) <= INFERRED_WHOLE_BYTES
-            ? INFERRED_WHOLE_BYTES
-            : Math.min(MAX_SAMPLE_BYTES, SAMPLED_TEXT_BYTES / Math.max(1, count));
+    int sampleBytes = Math.min(MAX_SAMPLE_BYTES, SAMPLED_TEXT_BYTES / Math.max(1, count));
     BitSet chosen = lackingAFolder(files, partitions.keys());
     for (int i = 0; i < count; i++) {
       chosen.set((int) ((long) i * (files.size() - 1) / Math.max(1, count - 1)));
@@ -363,7 +353,7 @@ public final class Tables {
   }
 
   /** An estimate, for compressed files. */
-  private static long textBytes(List<PinnedFile> files, List<FileKind> kinds) {
+  static long textBytes(List<PinnedFile> files, List<FileKind> kinds) {
     return IntStream.range(0, files.size())
         .filter(i -> kinds.get(i).format().isText())
         .mapToLong(i -> files.get(i).size() * (kinds.get(i).compressed() ? USUAL_COMPRESSION : 1))

@@ -11,6 +11,11 @@ import java.io.InputStream;
  * line breaks and the array's punctuation are replaced, so offsets stay.
  */
 final class JsonDocument extends InputStream {
+  /** What stands for the line breaks within an object. JSON has no place for either. */
+  private static final byte HIDDEN_LF = 0x0B;
+
+  private static final byte HIDDEN_CR = 0x0C;
+
   private final InputStream text;
   private int depth;
   private boolean inArray;
@@ -84,7 +89,15 @@ final class JsonDocument extends InputStream {
     }
     return character == ',' && inArray && depth == 1
         ? (byte) '\n'
-        : character == '\n' || character == '\r' ? (byte) ' ' : character;
+        : character == '\n' ? HIDDEN_LF : character == '\r' ? HIDDEN_CR : character;
+  }
+
+  /** Gives an object its line breaks back. */
+  static void restore(byte[] bytes, int from, int to) {
+    for (int at = from; at < to; at++) {
+      bytes[at] =
+          bytes[at] == HIDDEN_LF ? (byte) '\n' : bytes[at] == HIDDEN_CR ? (byte) '\r' : bytes[at];
+    }
   }
 
   @Override

@@ -35,7 +35,7 @@ final class JsonRecords implements Records {
   private static final int MAX_REMEMBERED_CHARS = 1 << 19;
   private static final byte[] MARK = "\uFEFF".getBytes(UTF_8);
   private static final String ONE_A_LINE = "each line must hold one whole JSON object";
-  static final String AN_ARRAY =
+  private static final String AN_ARRAY =
       "it begins an array, but " + ONE_A_LINE + ". Convert the file with: jq -c '.[]'";
 
   /** A factory keeps the names that its parsers have met, so each reads about this much text. */

@@ -89,6 +89,9 @@ final class JsonShape {
   private final Place root = new Place();
   private int places;
 
+  /** Whether an object had too many keys to be a struct. */
+  private boolean crowded;
+
   /** To Spark, an empty string says nothing of a type. */
   private boolean emptyIsNull;
 
@@ -161,6 +164,7 @@ final class JsonShape {
   /** Takes in the values of another file, and leaves those as they are. */
   void addAll(JsonShape other, boolean ofLateFile) {
     late = ofLateFile;
+    crowded |= other.crowded;
     addAll(root, other.root);
   }
 
@@ -190,6 +194,7 @@ final class JsonShape {
   private @Nullable Place childOf(Place place, String name) {
     if (place.kind != Kind.IRREGULAR && !place.children.containsKey(name)) {
       if (places >= MAX_PLACES || place.children.size() == MAX_KEYS) {
+        crowded = true;
         note(place, Kind.IRREGULAR);
       } else {
         places++;
@@ -197,6 +202,16 @@ final class JsonShape {
       }
     }
     return place.children.get(name);
+  }
+
+  /** Whether a place that holds only objects is text here. Spark has a struct there, or nothing. */
+  boolean hasObjectsAsText() {
+    return crowded || hasObjectsAsText(root);
+  }
+
+  private static boolean hasObjectsAsText(Place place) {
+    return (place.kind == Kind.OBJECT && !canNameFields(place))
+        || place.children.values().stream().anyMatch(JsonShape::hasObjectsAsText);
   }
 
   int places() {

@@ -11,6 +11,8 @@ import dev.daybreak.plan.table.TableFormat;
 import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.source.Utf8;
 import java.nio.charset.Charset;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class Lines implements Records {
   private static final int MAX_LINE_BYTES = 16 << 20;
 
+  /** It begins an object that was one of an array on a line. No line of a file has it. */
+  static final byte OF_ARRAY = '\r';
+
   private final TextFile file;
   private final long end;
   private final TextWindow text;
@@ -40,6 +45,11 @@ final class Lines implements Records {
   private final DocumentOptions options;
   private @Nullable Function<String, Optional<Type>> typeOfJson;
   private boolean awaitsHeader;
+
+  /** What is left of the current line's array of objects, and where that line begins. */
+  private final ArrayDeque<byte[]> objects = new ArrayDeque<>();
+
+  private long offsetOfObjects;
 
   /** Of the current line, before its break. */
   private int lineEnd;
@@ -59,7 +69,7 @@ final class Lines implements Records {
     comment = reader.option("comment") instanceof String mark ? mark.charAt(0) : CsvDialect.NONE;
     charset = Charset.forName(Objects.requireNonNullElse(reader.option("encoding"), "UTF-8"));
     options = new DocumentOptions(reader.options(), new HashMap<>());
-    replaces = !recordsOnly || reader.mode() != SparkReader.Mode.FAILFAST;
+    replaces = !recordsOnly || reader.isLenient();
     quotes = followsQuotes(file) ? new QuotedLines(reader) : null;
     awaitsHeader = start == 0 && recordsOnly && Boolean.TRUE.equals(file.options().header());
     try {
@@ -79,6 +89,7 @@ final class Lines implements Records {
   static boolean followsQuotes(TextFile file) {
     return file.options().reader() instanceof SparkReader reader
         && reader.byLines()
+        && file.kind().format() == TableFormat.CSV
         && reader.flag("multiline")
         && !"".equals(reader.option("quote"));
   }
@@ -109,7 +120,11 @@ final class Lines implements Records {
     try {
       while (rows < cells.capacity
           && values.size() < TextFile.USUAL_BLOCK_BYTES
-          && text.offset() < end) {
+          && (text.offset() < end || !objects.isEmpty())) {
+        if (objects.poll() instanceof byte[] object) {
+          store(cells, rows++, object, 0, object.length, offsetOfObjects);
+          continue;
+        }
         int after = nextLine();
         int start = text.position();
         if (after == start) {
@@ -120,8 +135,8 @@ final class Lines implements Records {
           firstBreak = after - lineEnd;
         }
         if (keepsBlanks || isRecord(start, length)) {
-          if (!awaitsHeader) {
-            store(cells, rows++, start, length);
+          if (!awaitsHeader && !takesObjects(start, length)) {
+            store(cells, rows++, text.bytes(), start, length, text.offset());
           }
           awaitsHeader = false;
         }
@@ -138,47 +153,71 @@ final class Lines implements Records {
   }
 
   private boolean isRecord(int start, int length) {
+    return firstFilled(start, length) < start + length && text.bytes()[start] != comment;
+  }
+
+  private int firstFilled(int start, int length) {
     int first = start;
     while (first < start + length && (text.bytes()[first] & 0xFF) <= ' ') {
       first++;
     }
-    if (first < start + length
-        && text.bytes()[first] == '['
-        && file.kind().format() == TableFormat.JSONL) {
-      // Spark makes a row of each object in an array. Any other such line is a bad record.
-      typeOfJson = typeOfJson == null ? JsonSchemas.ofLines(options) : typeOfJson;
-      Type array =
-          typeOfJson.apply(new String(text.bytes(), start, length, charset)).orElse(Type.VARCHAR);
-      MalformedException.require(
-          !array.nested()
-              || (!array.element().equals(Type.UNTYPED)
-                  && array.element().kind() != Type.Kind.STRUCT),
-          JsonRecords.AN_ARRAY);
-    }
-    return first < start + length && text.bytes()[start] != comment;
+    return first;
   }
 
-  private void store(Cells cells, int row, int start, int length) {
+  /** Spark makes a row of each object in an array. Any other array is a bad record. */
+  private boolean takesObjects(int start, int length) {
+    if (file.kind().format() != TableFormat.JSONL
+        || text.bytes()[firstFilled(start, length)] != '[') {
+      return false;
+    }
+    typeOfJson = typeOfJson == null ? JsonSchemas.ofLines(options) : typeOfJson;
+    Type array =
+        typeOfJson.apply(new String(text.bytes(), start, length, charset)).orElse(Type.VARCHAR);
+    if (!array.nested()
+        || !(array.element().equals(Type.UNTYPED) || array.element().kind() == Type.Kind.STRUCT)) {
+      return false;
+    }
+    byte[] line = Arrays.copyOfRange(text.bytes(), firstFilled(start, length), start + length);
+    var _ = JsonDocument.unfold(line, 0, line.length);
+    int from = 0;
+    for (int at = 0; at < line.length; at++) {
+      if (line[at] == '\n') {
+        byte[] object = Arrays.copyOfRange(line, from, at);
+        object[0] = OF_ARRAY;
+        if (!new String(object, charset).isBlank()) {
+          objects.add(object);
+        }
+        from = at;
+      }
+    }
+    offsetOfObjects = text.offset();
+    return true;
+  }
+
+  private void store(Cells cells, int row, byte[] bytes, int start, int length, long offset) {
     if (onlyCounts || cells.starts.isEmpty()) {
       return;
     }
     int from = values.size();
     boolean hasCrlf = quotes != null && firstBreak == 2;
-    if (!hasCrlf && charset.equals(UTF_8) && (!replaces || isUtf8(start, length))) {
-      values.append(text.bytes(), start, length);
+    if (!hasCrlf && charset.equals(UTF_8) && (!replaces || isUtf8(bytes, start, length))) {
+      values.append(bytes, start, length);
     } else {
-      String line = new String(text.bytes(), start, length, charset);
+      String line = new String(bytes, start, length, charset);
       byte[] decoded = (hasCrlf ? line.replace("\r\n", "\n") : line).getBytes(UTF_8);
       values.append(decoded, 0, decoded.length);
     }
-    cells.offsets[row] = text.offset();
+    if (JsonDocument.isRead(file)) {
+      JsonDocument.restore(values.bytes(), from, values.size());
+    }
+    cells.offsets[row] = offset;
     cells.starts.getFirst()[row] = from;
     cells.lengths.getFirst()[row] = values.size() - from;
   }
 
-  private boolean isUtf8(int start, int length) {
+  private boolean isUtf8(byte[] bytes, int start, int length) {
     try {
-      utf8.require(text.bytes(), start, length);
+      utf8.require(bytes, start, length);
       return true;
     } catch (MalformedException _) {
       return false;

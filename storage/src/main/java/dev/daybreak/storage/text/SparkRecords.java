@@ -12,6 +12,7 @@ import dev.daybreak.engine.expr.Projection;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.engine.spark.CsvColumns;
 import dev.daybreak.engine.spark.DocumentOptions;
+import dev.daybreak.engine.text.TextWriter;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Field;
@@ -46,19 +47,23 @@ import org.jspecify.annotations.Nullable;
  */
 final class SparkRecords implements RowSource {
   static final String ADVICE =
-      "To set such records aside, declare the columns, and give the option mode as PERMISSIVE or DROPMALFORMED";
+      "To set such records aside, give the option mode as PERMISSIVE or DROPMALFORMED";
 
   private static final Symbol LINE = new Symbol(0, "line", Type.VARCHAR);
 
   /** Options that play no part within a line. */
   private static final Pattern OF_FILES =
       Pattern.compile(
-          "mode|multiline|encoding|comment|linesep|inferschema|samplingratio|enforceschema|mergeschema|compression|codec"
+          "daybreak.fortypes|mode|multiline|encoding|comment|linesep|inferschema|samplingratio|enforceschema|mergeschema|compression|codec"
               + "|basepath|pathglobfilter|recursivefilelookup|may_be_empty|modified.*|ignore(corrupt|missing)files|maxcharspercolumn|maxcolumns");
 
   private final TextSource lines;
   private final SparkReader.Mode mode;
   private final IntConsumer setAside;
+
+  /** Whether each file is one text of JSON. */
+  private final boolean whole;
+
   private final Evaluator parser;
   private final Evaluator corrupt;
   private final List<Evaluator> fields;
@@ -84,6 +89,7 @@ final class SparkRecords implements RowSource {
     TableSchema schema = request.schema();
     SparkReader reader = requireNonNull(schema.text().options().reader());
     mode = reader.mode();
+    whole = schema.format() == TableFormat.JSONL && reader.flag("multiline");
     // No two scans have the same symbols.
     int scan = request.columns().isEmpty() ? -1 : request.columns().getFirst().id();
     SetAside counts = SetAside.of(task);
@@ -99,6 +105,9 @@ final class SparkRecords implements RowSource {
     }
     Map<String, String> options = new TreeMap<>(reader.options());
     options.keySet().removeIf(OF_FILES.asMatchPredicate());
+    if (schema.format() == TableFormat.JSONL && reader.option("encoding") == null) {
+      options.put(DocumentOptions.AS_WRITTEN, "true");
+    }
     String zone = Objects.requireNonNullElse(schema.text().zone(), "UTC");
     places =
         request.columns().stream()
@@ -164,6 +173,12 @@ final class SparkRecords implements RowSource {
       for (int row = 0; row < rows; row++) {
         if (bad.isNull(row)) {
           kept[count++] = row;
+        } else if (whole || isOfArray(bad, row)) {
+          // Spark would set aside all the text around it, and keep what it had read until then.
+          throw lines.located(
+              new MalformedException(
+                  "an object does not fit the table's columns. A mode sets aside only a line that is one object, and nothing with multiLine"),
+              row);
         } else if (mode == SparkReader.Mode.FAILFAST) {
           throw lines.located(
               new MalformedException("it does not fit the table's columns. " + ADVICE), row);
@@ -181,6 +196,10 @@ final class SparkRecords implements RowSource {
       }
     }
     return 0;
+  }
+
+  private static boolean isOfArray(Column lines, int row) {
+    return TextWriter.show(Type.VARCHAR, lines, row).indexOf(Lines.OF_ARRAY) == 0;
   }
 
   @Override

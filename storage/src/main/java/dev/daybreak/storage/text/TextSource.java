@@ -10,6 +10,8 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.table.Assumptions;
 import dev.daybreak.plan.table.FilePiece;
+import dev.daybreak.plan.table.SparkReader;
+import dev.daybreak.plan.table.TableFormat;
 import dev.daybreak.storage.source.BackgroundReads;
 import dev.daybreak.storage.source.FileKind;
 import dev.daybreak.storage.source.MalformedException;
@@ -79,7 +81,10 @@ public final class TextSource implements RowSource {
   /** The source that the table's options ask for. */
   public static RowSource of(
       ObjectStore store, ScanRequest request, List<FilePiece> pieces, TaskContext task) {
-    return request.schema().text().options().byLines()
+    return request.schema().text().options().reader() instanceof SparkReader reader
+            && reader.byLines()
+            && !(request.schema().format() == TableFormat.JSONL
+                && reader.flag(SparkReader.FOR_TYPES))
         ? new SparkRecords(store, request, pieces, task)
         : new TextSource(store, request, pieces, task);
   }

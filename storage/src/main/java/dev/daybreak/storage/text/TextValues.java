@@ -332,6 +332,10 @@ public final class TextValues {
         : null;
   }
 
+  public boolean hasObjectsAsText() {
+    return nested.hasObjectsAsText();
+  }
+
   /** Whether they are dates or times, and all are JSON strings. */
   public boolean areQuotedMoments() {
     return !sawUnquoted && sawValue() && !type().nested() && !type().string();

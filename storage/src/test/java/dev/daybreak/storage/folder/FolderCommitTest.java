@@ -34,7 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 class FolderCommitTest {
   private static final List<String> NEW = List.of("p=1/new-j1.c000", "p=2/new-j1.c000");
   private static final FolderOutput OVERWRITE =
-      new FolderOutput(FolderOutput.Mode.OVERWRITE, List.of("p"), "", "", 9, 9, null);
+      new FolderOutput(FolderOutput.Mode.OVERWRITE, List.of("p"), List.of(), "", "", 9, 9, null);
 
   private interface Fault {
     Object around(int nth, Callable<Object> call) throws Exception;

@@ -4,6 +4,7 @@ import static dev.daybreak.sql.scalar.spark.SparkCall.kernel;
 
 import dev.daybreak.engine.spark.CsvTypes;
 import dev.daybreak.engine.spark.DocumentOptions;
+import dev.daybreak.engine.spark.JsonSkeletons;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Field;
@@ -62,6 +63,11 @@ final class DocumentFunctions {
         CsvTypes.MARK,
         "string any",
         c -> kernel(true, c.name(), Type.BIGINT, c.get(0), packed(options(c, 1, CSV))));
+    functions.define(
+        JsonSkeletons.OF_LINE,
+        "string any",
+        c -> kernel(true, c.name(), Type.VARCHAR, c.get(0), packed(options(c, 1, LENIENCIES))));
+    functions.define(JsonSkeletons.LEAVES, "string", c -> c.own(true, TEXTS));
     functions.define("from_csv", "string string any?", DocumentFunctions::fromCsv);
     functions.define("from_xml", "string string any?", DocumentFunctions::fromXml);
     functions.define("to_xml", "any any?", DocumentFunctions::toXml);
