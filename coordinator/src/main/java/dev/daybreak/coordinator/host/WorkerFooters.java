@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator.host;
 
+import java.time.Duration;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
@@ -12,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Has the linked workers, in turn, fetch footers for this coordinator.
@@ -95,10 +95,14 @@ public final class WorkerFooters implements FooterFetcher {
       free.add(request.link);
     }
     request.link.send(new ToWorker.ReadFooters(lastRequest, files, grant));
-    long patience =
+    return Optional.of(request.answer);
+  }
+
+  @Override
+  public synchronized Duration patience() {
+    return Duration.ofNanos(
         Math.clamp(
-            TIMES_THE_USUAL_WAIT * usualWaitNanos, LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS);
-    return Optional.of(request.answer.completeOnTimeout(List.of(), patience, TimeUnit.NANOSECONDS));
+            TIMES_THE_USUAL_WAIT * usualWaitNanos, LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS));
   }
 
   private long awaitedBytes(long now) {

@@ -85,7 +85,7 @@ class WorkerFootersTest {
 
     assertThat(answers.get(0).join()).isEqualTo(tails);
     assertThat(answers.get(1).join()).isEmpty();
-    assertThat(answers.get(2).join()).as("one that is never answered").isEmpty();
+    assertThat(answers.get(2)).as("one that may yet be answered").isNotDone();
     assertThat(askUntilRefused()).hasSize(1);
     assertThat(workers.getLast().asked).hasSize(WorkerFooters.MOST_OF_WORKER);
   }

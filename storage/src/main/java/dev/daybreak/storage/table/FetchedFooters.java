@@ -1,5 +1,6 @@
 package dev.daybreak.storage.table;
 
+import java.util.concurrent.TimeUnit;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.storage.parquet.Footer;
 import dev.daybreak.storage.parquet.Footers;
@@ -21,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Pins ask in the order of their coming. If a burst of them shared the fetcher evenly, no job
  * could start until about the last did.
  *
+ * <p>One slow server makes many answers late, as each has several files. Its reads are all under way
+ * at once, so a late answer is still used for the files that the pin has not reached by then. Were
+ * it dropped, the pin would wait for that server's files one after another.
+ *
  * <p>Invariant: it changes only who reads a footer. One that does not come is read here, so every
  * failure is the pin's own.
  */
@@ -31,10 +36,18 @@ final class FetchedFooters implements AutoCloseable {
   /** The pins that have more to ask for, the earliest first. */
   private static final Queue<FetchedFooters> LINE = new ConcurrentLinkedQueue<>();
 
+  /** The last bytes of a file, which are waited for until that time. */
+  private record Asked(CompletableFuture<byte[]> tail, long dueNanos) {
+    CompletableFuture<byte[]> ifInTime() {
+      return tail.copy()
+          .completeOnTimeout(UNREAD, dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    }
+  }
+
   private final Footers footers;
   private final FooterFetcher fetcher;
   private final SequencedSet<PinnedFile> unasked = new LinkedHashSet<>();
-  private final Map<PinnedFile, CompletableFuture<byte[]>> asked = new HashMap<>();
+  private final Map<PinnedFile, Asked> asked = new HashMap<>();
   private long roomBytes;
 
   /** It asks for no more once it holds so many bytes. */
@@ -60,16 +73,16 @@ final class FetchedFooters implements AutoCloseable {
   }
 
   CompletableFuture<Footer> of(PinnedFile file) {
-    CompletableFuture<byte[]> tail = claim(file);
-    if (tail == null) {
+    Asked fetch = claim(file);
+    if (fetch == null) {
       askInTurn();
       return footers.of(file);
     }
-    return tail.thenCompose(bytes -> footers.of(file, bytes));
+    return fetch.ifInTime().thenCompose(bytes -> footers.of(file, bytes));
   }
 
   /** Null if nobody has been asked for it, and then nobody will be. */
-  private synchronized @Nullable CompletableFuture<byte[]> claim(PinnedFile file) {
+  private synchronized @Nullable Asked claim(PinnedFile file) {
     unasked.remove(file);
     return asked.get(file);
   }
@@ -89,12 +102,13 @@ final class FetchedFooters implements AutoCloseable {
       if (!(fetcher.tryFetch(some).orElse(null) instanceof CompletableFuture<List<byte[]>> tails)) {
         return false;
       }
+      long dueNanos = System.nanoTime() + fetcher.patience().toNanos();
       for (int i = 0; i < some.size(); i++) {
         int position = i;
         unasked.remove(some.get(i));
         asked.put(
             some.get(i),
-            tails.thenApply(all -> position < all.size() ? all.get(position) : UNREAD));
+            new Asked(tails.thenApply(all -> position < all.size() ? all.get(position) : UNREAD), dueNanos));
       }
       var _ =
           tails.thenAccept(this::arrived).thenRunAsync(this::askInTurn, Thread::startVirtualThread);

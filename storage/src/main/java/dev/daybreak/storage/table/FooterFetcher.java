@@ -1,5 +1,6 @@
 package dev.daybreak.storage.table;
 
+import java.time.Duration;
 import dev.daybreak.plan.table.PinnedFile;
 import java.util.List;
 import java.util.Optional;
@@ -10,9 +11,13 @@ public interface FooterFetcher {
   FooterFetcher NONE = _ -> Optional.empty();
 
   /**
-   * Empty if nobody can be asked just now. The answer comes soon, or is given up. It has the last
-   * bytes of each file, in order, which are none for one that was not read. A short answer lacks
-   * the rest.
+   * Empty if nobody can be asked just now. The answer may never come. It has the last bytes of each
+   * file, in order, which are none for one that was not read. A short answer lacks the rest.
    */
   Optional<CompletableFuture<List<byte[]>>> tryFetch(List<PinnedFile> files);
+
+  /** How long an answer that is asked for now is worth waiting for. */
+  default Duration patience() {
+    return Duration.ofSeconds(1);
+  }
 }

@@ -81,6 +81,37 @@ class ManyFootersTest {
   }
 
   @Test
+  void aLateAnswerSparesThePinTheFilesThatItHasNotReached() throws IOException {
+    putParquetFiles();
+    PinnedTable alone = pin(TableSpec.of(TABLE), 1L << 30);
+    Map<PinnedFile, byte[]> tails = new HashMap<>();
+    alone.files().forEach(file -> tails.put(file, Footers.fetch(store, List.of(file)).getFirst()));
+    // Nobody answers until the pin has lost patience, and has begun to read for itself.
+    var pinReads = new CompletableFuture<Boolean>();
+    fetcher =
+        files -> Optional.of(pinReads.thenApply(_ -> files.stream().map(tails::get).toList()));
+    store.reads.set(0);
+    store.beforeRead =
+        () -> {
+          synchronized (pinReads) {
+            pinReads.complete(true);
+          }
+        };
+
+    assertThat(pin(TableSpec.of(TABLE), 1L << 30)).isEqualTo(alone);
+    assertThat(store.reads).hasValueBetween(1, Examiner.READS_IN_FLIGHT);
+  }
+
+  @Test
+  void aPinReadsWhatIsNeverAnswered() throws IOException {
+    putParquetFiles();
+    PinnedTable alone = pin(TableSpec.of(TABLE), 1L << 30);
+    fetcher = _ -> Optional.of(new CompletableFuture<>());
+
+    assertThat(pin(TableSpec.of(TABLE), 1L << 30)).isEqualTo(alone);
+  }
+
+  @Test
   void aFileThatIsNoParquetIsLeftToThePinWhichNamesIt() throws IOException {
     putParquetFiles();
     put("999.parquet", "Not what its name says".getBytes(UTF_8));
