@@ -214,6 +214,8 @@ class Cluster:
             record["false_silences"] = sum(host not in struck for host in outcome.details["silences"])
         if "file_sizes" in findings[0]:
             record["details"] |= tables.figures(findings)
+        if night.is_apart:
+            record["details"] |= records.by_store(jobs, outcome.job_s)
         small = self.tally.history.last_clean(record["engine"], f"{night.without_drill}+small")
         if night.drill == "trickle" and small and not problems:
             record["details"] |= records.slowdowns(jobs, outcome.job_s, small["job_s"])

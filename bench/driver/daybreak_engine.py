@@ -129,7 +129,7 @@ class Daybreak(Engine):
         (folder / "sql").mkdir(parents=True)
         for job in jobs:
             (folder / job["sql"]).write_text(job["text"])
-        listed = [{name: job[name] for name in job if name not in ("text", "answer", *SCRIPTS)} for job in jobs]
+        listed = [{name: job[name] for name in job if name not in ("text", "answer", "part", *SCRIPTS)} for job in jobs]
         self.night_files: list[Path] = []
         for together in [[job] for job in listed] if night.drill == "alone" else [listed]:
             self.night_files.append(folder / f"night{len(self.night_files)}.json")

@@ -25,19 +25,28 @@ ALIASES_PER_ROUND = 1000
 
 @dataclass
 class Night:
-    """WORKLOAD[+private][+xROUNDS][+DRILL]. Each job has its `text`, and the name of the `answer` that it must give."""
+    """WORKLOAD[+private|+apart][+xROUNDS][+DRILL].
+
+    Each job has its `text`, and the name of the `answer` that it must give. One that reads a single `part` says which.
+    """
 
     pool: Pool
     name: str
     tables: dict[str, str] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
-        parsed = re.fullmatch(rf"(([\w.-]+)(\+private)?(?:\+x([1-9]\d*))?)(?:\+({'|'.join(DRILLS)}))?", self.name)
+        parsed = re.fullmatch(
+            rf"(([\w.-]+)(\+private|\+apart)?(?:\+x([1-9]\d*))?)(?:\+({'|'.join(DRILLS)}))?", self.name
+        )
         if not parsed:
-            raise Failure(f"{self.name} is not WORKLOAD[+private][+xROUNDS][+DRILL]. The drills: {', '.join(DRILLS)}.")
+            raise Failure(
+                f"{self.name} is not WORKLOAD[+private|+apart][+xROUNDS][+DRILL]. The drills: {', '.join(DRILLS)}."
+            )
         self.without_drill, self.workload, self.drill = parsed[1], parsed[2], parsed[5] or ""
         self.is_private, self.rounds = bool(parsed[3]), int(parsed[4] or 1)
-        self.parts = self.stored()
+        self.parts, self.is_apart = self.stored(), parsed[3] == "+apart"
+        if self.is_apart and (self.pool.part or self.parts[0]["kind"] == "totals"):
+            raise Failure(f"{self.name} needs a pool that is not split, and a workload whose parts have answers.")
         if self.pool.part and self.parts[0]["kind"] == "totals":
             # Every part has rows of every key, so some of the parts have no known answer.
             size, self.workload = len(self.pool.stores), self.workload + FOR_GROUP
@@ -81,15 +90,18 @@ class Night:
         workload = self.parts[0]
         teams = sorted({other["team"] for other in workload["jobs"]})
         alias = number % self.rounds * ALIASES_PER_ROUND + (1 + teams.index(job["team"]) if self.is_private else 0)
+        part = teams.index(job["team"]) % len(self.parts)
+        only = f"on-{part}-of-{len(self.parts)}/" if self.is_apart else ""
         texts = {which: job[which] for which in ("text", *SCRIPTS) if which in job}
         for table, folder in workload["tables"].items():
             if re.search(rf"\b{table}\b", job["text"], re.IGNORECASE):
                 name = f"{table}_{alias}" if alias else table
                 texts = {which: re.sub(rf"\b{table}\b", name, text) if alias else text for which, text in texts.items()}
-                self.tables[name] = aliased(folder, alias, workload["copies"])
+                self.tables[name] = aliased(only + folder, alias, workload["copies"])
         # The first number in an output's name picks its store, so the round's comes after it.
         name = re.sub(r"^[^_]+", rf"\g<0>r{number}", job["name"]) if number else job["name"]
-        return job | texts | {"name": name, "answer": job["name"], "sql": f"sql/{name}.sql"}
+        names = {"name": name, "answer": job["name"], "sql": f"sql/{name}.sql"}
+        return job | texts | names | ({"part": part} if self.is_apart else {})
 
 
 def spaced(jobs: list[Json], gap_s: float) -> list[Json]:

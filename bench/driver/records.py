@@ -56,6 +56,15 @@ def slowdowns(jobs: list[Json], job_s: dict[str, float], alone_s: dict[str, floa
     return {"median_slowdown": round(statistics.median(ratios), 2), "p95_slowdown": round(p95(ratios), 2)}
 
 
+def by_store(jobs: list[Json], job_s: dict[str, float]) -> Json:
+    """The times of the jobs that read the first store, which faults strike, and of the others."""
+    ended = [job for job in jobs if job["name"] in job_s]
+    return {
+        "first_store_job_s": [job_s[job["name"]] for job in ended if job["part"] == 0],
+        "other_stores_job_s": [job_s[job["name"]] for job in ended if job["part"] != 0],
+    }
+
+
 def against(clean: Json, outcome: Outcome) -> Json:
     """How much longer the same jobs took than in a clean run."""
     jobs = [{"name": name, "answer": name} for name in outcome.job_s]
@@ -107,6 +116,9 @@ def line(record: Json) -> str:
         parts.append(f"{len(record['faults'])} of {record['faults_planned']} faults")
     if "+" in record["workload"] and (times := list(record["job_s"].values())):
         parts.append(f"median job {statistics.median(times):.2f} s, longest {max(times):.1f} s")
+    for which in ("first_store", "other_stores"):
+        if times := record["details"].get(f"{which}_job_s"):
+            parts.append(f"{which.replace('_', ' ')}: median {statistics.median(times):.1f} s, last {max(times):.1f} s")
     shown = "".join(f"\n  {problem[:300]}" for problem in problems[:MOST_PROBLEMS_SHOWN])
     return f"{record['engine']} {record['workload']}:{record['scenario']}: {'; '.join(parts)}{shown}"
 

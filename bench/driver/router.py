@@ -16,7 +16,7 @@ from contextlib import closing, contextmanager, suppress
 from urllib.parse import parse_qsl
 
 from . import certificates
-from .aliases import Alias, alias_in, real_etag
+from .aliases import Alias, alias_in, first_number, real_etag
 from .listings import INPUTS, Listings
 from .pool import Pool, Port
 from .s3 import RECORDS, STALE_KEY, signed_headers
@@ -155,11 +155,6 @@ class Router:
                 connection.close()
             return connection
         return None
-
-
-def first_number(name: str) -> int:
-    number = re.search(r"\d+", name)
-    return int(number[0]) if number else 0
 
 
 def has_right_key(request: Head) -> bool:

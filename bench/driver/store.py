@@ -189,8 +189,8 @@ def problems_in(outputs: Path, workload: Path, is_rounded: bool) -> list[str]:
 
 def problems(jobs: list[Json], parts: list[Json], findings: list[Json]) -> list[str]:
     """What is wrong with a run's outputs, from each store's part of the workload and its findings."""
-    answers = summed(parts)
-    right, wrong = {job["name"]: answers[job["answer"]] for job in jobs}, []
+    answers = {None: summed(parts)} | {number: summed([part]) for number, part in enumerate(parts)}
+    right, wrong = {job["name"]: answers[job.get("part")][job["answer"]] for job in jobs}, []
     if "snapshots" in findings[0]:
         wrong = tables.problems({job: answer["rows"] for job, answer in right.items()}, findings)
         # A table with no rows has no files.

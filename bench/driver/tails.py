@@ -10,6 +10,7 @@ PATH_TITLES = ("The last job's path", "Splits", "Began, s", "Half done", "90%", 
 LAST_JOBS = 0.1
 # A worker is slow if it has lately taken this many times as long as the pool.
 SLOW = 1.5
+STORE = "Waiting for the store"
 
 
 def by_end(jobs: dict[str, Json]) -> list[Json]:
@@ -37,16 +38,15 @@ def cause(stage: Json) -> str:
     task = stage["tail"]["last_tasks"][0]
     working = "A slower machine" if task["worker_slowness"] >= SLOW else "More work, or a shared core"
     late = "Done again, after a fault or a slow try" if stage["splits_redone"] else "Waiting at the leader"
-    spent = {
-        late: task["assigned_s"] - done_s(stage).get(50, 0),
-        "Waiting for peers' runs": task["input_wait_s"],
-        "Waiting for a slot": task["started_s"] - task["assigned_s"] - task["input_wait_s"],
-        "Waiting for the store, a disk or memory": task["ended_s"]
-        - task["started_s"]
-        - task["slot_s"]
-        + task["blocked_s"],
-        working: task["slot_s"] - task["blocked_s"],
-    }
+    # Tasks that the store holds up fail, are duplicated, or keep others at the leader. So the last one is late too.
+    is_held_up = stage["account"].get("store_wait_s", 0) > stage["slot_s"]
+    blocked = STORE if is_held_up else "Waiting for the store, a disk or memory"
+    spent: defaultdict[str, float] = defaultdict(float)
+    spent[STORE if is_held_up else late] += task["assigned_s"] - done_s(stage).get(50, 0)
+    spent["Waiting for peers' runs"] += task["input_wait_s"]
+    spent["Waiting for a slot"] += task["started_s"] - task["assigned_s"] - task["input_wait_s"]
+    spent[blocked] += task["ended_s"] - task["started_s"] - task["slot_s"] + task["blocked_s"]
+    spent[working] += task["slot_s"] - task["blocked_s"]
     return max(spent, key=lambda name: spent[name])
 
 

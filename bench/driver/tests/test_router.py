@@ -85,6 +85,11 @@ class RouterTest(unittest.TestCase):
         entries = [entry for folder in (prefix, "in/w/as-4/t/", "in/w/t/") for entry in self.routed.entries(folder)]
         self.assertEqual(len({entry.etag for entry in entries}), 6 * FILES)
 
+    def test_an_alias_may_have_only_one_stores_files(self) -> None:
+        prefix = "in/w/as-3/on-1-of-2/t/"
+        self.assertEqual(self.keys(prefix, 7), [f"{prefix}f{n:02}.parquet" for n in range(1, FILES, 2)])
+        self.assertEqual(self.routed.get(f"{prefix}f01.parquet"), self.routed.get("in/w/t/f01.parquet"))
+
     def test_an_alias_is_read_by_the_etag_that_it_is_listed_with(self) -> None:
         *_, other, entry = self.routed.entries("in/w/as-3/times-4/t/")
         reply = self.call("GET", f"/night/{entry.key}", if_match=entry.etag, range="bytes=5-6")

@@ -4,6 +4,7 @@ import itertools
 import unittest
 from dataclasses import replace
 
+from .. import tails
 from ..drills import forecast_figures
 from ..efficiency import table
 from ..pool import Failure, Json, Layout, Pool, Port
@@ -110,6 +111,15 @@ class ForecastTest(unittest.TestCase):
         )
 
 
+class TailTest(unittest.TestCase):
+    def test_a_late_try_is_put_down_to_the_store_if_that_held_the_stage_up(self) -> None:
+        task = {"assigned_s": 90, "started_s": 90, "ended_s": 92, "slot_s": 2}
+        task |= {"input_wait_s": 0, "blocked_s": 0, "worker_slowness": 1}
+        stage = {"splits_redone": 3, "slot_s": 100, "tail": {"done": [], "last_tasks": [task]}}
+        self.assertEqual(tails.cause(stage | {"account": {"store_wait_s": 300}}), tails.STORE)
+        self.assertIn("Done again", tails.cause(stage | {"account": {"store_wait_s": 3}}))
+
+
 class VerdictTest(unittest.TestCase):
     def verdict(self, *stores: list[str]) -> list[str]:
         parts: list[Json] = [{"digests": ["j1.parquet\tk BIGINT\t2\t30"]}, {"digests": ["j1.parquet\tk BIGINT\t3\t12"]}]
@@ -118,6 +128,11 @@ class VerdictTest(unittest.TestCase):
     def test_an_output_is_right_if_it_adds_up_to_the_parts(self) -> None:
         self.assertEqual(self.verdict([], ["j1r2.parquet\tk BIGINT\t5\t42"]), [])
         self.assertEqual(self.verdict(["j1r2\tk BIGINT\t1\t40"], ["j1r2\tk BIGINT\t4\t2"]), [])
+
+    def test_a_job_that_reads_one_store_has_that_parts_answer(self) -> None:
+        parts: list[Json] = [{"digests": ["j1.parquet\tk BIGINT\t2\t30"]}, {"digests": ["j1.parquet\tk BIGINT\t3\t12"]}]
+        for part, wrong in ((0, 1), (1, 0)):
+            self.assertEqual(len(problems([{"name": "j1", "answer": "j1", "part": part}], parts, parts[1:])), wrong)
 
     def test_anything_else_is_wrong(self) -> None:
         for lines in (

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.api.Explanation;
+import dev.daybreak.api.JobState;
 import dev.daybreak.api.NodeStatus.Role;
 import dev.daybreak.api.PoolEvent;
 import dev.daybreak.api.Submission;
@@ -25,6 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -113,6 +116,40 @@ class StoreTroubleTest {
     delay(_ -> true, 1500);
     cluster.kill(leader);
     assertSucceeds(job);
+  }
+
+  /** The slow job has more splits than the worker takes tasks. */
+  @Test
+  void aTableThatIsHardlyServedHoldsUpOnlyItsOwnJob() throws Exception {
+    Path table = Files.createDirectories(s3.fileOf(s3.createBucket("slow") + "/t"));
+    for (int file = 0; file < 16; file++) {
+      Files.writeString(table.resolve(file + ".csv"), "n\n" + "1\n".repeat(1_000_000));
+    }
+    Submission job = total("s3://slow", "sum");
+    // The pin remembers its samples, so only scans read the table from here on.
+    var _ =
+        cluster.client().explain(new Explanation.Request(job.sql(), job.tables(), Map.of(), null));
+    var asked = new Semaphore(0);
+    var served = new CountDownLatch(1);
+    proxy.follow(
+        request -> {
+          if (request.method().equals("GET") && request.target().matches("/slow/t/.*\\.csv")) {
+            asked.release();
+            served.await();
+          }
+          return request.pass();
+        });
+    String slow = cluster.client().submit(job).id();
+    asked.acquire(2);
+
+    for (String other : List.of(submit("beside-1"), submit("beside-2"), submit("beside-3"))) {
+      assertSucceeds(other);
+    }
+    assertThat(cluster.client().status(slow).state()).isEqualTo(JobState.RUNNING);
+
+    served.countDown();
+    assertThat(cluster.run("wait", slow).orThrow()).isEqualTo("succeeded");
+    assertThat(s3.fileOf("s3://slow/sum.csv")).hasContent("total\n16000000\n");
   }
 
   @Test

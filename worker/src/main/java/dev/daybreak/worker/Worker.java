@@ -15,6 +15,7 @@ import dev.daybreak.wire.Timers;
 import dev.daybreak.wire.Transport;
 import dev.daybreak.worker.control.Command;
 import dev.daybreak.worker.control.Event;
+import dev.daybreak.worker.control.Greetings;
 import dev.daybreak.worker.control.WorkerControl;
 import dev.daybreak.worker.store.DiskBudget;
 import dev.daybreak.worker.store.FileStore;
@@ -48,11 +49,6 @@ public final class Worker implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
   private static final int SLOTS_PER_SERVING_THREAD = 4;
   private static final int READING_THREADS = 4;
-  private static final int POOL_BYTES_PER_CONNECTION = 512 << 10;
-  private static final int LEAST_CONNECTIONS = 64;
-
-  /** A third of these are kept for each rank of urgent tasks, which should reach 1,000 peers. */
-  private static final int MOST_CONNECTIONS = 3072;
 
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
   private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
@@ -118,9 +114,7 @@ public final class Worker implements AutoCloseable {
             config.rack(),
             config.spot());
 
-    int connections =
-        Math.clamp(
-            config.poolBytes() / POOL_BYTES_PER_CONNECTION, LEAST_CONNECTIONS, MOST_CONNECTIONS);
+    int connections = Greetings.keptConnections(config.poolBytes());
     peers = new PeerClient(self, config.credentials(), store, broadcasts, connections, host::post);
     closers.push(peers::close);
     slots =

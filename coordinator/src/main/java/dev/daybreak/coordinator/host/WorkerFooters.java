@@ -1,11 +1,11 @@
 package dev.daybreak.coordinator.host;
 
-import java.time.Duration;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.storage.table.FooterFetcher;
 import dev.daybreak.wire.Link;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

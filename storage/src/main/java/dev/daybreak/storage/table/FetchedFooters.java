@@ -1,6 +1,5 @@
 package dev.daybreak.storage.table;
 
-import java.util.concurrent.TimeUnit;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.storage.parquet.Footer;
 import dev.daybreak.storage.parquet.Footers;
@@ -13,6 +12,7 @@ import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Pins ask in the order of their coming. If a burst of them shared the fetcher evenly, no job
  * could start until about the last did.
  *
- * <p>One slow server makes many answers late, as each has several files. Its reads are all under way
- * at once, so a late answer is still used for the files that the pin has not reached by then. Were
- * it dropped, the pin would wait for that server's files one after another.
+ * <p>One slow server makes many answers late, as each has several files. Its reads are all under
+ * way at once, so a late answer is still used for the files that the pin has not reached by then.
+ * Were it dropped, the pin would wait for that server's files one after another.
  *
  * <p>Invariant: it changes only who reads a footer. One that does not come is read here, so every
  * failure is the pin's own.
@@ -108,7 +108,9 @@ final class FetchedFooters implements AutoCloseable {
         unasked.remove(some.get(i));
         asked.put(
             some.get(i),
-            new Asked(tails.thenApply(all -> position < all.size() ? all.get(position) : UNREAD), dueNanos));
+            new Asked(
+                tails.thenApply(all -> position < all.size() ? all.get(position) : UNREAD),
+                dueNanos));
       }
       var _ =
           tails.thenAccept(this::arrived).thenRunAsync(this::askInTurn, Thread::startVirtualThread);

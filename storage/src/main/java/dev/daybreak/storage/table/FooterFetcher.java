@@ -1,7 +1,7 @@
 package dev.daybreak.storage.table;
 
-import java.time.Duration;
 import dev.daybreak.plan.table.PinnedFile;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

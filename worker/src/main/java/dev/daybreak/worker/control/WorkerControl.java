@@ -55,7 +55,7 @@ public final class WorkerControl {
     blobs = new Blobs(out, self.diskBytes);
     gathering = new Gathering(self.peer.name(), out, blobs);
     needs = new Needs(blobs, gathering);
-    greetings = new Greetings(self.peer, out);
+    greetings = new Greetings(self.peer, self.memoryBytes, out);
     intakes = new Intakes(self.peer.name(), self.blockBytes, out, blobs, gathering);
     holdings = new Holdings(self.peer.name(), out, blobs, gathering, needs, intakes);
     tasks = new Tasks(self.slots, out, blobs, needs, holdings);
