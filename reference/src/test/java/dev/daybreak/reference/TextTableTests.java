@@ -2,6 +2,7 @@ package dev.daybreak.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.daybreak.plan.Field;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.sql.Environment;
@@ -22,6 +23,8 @@ abstract class TextTableTests {
   @TempDir Path table;
   @TempDir Path scratch;
   TextOptions options = TextOptions.NONE;
+  List<Field> columns = List.of();
+  List<Field> partitionColumns = List.of();
 
   Path write(String name, String text) throws IOException {
     Files.createDirectories(table.resolve(name).getParent());
@@ -38,7 +41,7 @@ abstract class TextTableTests {
   void write(Language dialect, String sql, Path output) {
     Reference.run(
         sql,
-        Map.of("t", new TableSpec(table.toString(), null, List.of(), List.of(), options)),
+        Map.of("t", new TableSpec(table.toString(), null, columns, partitionColumns, options)),
         output.toString(),
         ObjectStores.fromEnvironment(),
         TestTable.options()
