@@ -94,8 +94,8 @@ def ask(spark: subprocess.Popen[str], sql: str) -> str:
     return "".join(lines).strip()
 
 
-def query(pool: Path, sql: str) -> str:
-    (row,) = Client.from_file(pool / "cluster.json").query(sql, dialect="spark")
+def query(client: Client, sql: str) -> str:
+    (row,) = client.query(sql, dialect="spark")
     return ",".join(map(str, row))
 
 
@@ -124,7 +124,8 @@ class Engine(NamedTuple):
 
 def pool_engine(pool: Path, view: str) -> Engine:
     nodes = json.loads((pool / "cluster.json").read_text())["nodes"]
-    return Engine(lambda sql: query(pool, f"{view}; {sql}"), [node["pid"] for node in nodes])
+    client = Client.from_file(pool / "cluster.json")
+    return Engine(lambda sql: query(client, f"{view}; {sql}"), [node["pid"] for node in nodes])
 
 
 def race(engines: list[Engine], sql: str, runs: int) -> str:

@@ -28,6 +28,7 @@ import org.apache.avro.Schema;
 import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileReader;
 import org.apache.avro.file.SeekableInput;
+import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericFixed;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.io.Decoder;
@@ -38,12 +39,12 @@ import org.jspecify.annotations.Nullable;
 /** An Avro container file, in the types that Spark gives it. */
 final class AvroRecords implements RecordFile {
   private static final int MAX_BATCH_BYTES = 1 << 20;
-  private static final int MAX_VARINT_BYTES = 10;
   private static final long YEAR_1900_DAYS = -25_567;
 
   private final PinnedInput input;
   private final AvroRows batch = new AvroRows();
-  private final DataFileReader<Integer> file;
+  private final AvroBlock block = new AvroBlock();
+  private final DataFileReader<Object> file;
   private final List<Field> columns;
   private final boolean oldCalendar;
 
@@ -53,6 +54,7 @@ final class AvroRecords implements RecordFile {
   private long ownBlock;
   private long end;
   private long rowsRead;
+  private long rowsLeftInBlock;
 
   /** Before the piece; -1 until they are asked for. */
   private long rowsBefore = -1;
@@ -60,7 +62,7 @@ final class AvroRecords implements RecordFile {
   AvroRecords(PinnedInput input, @Nullable FieldIds ids) throws IOException {
     this.input = input;
     AvroSnappy.register();
-    file = new DataFileReader<>(new Seekable(input), batch);
+    file = new DataFileReader<>(new Seekable(input), new GenericDatumReader<>());
     MalformedException.require(
         file.getSchema().getType() == Schema.Type.RECORD, "its values are no records");
     columns = fieldsOf(file.getSchema(), Set.of(), ids);
@@ -184,21 +186,35 @@ final class AvroRecords implements RecordFile {
   }
 
   @Override
-  public int advance() {
+  public int advance() throws IOException {
     batch.clear();
-    long first = file.previousSync();
-    while (batch.rows() < Batch.MAX_ROWS
-        && !isPastEnd()
-        && (batch.rows() == 0 || file.previousSync() - first < MAX_BATCH_BYTES)) {
-      // The library takes a file that is cut short for one that has ended.
-      MalformedException.require(
-          file.hasNext() || file.previousSync() == input.size(), "it ends within a block");
-      if (file.hasNext()) {
-        var _ = file.next();
-      }
+    for (long bytes = 0;
+        batch.rows() < Batch.MAX_ROWS
+            && bytes < MAX_BATCH_BYTES
+            && (rowsLeftInBlock > 0 || nextBlock());
+        rowsLeftInBlock--) {
+      bytes += block.available();
+      batch.read(block);
+      bytes -= block.available();
     }
     rowsRead += batch.rows();
     return batch.rows();
+  }
+
+  private boolean nextBlock() throws IOException {
+    MalformedException.require(block.available() == 0, "a block has more than its records");
+    if (isPastEnd()) {
+      return false;
+    }
+    if (!file.hasNext()) {
+      // The library takes a file that is cut short for one that has ended.
+      MalformedException.require(file.previousSync() == input.size(), "it ends within a block");
+      return false;
+    }
+    rowsLeftInBlock = file.getBlockCount();
+    MalformedException.require(rowsLeftInBlock > 0, "a block is damaged");
+    block.start(file.nextBlock());
+    return true;
   }
 
   @Override
@@ -213,7 +229,7 @@ final class AvroRecords implements RecordFile {
   private long countRowsBefore() throws IOException {
     PinnedInput heads = input.another();
     long rows = 0;
-    byte[] head = new byte[2 * MAX_VARINT_BYTES];
+    byte[] head = new byte[2 * AvroBlock.MAX_NUMBER_BYTES];
     for (long at = firstBlock; at < ownBlock; ) {
       heads.seek(at);
       int length = heads.readNBytes(head, 0, head.length);

@@ -19,12 +19,10 @@ import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumReader;
-import org.apache.avro.io.DatumReader;
-import org.apache.avro.io.Decoder;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes a file's records into a batch of columns. It skips the fields that nobody wants. */
-final class AvroRows implements DatumReader<Integer> {
+final class AvroRows {
   private static final int MAX_STRING_BYTES = ReadLimits.PAGE_BYTES;
 
   private enum Kind {
@@ -79,7 +77,6 @@ final class AvroRows implements DatumReader<Integer> {
   private final GenericData data = new GenericData().setFastReaderEnabled(false);
   private Slot[] slots = {};
   private final Utf8 utf8 = new Utf8();
-  private byte[] bytes = new byte[64];
   private int rows;
 
   /** Null unless such a field's values can be read without boxing them. */
@@ -97,7 +94,10 @@ final class AvroRows implements DatumReader<Integer> {
       case DOUBLE -> Kind.DOUBLE;
       case STRING, BYTES, FIXED ->
           schema.getLogicalType() instanceof LogicalTypes.Decimal ? Kind.DECIMAL : Kind.BYTES;
-      case ARRAY -> hasFlat(schema.getElementType()) ? Kind.NESTED : null;
+      case ARRAY ->
+          hasFlat(schema.getElementType()) && AvroSkipper.takesBytes(schema.getElementType())
+              ? Kind.NESTED
+              : null;
       case MAP -> hasFlat(schema.getValueType()) ? Kind.NESTED : null;
       case RECORD ->
           schema.getFields().stream().allMatch(field -> hasFlat(field.schema()))
@@ -144,38 +144,26 @@ final class AvroRows implements DatumReader<Integer> {
     return slots[column].boxed[row];
   }
 
-  @Override
-  public void setSchema(Schema schema) {}
-
-  /** Adds a row, and gives nothing of use. */
-  @Override
-  public Integer read(@Nullable Integer last, Decoder in) throws IOException {
+  /** Adds a row. */
+  void read(AvroBlock in) throws IOException {
     int row = rows++;
     for (Slot slot : slots) {
       if (slot.kind == Kind.SKIPPED) {
         slot.skipper.skip(in);
       } else if (slot.kind == Kind.BOXED) {
-        slot.boxed[row] = slot.boxer.read(null, in);
+        slot.boxed[row] = slot.boxer.read(null, in.library);
       } else if (slot.kind == Kind.NESTED) {
         readPart(slot.type, slot.schema, in, slot.nested);
         slot.nested.endRow();
-      } else if (slot.nullBranch >= 0 && branch(in) == slot.nullBranch) {
+      } else if (slot.nullBranch >= 0 && in.readBranch(2) == slot.nullBranch) {
         slot.flat.setNull(row);
       } else {
         readFlat(slot, row, in);
       }
     }
-    return 0;
   }
 
-  private static int branch(Decoder in) throws IOException {
-    int branch = in.readIndex();
-    MalformedException.require(
-        branch == 0 || branch == 1, "a value is of no type that its field has");
-    return branch;
-  }
-
-  private void readFlat(Slot slot, int row, Decoder in) throws IOException {
+  private void readFlat(Slot slot, int row, AvroBlock in) {
     switch (slot.kind) {
       case BOOLEAN -> slot.flat.set(row, in.readBoolean() ? 1 : 0);
       case INT -> slot.flat.set(row, in.readInt());
@@ -184,19 +172,22 @@ final class AvroRows implements DatumReader<Integer> {
       case FLOAT -> slot.flat.set(row, Reals.bits(in.readFloat()));
       case DOUBLE -> slot.flat.set(row, Reals.bits(in.readDouble()));
       case BYTES -> {
-        int length = readBytes(slot.size, in);
-        slot.flat.set(row, bytes, 0, length);
+        int length = lengthOf(slot.size, in);
+        slot.flat.set(row, in.bytes(), in.take(length), length);
       }
-      case DECIMAL -> slot.flat.set(row, unscaled(readBytes(slot.size, in)));
+      case DECIMAL -> {
+        int length = lengthOf(slot.size, in);
+        slot.flat.set(row, unscaled(in.bytes(), in.take(length), length));
+      }
       case SKIPPED, BOXED, NESTED -> throw new IllegalStateException(slot.kind + " is not flat");
     }
   }
 
-  private void readPart(Type type, Schema written, Decoder in, NestedWriter out)
+  private void readPart(Type type, Schema written, AvroBlock in, NestedWriter out)
       throws IOException {
-    Schema schema = written.isUnion() ? written.getTypes().get(branch(in)) : written;
+    Schema schema = written.isUnion() ? written.getTypes().get(in.readBranch(2)) : written;
     if (type.equals(Type.UNTYPED)) {
-      GenericDatumReader.skip(schema, in);
+      GenericDatumReader.skip(schema, in.library);
       out.addNull();
       return;
     }
@@ -222,16 +213,14 @@ final class AvroRows implements DatumReader<Integer> {
       }
       case ARRAY -> {
         out.open();
-        for (long left = in.readArrayStart();
-            left > 0;
-            left = left == 1 ? in.arrayNext() : left - 1) {
+        for (long left = in.readCount(); left > 0; left = left == 1 ? in.readCount() : left - 1) {
           readPart(type.child(0), schema.getElementType(), in, out);
         }
         out.close();
       }
       case MAP -> {
         out.open();
-        for (long left = in.readMapStart(); left > 0; left = left == 1 ? in.mapNext() : left - 1) {
+        for (long left = in.readCount(); left > 0; left = left == 1 ? in.readCount() : left - 1) {
           out.open();
           readString(type.child(0), -1, in, out);
           readPart(type.child(1), schema.getValueType(), in, out);
@@ -243,34 +232,31 @@ final class AvroRows implements DatumReader<Integer> {
     }
   }
 
-  private void readString(Type type, int size, Decoder in, NestedWriter out) throws IOException {
-    int length = readBytes(size, in);
+  private void readString(Type type, int size, AvroBlock in, NestedWriter out) {
+    int length = lengthOf(size, in);
+    int from = in.take(length);
     if (type.kind() == Type.Kind.VARCHAR) {
-      utf8.require(bytes, 0, length);
+      utf8.require(in.bytes(), from, length);
     }
-    out.addBytes(bytes, 0, length);
+    out.addBytes(in.bytes(), from, length);
   }
 
-  /** Takes their number if it is fixed, or else -1. */
-  private int readBytes(int size, Decoder in) throws IOException {
+  /** Of the bytes that come next. Takes their number if it is fixed, or else -1. */
+  private static int lengthOf(int size, AvroBlock in) {
     long length = size < 0 ? in.readLong() : size;
     MalformedException.require(
         length >= 0 && length <= MAX_STRING_BYTES, "a value is too long, or damaged");
-    if (length > bytes.length) {
-      bytes = new byte[(int) Math.max(length, 2L * bytes.length)];
-    }
-    in.readFixed(bytes, 0, (int) length);
     return (int) length;
   }
 
-  /** Of the bytes just read, which have the highest first. */
-  private long unscaled(int length) {
+  /** The highest byte comes first. */
+  private static long unscaled(byte[] bytes, int from, int length) {
     if (length == 0 || length > Long.BYTES) {
-      return new BigInteger(bytes, 0, length).longValueExact();
+      return new BigInteger(bytes, from, length).longValueExact();
     }
-    long value = bytes[0];
+    long value = bytes[from];
     for (int i = 1; i < length; i++) {
-      value = value << Byte.SIZE | (bytes[i] & 0xFF);
+      value = value << Byte.SIZE | (bytes[from + i] & 0xFF);
     }
     return value;
   }

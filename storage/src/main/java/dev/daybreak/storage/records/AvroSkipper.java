@@ -1,12 +1,10 @@
 package dev.daybreak.storage.records;
 
 import dev.daybreak.plan.Type;
-import dev.daybreak.storage.source.MalformedException;
 import java.io.IOException;
 import java.util.List;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericDatumReader;
-import org.apache.avro.io.Decoder;
 import org.jspecify.annotations.Nullable;
 
 /** Passes over a value. The library's own walks the schema, and checks its limits, for each. */
@@ -49,7 +47,7 @@ final class AvroSkipper {
   }
 
   /** Otherwise a damaged count of such items would take for ever. */
-  private static boolean takesBytes(Schema item) {
+  static boolean takesBytes(Schema item) {
     return switch (item.getType()) {
       case NULL, FIXED -> false;
       case RECORD ->
@@ -60,25 +58,31 @@ final class AvroSkipper {
     };
   }
 
-  void skip(Decoder in) throws IOException {
+  void skip(AvroBlock in) throws IOException {
+    AvroSkipper value = kind == Schema.Type.UNION ? parts[in.readBranch(parts.length)] : this;
+    if (value.kind == Schema.Type.LONG || value.kind == Schema.Type.INT) {
+      in.skipLong();
+    } else if (value.kind == Schema.Type.STRING) {
+      in.take(in.readLong());
+    } else {
+      value.skipOther(in);
+    }
+  }
+
+  private void skipOther(AvroBlock in) throws IOException {
     if (kind == null) {
-      GenericDatumReader.skip(schema, in);
+      GenericDatumReader.skip(schema, in.library);
       return;
     }
     switch (kind) {
       case NULL -> {}
-      case INT, LONG, ENUM -> in.readLong();
-      case BOOLEAN -> in.readBoolean();
-      case FLOAT -> in.skipFixed(Float.BYTES);
-      case DOUBLE -> in.skipFixed(Double.BYTES);
-      case FIXED -> in.skipFixed(schema.getFixedSize());
-      case STRING, BYTES -> in.skipBytes();
-      case UNION -> {
-        int branch = in.readIndex();
-        MalformedException.require(
-            branch >= 0 && branch < parts.length, "a value is of no type that its field has");
-        parts[branch].skip(in);
-      }
+      case INT, LONG, ENUM -> in.skipLong();
+      case BOOLEAN -> in.take(1);
+      case FLOAT -> in.take(Float.BYTES);
+      case DOUBLE -> in.take(Double.BYTES);
+      case FIXED -> in.take(schema.getFixedSize());
+      case STRING, BYTES -> in.take(in.readLong());
+      case UNION -> skip(in);
       case RECORD -> {
         for (AvroSkipper field : parts) {
           field.skip(in);
@@ -89,14 +93,14 @@ final class AvroSkipper {
   }
 
   /** A block that gives its size in bytes has a negative count. */
-  private void skipItems(Decoder in) throws IOException {
+  private void skipItems(AvroBlock in) throws IOException {
     for (long count; (count = in.readLong()) != 0; ) {
       if (count < 0) {
-        in.skipBytes();
+        in.take(in.readLong());
       }
       for (; count > 0; count--) {
         if (kind == Schema.Type.MAP) {
-          in.skipBytes();
+          in.take(in.readLong());
         }
         parts[0].skip(in);
       }
