@@ -52,6 +52,7 @@ class SchedulerArchitectureTest {
           "Runs.drop",
           "Jobs.reorder",
           "Jobs.team",
+          "Probes.timeDisk",
           "Quarantine.impose",
           "Quarantine.tryReleaseOne",
           "SharedStages.tryGiveWay",

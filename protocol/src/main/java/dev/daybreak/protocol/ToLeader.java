@@ -9,6 +9,7 @@ import dev.daybreak.plan.stage.Samples;
 import dev.daybreak.plan.stage.StageSummary;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What a worker tells the leader, in the sessions that {@link ToWorker} describes. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -206,16 +207,32 @@ public sealed interface ToLeader {
    *
    * @param diskBytes the part of what was sent that its disk had to read
    * @param diskMicros for how long any such read was under way
+   * @param diskStage the stage of which the disk read most
    */
   record Transferred(
-      long micros, long sentBytes, long receivedBytes, long diskBytes, long diskMicros)
-      implements ToLeader {}
+      long micros,
+      long sentBytes,
+      long receivedBytes,
+      long diskBytes,
+      long diskMicros,
+      @Nullable StageId diskStage)
+      implements ToLeader {
+    public Transferred(
+        long micros, long sentBytes, long receivedBytes, long diskBytes, long diskMicros) {
+      this(micros, sentBytes, receivedBytes, diskBytes, diskMicros, null);
+    }
+  }
 
   /**
    * Follows a {@link Heartbeat}, if its machine has kept the process from running for so long since
    * the one before. Its own collector's pauses do not count.
    */
   record Stopped(long micros) implements ToLeader {}
+
+  /**
+   * Answers {@link ToWorker.Probe}, in bytes a second. Both are zero if the peer was not reached.
+   */
+  record Probed(long request, long diskSpeed, long linkSpeed) implements ToLeader {}
 
   /** Its disk is slow, but it is getting on with the summaries that it was asked for. */
   record Summarizing() implements ToLeader {}

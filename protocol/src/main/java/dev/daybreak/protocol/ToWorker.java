@@ -123,6 +123,14 @@ public sealed interface ToWorker {
   record CopyRuns(long request, Peer from, List<RunId> runs) implements ToWorker {}
 
   /**
+   * Have the peer read {@link #BYTES} from its disk and send them. The answer is one {@link
+   * ToLeader.Probed}.
+   */
+  record Probe(long request, Peer from) implements ToWorker {
+    public static final int BYTES = 4 << 20;
+  }
+
+  /**
    * The worker is this one of the {@link dev.daybreak.plan.stage.Owners} of a stage that it has the
    * program of. What it takes in only spares later tasks their fetching, so it may drop that at any
    * time. It says {@link ToLeader.Owning} in each later session.

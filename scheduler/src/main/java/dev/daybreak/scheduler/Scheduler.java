@@ -7,6 +7,8 @@ import dev.daybreak.scheduler.blame.Blame;
 import dev.daybreak.scheduler.blame.Crashes;
 import dev.daybreak.scheduler.blame.GreyFailures;
 import dev.daybreak.scheduler.blame.LoneLeases;
+import dev.daybreak.scheduler.blame.Partitions;
+import dev.daybreak.scheduler.blame.Probes;
 import dev.daybreak.scheduler.blame.Quarantine;
 import dev.daybreak.scheduler.blame.StoreBlame;
 import dev.daybreak.scheduler.core.Micros;
@@ -42,6 +44,7 @@ import dev.daybreak.scheduler.placement.Placement;
 import dev.daybreak.scheduler.placement.Stealing;
 import dev.daybreak.scheduler.placement.Stragglers;
 import dev.daybreak.scheduler.placement.TaskSize;
+import dev.daybreak.scheduler.replication.HotDisks;
 import dev.daybreak.scheduler.replication.ReplicationPolicy;
 import dev.daybreak.scheduler.replication.Replicator;
 import dev.daybreak.scheduler.reporting.Accounts;
@@ -83,6 +86,9 @@ public final class Scheduler {
   private final Crashes crashes;
   private final LoneLeases loneLeases;
   private final AbandonedRuns abandonedRuns;
+  private final HotDisks hotDisks;
+  private final Probes probes;
+  private final Partitions partitions;
   private final MissingInputs missingInputs;
   private final GreyFailures greyFailures;
   private final Ranking ranking;
@@ -117,15 +123,18 @@ public final class Scheduler {
     quarantine = new Quarantine(state, attempts);
     diskTurns = new DiskTurns(state, attempts);
     diskPressure = new DiskPressure(state, runs, quarantine, diskTurns);
-    memoryWindow = new MemoryWindow(state);
+    probes = new Probes(state);
+    memoryWindow = new MemoryWindow(state, probes);
     blame = new Blame(state, quarantine, diskPressure, new StoreBlame(state, attempts, quarantine));
     crashes = new Crashes(state, attempts, blame);
     loneLeases = new LoneLeases(state, attempts);
     lateParts = new LateParts(state);
     summaries = new Summaries(state, runs, quarantine, lateParts);
     abandonedRuns = new AbandonedRuns(state, runs, attempts);
-    missingInputs = new MissingInputs(state, runs, attempts, quarantine, abandonedRuns);
-    greyFailures = new GreyFailures(state, quarantine, abandonedRuns);
+    partitions = new Partitions(state, quarantine, abandonedRuns, probes);
+    missingInputs = new MissingInputs(state, runs, attempts, partitions, abandonedRuns);
+    greyFailures = new GreyFailures(state, quarantine, abandonedRuns, probes);
+    hotDisks = new HotDisks(state, runs, greyFailures.peerWaits::hasSlowDisk);
     ranking = new Ranking(state);
     hogging = new Hogging(state, attempts, ranking);
     placement = new Placement(state, attempts, new TaskSize(state, ranking));
@@ -380,19 +389,11 @@ public final class Scheduler {
               });
       case ToLeader.InputsMissing report ->
           withAttempt(worker, report.task(), attempt -> missingInputs.complain(attempt, report));
-      case ToLeader.Heartbeat(
-              long ping,
-              ToLeader.Disk disk,
-              long movedBytes,
-              long cpuMicros,
-              _) -> {
+      case ToLeader.Heartbeat(long ping, ToLeader.Disk disk, _, long cpuMicros, _) -> {
         accounts.heard(worker, cpuMicros);
         worker.lastPingAnswered = Math.max(worker.lastPingAnswered, ping);
         worker.heardAtPing = state.ping;
         worker.disk = disk;
-        if (movedBytes > 0) {
-          missingInputs.peerReached();
-        }
       }
       case ToLeader.Owning seat -> intakeRounds.claim(worker, seat);
       case ToLeader.Folded report -> accounts.folded(worker, report);
@@ -400,7 +401,11 @@ public final class Scheduler {
       case ToLeader.Throttled() -> worker.member.throttledAt = state.now;
       case ToLeader.Awaiting sample -> greyFailures.peerWaits.sampled(worker, sample);
       case ToLeader.Stopped report -> greyFailures.reported(worker, report);
-      case ToLeader.Transferred report -> worker.peerSpeed.record(report);
+      case ToLeader.Probed answer -> probes.answered(answer);
+      case ToLeader.Transferred report -> {
+        worker.peerSpeed.record(report);
+        hotDisks.reported(worker, report);
+      }
       case ToLeader.Crossing() -> worker.heardAtPing = state.ping;
       case ToLeader.Metered measured -> {
         accounts.poolTime.metered(worker, measured);
@@ -503,8 +508,11 @@ public final class Scheduler {
         sessions.invite(laggard.member, "fell behind on a slow link");
       }
     }
-    quarantine.releaseDue();
+    quarantine.releaseDue(worker -> partitions.keepsOut(worker) || greyFailures.keepsOut(worker));
     abandonedRuns.review();
+    probes.forgetThoseGone();
+    partitions.review();
+    hotDisks.review();
     greyFailures.review();
     if (!adoption.waiting()) {
       introductions.advance();

@@ -128,9 +128,6 @@ public record Tuning(
   /** The longest quarantine. */
   public static final long MAX_QUARANTINE_MICROS = 30 * MINUTE;
 
-  /** By what factor a quarantine may be drawn out, to end with another's. A guess. */
-  public static final int QUARANTINE_STRETCH = 4;
-
   /** Failures of one kind after which their common cause is blamed. The promises name it. */
   public static final int STRIKES = 3;
 

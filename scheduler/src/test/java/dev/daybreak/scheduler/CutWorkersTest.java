@@ -7,10 +7,10 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.protocol.Range;
-import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.scheduler.Rig.Held;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +20,7 @@ class CutWorkersTest {
 
   @BeforeEach
   void part() {
+    rig.probedSpeeds = (_, _) -> 0;
     Stage scan = Rig.scan(0, 4);
     rig.submit("job", scan);
     rig.finishAll();
@@ -42,16 +43,11 @@ class CutWorkersTest {
     rig.pass(SECOND);
   }
 
-  private void awaitReturn() {
-    rig.pass(3 * SECOND);
-    rig.finish(rig.on("w0").getFirst());
-    assertThat(rig.stateOf("w1")).isEqualTo(PoolView.State.UP);
-  }
-
   @Test
-  void oneThatComesBackDoesNotUndoTheWorkOfTheOneThatWasLeft() {
-    awaitReturn();
-    failFetch("w1", "w0");
+  void noneComesBackToUndoTheWorkOfTheOneThatWasLeft() {
+    rig.forEachTask(3600, _ -> {});
+
+    assertThat(rig.on("w1")).isEmpty();
     assertThat(rig.sent("w0", ToWorker.DropRuns.class)).isEmpty();
     assertThat(rig.stateOf("w0")).isEqualTo(PoolView.State.UP);
     assertThat(rig.stateOf("w1")).isEqualTo(PoolView.State.SUSPECT);
@@ -59,26 +55,59 @@ class CutWorkersTest {
 
   @Test
   void theOneThatWasLeftStaysAndRemakesAllOfAStageThatItCannotFetch() {
-    awaitReturn();
     failFetch("w0", "w1");
+    rig.finishWhile(task -> task.stage() == 0);
+    rig.pass(60 * SECOND);
+
     assertThat(rig.stateOf("w0")).isEqualTo(PoolView.State.UP);
-    assertThat(rig.disks.get("w1")).isEmpty();
+    assertThat(rig.stateOf("w1")).isEqualTo(PoolView.State.SUSPECT);
+    assertThat(rig.disks.get("w0")).hasSize(4);
   }
 
   @Test
-  void thoseThatStoodAsideComeBackTogether() {
-    Rig three = new Rig(3, 1);
-    Stage scan = Rig.scan(0, 6);
-    three.submit("job", scan);
-    three.finishAll();
-    three.tell(Rig.stages("job", Rig.shuffle(1, 16, scan)));
+  void theOtherReturnsOnceAProbeGetsThrough() {
+    rig.pass(60 * SECOND);
+    rig.probedSpeeds = (_, _) -> 1;
+    rig.pass(6 * SECOND);
+
+    assertThat(rig.stateOf("w1")).isEqualTo(PoolView.State.UP);
+  }
+
+  @Test
+  void aReaderReturnsOnceASecondOneShowsThatTheHolderIsAtFault() {
+    Rig three = scanned(3);
+    three.probedSpeeds = (_, holder) -> holder.equals("w0") ? 0 : 1;
     failFetch(three, "w1", "w0");
-    failFetch(three, "w0", "w2");
-    assertThat(three.stateOf("w0")).isEqualTo(PoolView.State.SUSPECT);
-    while (three.stateOf("w1") != PoolView.State.UP) {
-      three.pass(SECOND / 10);
+    three.pass(2 * SECOND);
+    failFetch(three, "w2", "w0");
+    three.pass(60 * SECOND);
+
+    assertThat(Stream.of("w0", "w1", "w2").map(three::stateOf))
+        .containsExactly(PoolView.State.SUSPECT, PoolView.State.UP, PoolView.State.UP);
+  }
+
+  @Test
+  void aFewThatReachNoneOfTheManyStandAsideAndTheManyKeepTheirRuns() {
+    Rig six = scanned(6);
+    six.probedSpeeds = (_, _) -> 0;
+    for (String reader : List.of("w0", "w1")) {
+      six.complain(six.on(reader).getFirst(), 0, new Range(0, 12), "w2", "w3", "w4", "w5");
+      six.pass(5 * SECOND);
     }
-    assertThat(three.stateOf("w0")).isEqualTo(PoolView.State.UP);
+
+    assertThat(six.disks.keySet())
+        .filteredOn(worker -> six.stateOf(worker) == PoolView.State.SUSPECT)
+        .containsExactly("w0", "w1");
+    assertThat(six.tasks).extracting(Held::stage).containsOnly(1);
+  }
+
+  private static Rig scanned(int workers) {
+    Rig pool = new Rig(workers, 1);
+    Stage scan = Rig.scan(0, 2 * workers);
+    pool.submit("job", scan);
+    pool.finishAll();
+    pool.tell(Rig.stages("job", Rig.shuffle(1, 16, scan)));
+    return pool;
   }
 
   @Test
@@ -103,8 +132,8 @@ class CutWorkersTest {
 
   @Test
   void itIsLikeAnyOtherOnceAWorkerHasReachedAPeer() {
-    awaitReturn();
-    rig.say("w1", new ToLeader.Heartbeat(0, rig.disk, 1));
+    rig.probedSpeeds = (_, _) -> 1;
+    rig.pass(6 * SECOND);
     failFetch("w1", "w0");
     assertThat(rig.stateOf("w0")).isEqualTo(PoolView.State.SUSPECT);
   }

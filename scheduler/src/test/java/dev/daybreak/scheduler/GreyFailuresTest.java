@@ -18,9 +18,11 @@ class GreyFailuresTest {
   private static final List<String> OTHERS = List.of("w1", "w2", "w3", "w4", "w5");
 
   private final Rig rig = new Rig(6, 1);
+  private long probedSpeed = 200 * MB;
 
   @BeforeEach
   void scan() {
+    rig.probedSpeeds = (_, holder) -> holder.equals("w0") ? probedSpeed : 200 * MB;
     Stage scan = Rig.scan(0, 6);
     rig.submit("job", scan);
     List.copyOf(rig.tasks).forEach(task -> rig.finish(task, 1000 * MB));
@@ -52,6 +54,7 @@ class GreyFailuresTest {
   void itGetsWorkAgainAndDropsWhatHasBeenReplaced() {
     awaitW0(8, 2 * MB);
     rig.finishWhile(task -> task.stage() == 0);
+    probedSpeed = 200 * MB;
     rig.pass(30 * SECOND);
 
     assertThat(rig.on("w0")).isNotEmpty();
@@ -61,10 +64,24 @@ class GreyFailuresTest {
   @Test
   void aRunThatHasNotBeenReplacedCountsAgain() {
     awaitW0(8, 2 * MB);
+    probedSpeed = 200 * MB;
     rig.pass(30 * SECOND);
 
     assertThat(rig.tasks).extracting(Held::stage).containsOnly(1);
     assertThat(rig.disks.get("w0")).hasSize(1);
+  }
+
+  @Test
+  void itStaysOutUntilAProbeShowsItWellAndNoLonger() {
+    awaitW0(8, 2 * MB);
+    rig.pass(300 * SECOND);
+    assertThat(rig.stateOf("w0")).isEqualTo(PoolView.State.SUSPECT);
+    assertThat(benched()).hasSize(1);
+
+    probedSpeed = 200 * MB;
+    rig.pass(6 * SECOND);
+
+    assertThat(rig.stateOf("w0")).isEqualTo(PoolView.State.UP);
   }
 
   @Test
@@ -167,6 +184,7 @@ class GreyFailuresTest {
   }
 
   private void awaitW0(int seconds, long bytesPerSecond) {
+    probedSpeed = bytesPerSecond;
     for (int ping = 0; ping < 2 * seconds; ping++) {
       if (rig.stateOf("w0") == PoolView.State.UP) {
         OTHERS.forEach(w -> rig.say(w, new ToLeader.Awaiting(1, List.of("w0"))));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.scheduler.Rig.Held;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,17 @@ class MemoryWindowTest {
     rig.tell(new Event.JobEnded("first"));
     rig.pass(SECOND);
     assertThat(jobsAtWork()).contains("second");
+  }
+
+  @Test
+  void disksAreProbedBeforeTheFirstJobsOverflowTheMemory() {
+    rig.probedSpeeds = (_, _) -> 10 * MB;
+    submit("first", 3000 * MB);
+    assertThat(rig.sent("w0", ToWorker.Probe.class)).isEmpty();
+    submit("second", 3000 * MB);
+    submit("third", 3000 * MB);
+
+    assertThat(jobsAtWork()).doesNotContain("third");
   }
 
   @Test

@@ -31,6 +31,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -65,6 +66,10 @@ final class Rig {
   final Set<String> hungDisks = new HashSet<>();
   final Set<Long> started = new HashSet<>();
   ToLeader.Disk disk = new ToLeader.Disk(0, 1L << 40);
+
+  /** What a probe shows, by its reader and its holder. */
+  ToLongBiFunction<String, String> probedSpeeds = (_, _) -> 1L << 30;
+
   boolean linksStalled;
   Scheduler scheduler;
   long now;
@@ -302,6 +307,10 @@ final class Rig {
       case ToWorker.CopyRuns order -> {
         disks.get(worker).addAll(order.runs());
         answer.accept(new ToLeader.RunsCopied(order.request(), order.runs()));
+      }
+      case ToWorker.Probe order -> {
+        long speed = probedSpeeds.applyAsLong(worker, order.from().name());
+        answer.accept(new ToLeader.Probed(order.request(), speed, speed));
       }
       case ToWorker.DropRuns(List<RunId> runs) -> runs.forEach(disks.get(worker)::remove);
       case ToWorker.DropJob(String job) -> {

@@ -267,6 +267,7 @@ public final class Worker implements AutoCloseable {
       case Command.ListRuns list -> peers.list(list);
       case Command.Fetch fetch -> peers.fetch(fetch);
       case Command.Copy copy -> peers.copy(copy);
+      case Command.Probe(ToWorker.Probe order) -> peers.probe(order);
       case Command.Disconnect(String peer) -> peers.disconnect(peer);
       case Command.Prefetch(Command.Work work) ->
           chore(

@@ -158,6 +158,23 @@ class WorkerTest {
   }
 
   @Test
+  void aProbeTimesAPeersDiskAndLinkAndLeavesNoFile() throws Exception {
+    try (TestPool pool = pool()) {
+      Node holder = pool.start("a");
+      Node reader = pool.start("b");
+      reader.send(new ToWorker.Probe(5, holder.peer));
+      ToLeader.Probed answer = reader.next(ToLeader.Probed.class);
+      assertThat(answer.request()).isEqualTo(5);
+      assertThat(List.of(answer.diskSpeed(), answer.linkSpeed())).allMatch(speed -> speed > 0);
+      assertThat(holder.files()).isEmpty();
+
+      holder.worker.close();
+      reader.send(new ToWorker.Probe(6, holder.peer));
+      assertThat(reader.next(ToLeader.Probed.class)).isEqualTo(new ToLeader.Probed(6, 0, 0));
+    }
+  }
+
+  @Test
   void laterAskersGetABroadcastFromEarlierOnes() throws Exception {
     try (TestPool pool = pool()) {
       Node holder = pool.start("holder");

@@ -150,6 +150,8 @@ final class LightWorker {
       case Command.ListRuns list -> events.add(new Event.Listed(list.request(), List.of()));
       case Command.Fetch fetch -> events.add(new Event.FetchFailed(fetch.file()));
       case Command.Copy copy -> events.add(new Event.FetchFailed(copy.file()));
+      case Command.Probe(ToWorker.Probe order) ->
+          events.add(new Event.Probed(new ToLeader.Probed(order.request(), 0, 0)));
       case Command.Fold fold -> events.add(new Event.FoldFailed(fold.file()));
       case Command.Cancel _,
           Command.SetPriority _,

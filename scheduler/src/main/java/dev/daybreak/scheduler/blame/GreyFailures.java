@@ -12,12 +12,13 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Finds the workers that answer pings but do under a quarter of what the others do, whether by
- * their disk, link or processor. One that shows a symptom in three periods is named and gets no
- * work, for as long as the symptom shows and its term lasts. Its runs are made elsewhere if that is
- * sooner than waiting for them.
+ * their disk, link or processor. One that has three strikes is named and gets no work, until the
+ * symptom has gone and probes of its disk and its link have passed. Its runs are made elsewhere if
+ * that is sooner than waiting for them.
  *
  * <p>Invariant: load is not failure. Each symptom is measured against the other workers, so a fault
  * that most of them share is held against none.
@@ -28,14 +29,20 @@ public final class GreyFailures {
   private final State state;
   private final Quarantine quarantine;
   private final AbandonedRuns abandoned;
+  private final Probes probes;
   private final Map<Worker, Long> stoppedMicros = new LinkedHashMap<>();
 
-  /** The periods in which each showed a symptom, less those since in which it did not. */
+  /** What its symptoms have earned each, less one for each period since that had none. */
   private final Map<Worker, Integer> strikes = new HashMap<>();
 
-  private long periodBeganAtPing;
+  /** Those that stand aside and have yet to pass their probes, and since when. */
+  private final Map<Worker, Long> unproven = new LinkedHashMap<>();
 
-  public GreyFailures(State state, Quarantine quarantine, AbandonedRuns abandoned) {
+  private long periodBeganAtPing;
+  private int partner;
+
+  public GreyFailures(State state, Quarantine quarantine, AbandonedRuns abandoned, Probes probes) {
+    this.probes = probes;
     this.state = state;
     this.quarantine = quarantine;
     this.abandoned = abandoned;
@@ -46,8 +53,21 @@ public final class GreyFailures {
     stoppedMicros.merge(worker, report.micros(), Long::sum);
   }
 
+  public boolean keepsOut(Worker worker) {
+    return strikes.containsKey(worker) || unproven.containsKey(worker);
+  }
+
   /** Call at each tick. */
   public void review() {
+    // A machine that is merely modest, or a probe that is wrong, must not cost a worker for good.
+    unproven
+        .entrySet()
+        .removeIf(
+            entry ->
+                !entry.getKey().live
+                    || !entry.getKey().member.quarantined
+                    || state.now - entry.getValue() > Tuning.MEMORY_MICROS);
+    unproven.keySet().stream().filter(probes::isDue).forEach(this::probe);
     if ((state.ping - periodBeganAtPing) * Tuning.PING_MICROS < PERIOD_MICROS) {
       return;
     }
@@ -56,10 +76,9 @@ public final class GreyFailures {
     List<Symptom> symptoms = new ArrayList<>(takeStops());
     symptoms.addAll(peerWaits.takeSymptoms());
     symptoms.addAll(slowTasks.symptoms());
-    symptoms.stream()
-        .map(Symptom::worker)
-        .distinct()
-        .forEach(w -> strikes.merge(w, 2, Integer::sum));
+    Map<Worker, Integer> earned = new HashMap<>();
+    symptoms.forEach(symptom -> earned.merge(symptom.worker(), symptom.strikes(), Math::max));
+    earned.forEach((worker, count) -> strikes.merge(worker, count + 1, Integer::sum));
     strikes.replaceAll((_, count) -> Math.min(count - 1, Tuning.STRIKES));
     strikes.entrySet().removeIf(entry -> entry.getValue() == 0 || !entry.getKey().live);
     for (Symptom symptom : symptoms) {
@@ -69,12 +88,43 @@ public final class GreyFailures {
     }
   }
 
+  /**
+   * It must first receive, which also shows what another disk can do, and then send from its own.
+   * Partners take turns, as one may be busy.
+   */
+  private void probe(Worker worker) {
+    if (state.pool.usable.isEmpty()) {
+      return;
+    }
+    Worker other = state.pool.usable.get(Math.floorMod(partner++, state.pool.usable.size()));
+    Consumer<ToLeader.Probed> onSent =
+        answer -> {
+          if (isFastEnough(worker, Math.min(answer.diskSpeed(), answer.linkSpeed()))) {
+            unproven.remove(worker);
+          }
+        };
+    probes.send(
+        worker,
+        worker,
+        other,
+        answer -> {
+          if (isFastEnough(worker, answer.linkSpeed())) {
+            probes.send(worker, other, worker, onSent);
+          }
+        });
+  }
+
+  private boolean isFastEnough(Worker worker, long bytesPerSecond) {
+    return (double) bytesPerSecond > peerWaits.leastSpeedBeside(worker);
+  }
+
   private List<Symptom> takeStops() {
     List<Symptom> stops = new ArrayList<>();
     stoppedMicros.forEach(
         (worker, micros) -> {
           if (Tuning.FAR * (double) (PERIOD_MICROS - micros) < PERIOD_MICROS) {
-            stops.add(new Symptom(worker, "its process is stopped for most of the time", 0));
+            stops.add(
+                new Symptom(worker, "its process is stopped for most of the time", 0, 1, false));
           }
         });
     stoppedMicros.clear();
@@ -83,8 +133,12 @@ public final class GreyFailures {
 
   private void standAside(Symptom symptom) {
     Worker worker = symptom.worker();
-    quarantine.impose(worker, symptom.text(), Tuning.RETURN_MICROS);
-    quarantine.prolong(worker.member, Tuning.STRIKES * PERIOD_MICROS);
+    if (symptom.needsWork()) {
+      quarantine.impose(worker, symptom.text(), Tuning.RETURN_MICROS);
+    } else {
+      quarantine.imposeUntilWell(worker, symptom.text());
+      unproven.put(worker, state.now);
+    }
     slowTasks.forget(worker);
     if (!worker.usable()
         && symptom.waitMicros() > 0

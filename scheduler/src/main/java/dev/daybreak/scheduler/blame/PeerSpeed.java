@@ -23,25 +23,6 @@ public final class PeerSpeed {
   /** For how long its disk has been reading for peers, in all. */
   long allDiskMicros;
 
-  /** A bit for each of the latest pings up to this one, set if its tasks were waiting for peers. */
-  private long waitedAtPing;
-
-  private int waits;
-
-  void waited(long ping) {
-    waits = shiftedTo(ping) | 1;
-    waitedAtPing = ping;
-  }
-
-  /** How much of the last four seconds its tasks have spent waiting for peers. */
-  public long lateWaitMicros(long ping) {
-    return Integer.bitCount(shiftedTo(ping) & 0xff) * Tuning.PING_MICROS;
-  }
-
-  private int shiftedTo(long ping) {
-    return ping - waitedAtPing >= Integer.SIZE ? 0 : waits << (ping - waitedAtPing);
-  }
-
   public void record(ToLeader.Transferred report) {
     sentBytes += report.sentBytes();
     receivedBytes += report.receivedBytes();
@@ -55,7 +36,13 @@ public final class PeerSpeed {
     }
   }
 
-  /** The median of those that have had to read, or infinity until a few have. */
+  void probed(ToLeader.Probed answer) {
+    if (answer.diskSpeed() > 0) {
+      disk = (double) answer.diskSpeed();
+    }
+  }
+
+  /** The median of those that have been timed, or infinity until a few have. */
   public static double usualDisk(Stream<PeerSpeed> speeds) {
     double[] rates =
         speeds.mapToDouble(speed -> speed.disk).filter(Double::isFinite).sorted().toArray();

@@ -93,7 +93,6 @@ public final class PeerWaits {
   }
 
   public void sampled(Worker reader, ToLeader.Awaiting sample) {
-    reader.peerSpeed.waited(state.ping);
     if (sample.holders().isEmpty()) {
       waits.add(new Wait(reader, null, sample.tasks(), state.ping));
     }
@@ -110,7 +109,10 @@ public final class PeerWaits {
   List<Symptom> takeSymptoms() {
     List<Symptom> symptoms =
         slowCauses().stream()
-            .map(cause -> new Symptom(cause.worker, describe(cause), waitMicros(cause)))
+            .map(
+                cause ->
+                    new Symptom(
+                        cause.worker, describe(cause), waitMicros(cause), strikes(cause), false))
             .toList();
     state.pool.live.forEach(worker -> worker.peerSpeed.startPeriod());
     waits.clear();
@@ -156,8 +158,23 @@ public final class PeerWaits {
         .getKey();
   }
 
+  public boolean hasSlowDisk(Worker worker) {
+    return worker.peerSpeed.disk < leastSpeedBeside(worker);
+  }
+
+  /**
+   * A stall moves nothing. A disk times its own reads, which need only other disks' beside them.
+   */
+  private int strikes(Cause cause) {
+    if (!cause.isHolder() || cause.speed() == 0) {
+      return 1;
+    }
+    double usual = PeerSpeed.usualDisk(state.pool.live.stream().map(worker -> worker.peerSpeed));
+    return cause.isAtDisk() && Double.isFinite(usual) ? Tuning.STRIKES : Tuning.STRIKES - 1;
+  }
+
   /** Far below what the median of the others can do, and below what any sound machine does. */
-  private double leastSpeedBeside(Worker worker) {
+  double leastSpeedBeside(Worker worker) {
     List<PeerSpeed> others =
         state.pool.live.stream()
             .filter(other -> other != worker)

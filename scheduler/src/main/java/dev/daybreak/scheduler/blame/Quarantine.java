@@ -12,6 +12,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
 
 /**
  * Keeps a worker that answers pings but cannot do its work out of use for a while.
@@ -36,6 +38,15 @@ public final class Quarantine {
 
   /** For a fault that does not pass in seconds, the first term is at least so long. */
   public void impose(Worker worker, String reason, long leastMicros) {
+    impose(worker, reason, leastMicros, micros -> "for %d s".formatted(micros / Micros.SECOND));
+  }
+
+  /** For a fault that keeps it out beyond its term: see {@link #releaseDue}. */
+  void imposeUntilWell(Worker worker, String reason) {
+    impose(worker, reason, 0, _ -> "until it is well");
+  }
+
+  private void impose(Worker worker, String reason, long leastMicros, LongFunction<String> term) {
     if (!worker.usable() || (state.pool.usable.size() == 1 && !tryReleaseOne())) {
       return;
     }
@@ -52,39 +63,13 @@ public final class Quarantine {
     member.quarantined = true;
     member.quarantinedFor = reason;
     member.quarantinedUntil = state.now + micros;
-    member.accusedAt = Member.NEVER;
     quarantined.add(member);
     worker.failuresInRow = 0;
     state.pool.statusChanged(worker);
     worker.unstarted().forEach(attempts::recall);
-    String text = "gets no work for %d s: %s".formatted(micros / Micros.SECOND, reason);
+    String text = "gets no work %s: %s".formatted(term.apply(micros), reason);
     state.outbox.add(
         new Command.Notice(Command.Notice.Kind.QUARANTINED, worker.name(), text, List.of()));
-  }
-
-  /** Its fault still shows, so a term that it is serving lasts for at least so much longer. */
-  void prolong(Member member, long micros) {
-    if (member.quarantined) {
-      member.quarantinedUntil = Math.max(member.quarantinedUntil, state.now + micros);
-    }
-  }
-
-  /**
-   * Draws out the terms of those that are serving one, to end with the last of them. A term that is
-   * far longer than the shortest is left out, since it tells of that worker's own lasting fault.
-   */
-  public void endTogether(Set<Member> members) {
-    List<Member> serving = members.stream().filter(quarantined::contains).toList();
-    long shortest = serving.stream().mapToLong(member -> member.quarantineMicros).min().orElse(0);
-    long latest = state.now + Tuning.QUARANTINE_STRETCH * Math.max(shortest, Tuning.RETURN_MICROS);
-    List<Member> near = serving.stream().filter(m -> m.quarantinedUntil <= latest).toList();
-    long last = near.stream().mapToLong(member -> member.quarantinedUntil).max().orElse(0);
-    near.forEach(member -> member.quarantinedUntil = last);
-  }
-
-  /** Its next term will be a first one. */
-  public void forgetTerms(Member member) {
-    member.quarantineMicros = 0;
   }
 
   /** A worker that has been restarted may have been mended. */
@@ -93,14 +78,17 @@ public final class Quarantine {
     member.quarantinedUntil = Long.MIN_VALUE / 2;
     member.badKeys = false;
     member.storeSuspectUntil = Long.MIN_VALUE;
-    member.accusedAt = Member.NEVER;
   }
 
-  public void releaseDue() {
-    quarantined.stream()
-        .filter(member -> member.quarantinedUntil <= state.now)
-        .toList()
-        .forEach(this::release);
+  /** Ends the terms that are over, but for workers whose faults are known to last. */
+  public void releaseDue(Predicate<Worker> isUnwell) {
+    for (Member member : List.copyOf(quarantined)) {
+      if (member.quarantinedUntil <= state.now
+          && !(member.live() instanceof Worker worker && isUnwell.test(worker))) {
+        member.quarantinedUntil = state.now;
+        release(member);
+      }
+    }
     if (state.pool.usable.isEmpty()) {
       tryReleaseOne();
     }

@@ -68,7 +68,7 @@ public final class SlowTasks {
                     Locale.ROOT,
                     "its tasks take %.0f times as long as other workers' do",
                     streak.micros / streak.expectedMicros);
-            symptoms.add(new Symptom(worker, text, 0));
+            symptoms.add(new Symptom(worker, text, 0, 1, true));
           }
         });
     return symptoms;

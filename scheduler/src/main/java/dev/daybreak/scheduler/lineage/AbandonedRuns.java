@@ -50,6 +50,10 @@ public final class AbandonedRuns {
     state.pool.live.forEach(worker -> state.outbox.send(worker, news));
   }
 
+  public boolean has(Worker holder) {
+    return byHolder.containsKey(holder);
+  }
+
   /** Call at each tick. */
   public void review() {
     for (Worker holder : List.copyOf(byHolder.keySet())) {

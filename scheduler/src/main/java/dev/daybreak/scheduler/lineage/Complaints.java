@@ -1,8 +1,6 @@
 package dev.daybreak.scheduler.lineage;
 
 import dev.daybreak.protocol.Range;
-import dev.daybreak.scheduler.membership.Worker;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,9 +32,6 @@ final class Complaints {
   record Answer(int version, long ping) {}
 
   final Map<Attempt, Complaint> open = new LinkedHashMap<>();
-
-  /** How often each holder has been found out of reach, however far apart. */
-  final Map<Worker, Integer> strikes = new HashMap<>();
 
   int versionRead = -1;
   long readAt;

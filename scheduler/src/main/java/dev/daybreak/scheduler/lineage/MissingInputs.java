@@ -5,11 +5,10 @@ import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.scheduler.Tuning;
-import dev.daybreak.scheduler.blame.Quarantine;
+import dev.daybreak.scheduler.blame.Partitions;
 import dev.daybreak.scheduler.core.State;
 import dev.daybreak.scheduler.lineage.Complaints.Answer;
 import dev.daybreak.scheduler.lineage.Complaints.Complaint;
-import dev.daybreak.scheduler.membership.Member;
 import dev.daybreak.scheduler.membership.Worker;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,22 +34,16 @@ public final class MissingInputs {
   private final State state;
   private final Runs runs;
   private final Attempts attempts;
-  private final Quarantine quarantine;
+  private final Partitions partitions;
   private final AbandonedRuns abandoned;
 
-  /** The one worker that partings have left in use, until any worker reaches another. */
-  private @Nullable Worker survivor;
-
-  /** Those in a parting since a worker last reached another. */
-  private final Set<Member> parted = new LinkedHashSet<>();
-
   public MissingInputs(
-      State state, Runs runs, Attempts attempts, Quarantine quarantine, AbandonedRuns abandoned) {
+      State state, Runs runs, Attempts attempts, Partitions partitions, AbandonedRuns abandoned) {
     this.abandoned = abandoned;
     this.state = state;
     this.runs = runs;
     this.attempts = attempts;
-    this.quarantine = quarantine;
+    this.partitions = partitions;
   }
 
   public void complain(Attempt attempt, ToLeader.InputsMissing report) {
@@ -178,14 +171,7 @@ public final class MissingInputs {
     List<Worker> accused =
         lacked.holders.stream().filter(h -> complaint.unreachable().contains(h.name())).toList();
     if (!accused.isEmpty()) {
-      List<Worker> judged = accused.stream().filter(holder -> !hadHitchNow(holder)).toList();
-      judged.forEach(holder -> partWorkers(stage, complaint.attempt(), holder, lacked.runs));
-      if (!judged.isEmpty() && state.pool.usable.size() == 1) {
-        survivor = state.pool.usable.iterator().next();
-        // It may be the only one that is still cut off, which takes two of the others to show.
-        quarantine.endTogether(parted);
-      }
-      return !judged.isEmpty();
+      return tryPart(complaint.attempt(), accused, lacked.runs);
     }
     if (presentAnswer(stage, complaint.attempt()) instanceof Answer answer
         && complaint.pingRead() > answer.ping()) {
@@ -193,25 +179,6 @@ public final class MissingInputs {
       return true;
     }
     return false;
-  }
-
-  /** A worker has fetched something from another. */
-  public void peerReached() {
-    if (survivor != null) {
-      parted.forEach(quarantine::forgetTerms);
-    }
-    survivor = null;
-    parted.clear();
-  }
-
-  /**
-   * Invariant: if no worker reaches another, one does all the work. Were it to stand aside for each
-   * that comes back, they would undo each other's runs in turn.
-   */
-  private boolean prevails(Worker worker) {
-    return worker == survivor
-        && worker.usable()
-        && state.now - worker.finishedAt < Tuning.PATIENCE_MICROS;
   }
 
   /** Such a consumer cannot stand aside, since its job would only have it put back. */
@@ -222,47 +189,22 @@ public final class MissingInputs {
             .allMatch(worker -> attempt.job().store.admits(worker) == (worker == attempt.worker));
   }
 
-  private boolean hadHitchNow(Worker holder) {
-    return holder.usable() && state.now - holder.member.accusedAt < Tuning.HITCH_MICROS;
-  }
-
-  /**
-   * Two live workers cannot reach each other, so one of them must stand aside. Moving the consumer
-   * costs no finished work, and comes first unless the holder has been out of reach just before. A
-   * holder whose disk is slow says so to its consumers, and is never accused.
-   */
-  private void partWorkers(StageState stage, Attempt attempt, Worker holder, List<Run> lacked) {
+  /** A holder whose disk is slow says so to its consumers, and is never accused. */
+  private boolean tryPart(Attempt attempt, List<Worker> accused, List<Run> lacked) {
     Worker consumer = attempt.worker;
-    parted.add(consumer.member);
-    parted.add(holder.member);
-    // A peer that drops packets takes seconds to find out, which each return would cost again.
-    long term = (long) Tuning.VERY_LATE * consumer.peerSpeed.lateWaitMicros(state.ping);
-    if (holder != consumer && (prevails(consumer) || isOnlyWayToStore(attempt))) {
-      quarantine.impose(holder, "other workers cannot fetch from it", Tuning.RETURN_MICROS);
-      runs.drop(holder, holder.runs.stream().filter(run -> run.stage == stage).toList());
-      return;
+    if (accused.contains(consumer)) {
+      dropFrom(consumer, lacked);
+      return true;
     }
-    if (holder != consumer && prevails(holder)) {
-      quarantine.impose(consumer, "it cannot fetch from " + holder.name(), Tuning.RETURN_MICROS);
-    } else if (consumer.usable()) {
-      boolean again = state.now - holder.member.accusedAt < Tuning.PATIENCE_MICROS;
-      holder.member.accusedAt = state.now;
-      // A fetch from a disk that hangs takes minutes to fail.
-      int strikes = stage.complaints.strikes.getOrDefault(holder, 0) + 1;
-      stage.complaints.strikes.put(holder, strikes);
-      if (again || strikes >= Tuning.STRIKES) {
-        quarantine.impose(holder, "other workers cannot fetch from it", term);
-      }
-      if (!holder.usable() || holder == consumer) {
-        dropFrom(holder, lacked);
-        if (!holder.usable()) {
-          abandoned.abandon(holder);
-        }
-        return;
-      }
-      quarantine.impose(consumer, "it cannot fetch from " + holder.name());
+    List<Worker> blamed = partitions.part(consumer, accused, isOnlyWayToStore(attempt));
+    for (Worker holder : blamed) {
+      dropFrom(holder, lacked);
+      abandoned.abandon(holder);
     }
-    attempts.cancel(attempt);
+    if (!consumer.usable()) {
+      attempts.cancel(attempt);
+    }
+    return !consumer.usable() || !blamed.isEmpty();
   }
 
   private void dropFrom(Worker holder, List<Run> lacked) {

@@ -32,9 +32,6 @@ public final class Member {
   /** The length of its last term. */
   public long quarantineMicros;
 
-  /** When a consumer last stood aside for it, unless it has been quarantined since. */
-  public long accusedAt = NEVER;
-
   /** The store has denied it what it gave others, and it has not been served since. */
   public boolean badKeys;
 

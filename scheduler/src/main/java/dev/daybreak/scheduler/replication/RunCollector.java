@@ -21,7 +21,8 @@ import java.util.Set;
  * them.
  *
  * <p>A job that holds over a quarter of the disks leaves room for repairs and its next checkpoint.
- * It keeps nothing behind the last, nor a later stage that it could cheaply make again.
+ * It keeps nothing behind the last, nor a later stage that it could cheaply make again. Nor does a
+ * job that outruns the disks, for which writing a stage would cost more than making it.
  */
 final class RunCollector {
   private final State state;
@@ -71,7 +72,9 @@ final class RunCollector {
       int own = live ? 0 : shields.getOrDefault(stage, Tuning.KEPT_CHECKPOINTS);
       stage.copies.superseded |= own > 0;
       if (own >= (overBudget ? 1 : Tuning.KEPT_CHECKPOINTS)
-          || (overBudget && !inUse.contains(stage) && isCheapToRemake(stage))) {
+          || ((overBudget || job.disk.outrunsDisks())
+              && !inUse.contains(stage)
+              && isCheapToRemake(stage))) {
         collect(stage);
       } else if (stage.copies.isLastCheckpoint()
           && stage.attempts.isEmpty()
@@ -101,7 +104,8 @@ final class RunCollector {
     }
     double micros = StageCopies.exposed(stage).stream().mapToDouble(StageState::totalMicros).sum();
     double lossesPerMicro = stage.holders.keySet().stream().mapToDouble(rates::perMicro).sum();
-    return micros <= Tuning.SIGNIFICANT * Tuning.MARGIN * stage.job.sizeMicros()
+    return (stage.job.disk.outrunsDisks()
+            || micros <= Tuning.SIGNIFICANT * Tuning.MARGIN * stage.job.sizeMicros())
         && lossesPerMicro * micros / state.pool.slots() <= Tuning.NEGLIGIBLE;
   }
 

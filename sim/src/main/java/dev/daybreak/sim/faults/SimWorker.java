@@ -213,6 +213,7 @@ final class SimWorker {
       case Command.ListRuns list -> transfers.list(list);
       case Command.Fetch fetch -> transfers.fetch(fetch);
       case Command.Copy copy -> transfers.copy(copy);
+      case Command.Probe(ToWorker.Probe order) -> transfers.probe(order);
       case Command.Start start -> begin(start);
       case Command.Fold fold ->
           life.after(slowness * world.between(MILLI, 300 * MILLI), () -> fold(fold));

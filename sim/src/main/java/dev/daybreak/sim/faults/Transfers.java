@@ -9,6 +9,8 @@ import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.RunId;
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.worker.control.Command;
 import dev.daybreak.worker.control.Event;
 import java.util.ArrayList;
@@ -16,10 +18,12 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 
 /** One worker's requests to its peers. Each gets an answer, a refusal or a timeout. */
 final class Transfers {
   private static final long TIMEOUT = 3 * SECOND;
+  private static final double PROBED_SPEED = 200e6;
 
   private final World world;
   private final SimWorker self;
@@ -92,6 +96,15 @@ final class Transfers {
     Range range = copy.run().range();
     SimFile run = new SimFile(copy.run().stage(), range);
     transfer(copy.file(), copy.peer(), run, List.of(range), 0, Recipe.KEYS);
+  }
+
+  void probe(ToWorker.Probe order) {
+    LongFunction<Event> answer =
+        speed -> new Event.Probed(new ToLeader.Probed(order.request(), speed, speed));
+    ask(
+        order.from(),
+        answer.apply(0),
+        peer -> () -> self.handle(answer.apply((long) (PROBED_SPEED / peer.slowness))));
   }
 
   private void transfer(long file, Peer from, SimFile into, List<Range> ranges, int low, int high) {

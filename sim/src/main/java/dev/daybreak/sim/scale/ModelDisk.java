@@ -1,11 +1,15 @@
 package dev.daybreak.sim.scale;
 
+import static dev.daybreak.sim.Timeline.SECOND;
+
+import dev.daybreak.protocol.StageId;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.sim.Timeline;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where one worker's runs lie: in its memory, in the page cache or on its disk. The rules are those
@@ -14,12 +18,19 @@ import java.util.SequencedSet;
 final class ModelDisk {
   private static final double WRITTEN_ABOVE = 0.75;
   private static final double LARGEST_FILE = 0.5;
+  private static final double FIRST_FILE = 1.0 / 16;
+  private static final double SPENT_FILE = 1.0 / 8;
+  private static final double SPENT_WITHIN = 0.1;
   private static final double SHORT_READ_BYTES = 64 << 10;
   private static final double MERGED_UNTIL_READ = 0.25;
 
   /** What the worker holds of one stage. */
   static final class Holding {
     final ModelWorker worker;
+
+    /** Null for the blocks that a task has fetched. */
+    private final @Nullable StageId stage;
+
     double bytes;
     private double inMemory;
     private double cached;
@@ -28,7 +39,8 @@ final class ModelDisk {
     private double partRead;
     private int readers;
 
-    Holding(ModelWorker worker) {
+    Holding(ModelWorker worker, @Nullable StageId stage) {
+      this.stage = stage;
       this.worker = worker;
     }
 
@@ -50,6 +62,7 @@ final class ModelDisk {
   /** The bytes of each file since the disk last had none to write. */
   private final List<Double> beingWritten = new ArrayList<>();
 
+  private final SequencedSet<Holding> writtenUnread = new LinkedHashSet<>();
   private double inMemory;
   private double cached;
   private double writtenAt;
@@ -109,13 +122,17 @@ final class ModelDisk {
   }
 
   private void write(Holding holding) {
-    double bytes = Math.min(holding.inMemory, LARGEST_FILE * (double) hardware.runMemoryBytes());
+    boolean isSpent = holding.stage != null && Math.abs(holding.partRead - 1) < SPENT_WITHIN;
+    double bytes = Math.min(holding.inMemory, largestFileBytes(holding, isSpent));
+    if (!isSpent) {
+      writtenUnread.add(holding);
+    }
     inMemory -= bytes;
     holding.inMemory -= bytes;
     if (holding.inMemory == 0) {
       unwritten.remove(holding);
     }
-    if (2 * (cached + bytes) <= (double) hardware.cacheBytes()) {
+    if (!isSpent && 2 * (cached + bytes) <= (double) hardware.cacheBytes()) {
       cached += bytes;
       holding.cached += bytes;
     } else {
@@ -127,6 +144,15 @@ final class ModelDisk {
       beingWritten.add(bytes);
       bookWrite(micros(bytes, 1));
     }
+  }
+
+  private double largestFileBytes(Holding holding, boolean isSpent) {
+    double memory = (double) hardware.runMemoryBytes();
+    if (isSpent || holding.stage == null) {
+      return (isSpent ? SPENT_FILE : LARGEST_FILE) * memory;
+    }
+    double unread = writtenUnread.stream().mapToDouble(each -> each.bytes - each.inMemory).sum();
+    return Math.clamp(unread / 2, FIRST_FILE * memory, LARGEST_FILE * memory);
   }
 
   /** It is not known where one run lies, so each place gives up its part. */
@@ -141,6 +167,7 @@ final class ModelDisk {
     holding.onDisk *= 1 - part;
     if (part == 1) {
       unwritten.remove(holding);
+      writtenUnread.remove(holding);
     }
   }
 
@@ -167,18 +194,21 @@ final class ModelDisk {
       bookWrite(micros(2 * holding.onDisk, holding.files));
       holding.files = 1;
     }
-    return bookRead(part * holding.onDisk, holding.files, urgent);
+    return bookRead(holding, part * holding.onDisk, holding.files, urgent);
   }
 
   /** Reads one run, to copy it, and returns how long that takes. */
   long readRun(Holding holding, double bytes) {
-    return holding.onDisk == 0 ? 0 : bookRead(bytes * holding.onDisk / holding.bytes, 1, false);
+    return holding.onDisk == 0
+        ? 0
+        : bookRead(holding, bytes * holding.onDisk / holding.bytes, 1, false);
   }
 
-  private long bookRead(double bytes, int places, boolean urgent) {
+  private long bookRead(Holding holding, double bytes, int places, boolean urgent) {
     double micros = micros(bytes, places);
     double shared = Math.min(micros, writeBacklog());
-    traffic.readDisk(bytes, micros + shared);
+    double crawling = bytes / holding.worker.health.diskReads.rate() * SECOND;
+    traffic.readDisk(holding.stage, bytes, Math.max(crawling, micros + shared));
     writtenAt += shared;
     return reads.book(micros + shared, urgent);
   }

@@ -73,8 +73,13 @@ final class ModelPool {
     return tally;
   }
 
+  /** How the names of the workers at a place begin. */
+  static String nameAt(int place) {
+    return "w%05d-".formatted(place);
+  }
+
   private ModelWorker newWorker(int place) {
-    var worker = new ModelWorker(this, "w%05d-%d".formatted(place, byName.size()), place);
+    var worker = new ModelWorker(this, nameAt(place) + byName.size(), place);
     byName.put(worker.peer.name(), worker);
     return worker;
   }

@@ -58,7 +58,7 @@ final class ModelStage {
       copies[split] += change;
       absent.set(split, copies[split] == 0);
     }
-    Holding holding = holdings.computeIfAbsent(holder, Holding::new);
+    Holding holding = holdings.computeIfAbsent(holder, _ -> new Holding(holder, id));
     if (change > 0) {
       holder.disk.add(holding, (double) bytes(range));
     } else {

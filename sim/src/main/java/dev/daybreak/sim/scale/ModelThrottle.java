@@ -46,6 +46,10 @@ final class ModelThrottle {
     this.time = time;
   }
 
+  double rate() {
+    return rate;
+  }
+
   boolean isOn() {
     return Double.isFinite(rate);
   }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ModelTransfer {
   /** A worker waits so long for a peer that sends nothing. */
-  private static final long SILENCE = 4 * SECOND;
+  static final long SILENCE = 4 * SECOND;
 
   /** So many bytes of a stage, from one holder. */
   record Fetch(ModelWorker holder, ModelStage stage, double bytes) {}

@@ -1,6 +1,7 @@
 package dev.daybreak.sim.scale;
 
 import static dev.daybreak.sim.Timeline.MILLI;
+import static dev.daybreak.sim.Timeline.SECOND;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.plan.ErrorCode;
@@ -62,7 +63,7 @@ final class ModelWorker {
 
     Task(ToWorker.RunTask order, ModelStage stage, ModelWorker worker) {
       transfer = new ModelTransfer(worker.pool, worker, Priorities.isUrgent(order.priority()));
-      fetched = new ModelDisk.Holding(worker);
+      fetched = new ModelDisk.Holding(worker, null);
       this.order = order;
       this.priority = order.priority();
       this.stage = stage;
@@ -165,6 +166,7 @@ final class ModelWorker {
       case ToWorker.CancelTask(long id) -> giveBack(id, true);
       case ToWorker.Summarize order -> summarize(order);
       case ToWorker.CopyRuns order -> copy(order);
+      case ToWorker.Probe order -> probe(order);
       case ToWorker.DropRuns(List<RunId> dropped) -> dropped.forEach(this::drop);
       case ToWorker.DropJob(String job) -> dropJob(job);
       case ToWorker.DefineStage _, ToWorker.MayStop _ -> {}
@@ -576,6 +578,22 @@ final class ModelWorker {
           copied.forEach(this::hold);
           tell(new ToLeader.RunsCopied(order.request(), copied));
         });
+  }
+
+  /** It shows what grey faults leave of the hardware. Its bytes hold up no others. */
+  private void probe(ToWorker.Probe order) {
+    ModelWorker from = pool.worker(order.from().name());
+    if (!from.alive || from.health.cutFrom.contains(place)) {
+      after(ModelTransfer.SILENCE, () -> tell(new ToLeader.Probed(order.request(), 0, 0)));
+      return;
+    }
+    double diskSpeed = Math.min(hardware.disk().rate(), from.health.diskReads.rate());
+    double linkSpeed =
+        Math.min(
+            hardware.linkRate(), Math.min(from.health.sending.rate(), health.receiving.rate()));
+    after(
+        (long) (ToWorker.Probe.BYTES * (1 / diskSpeed + 1 / linkSpeed) * SECOND),
+        () -> tell(new ToLeader.Probed(order.request(), (long) diskSpeed, (long) linkSpeed)));
   }
 
   Set<Range> runsOf(StageId stage) {

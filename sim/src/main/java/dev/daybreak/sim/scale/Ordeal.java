@@ -47,9 +47,16 @@ record Ordeal(Scenario scenario, Tally clean, Tally tally) {
     GreyFault fault = scenario.greyFaults().getFirst();
     return tally.notices.stream()
         .filter(noticed -> noticed.micros() >= fault.fromMicros())
-        .filter(noticed -> fault.strikesWorker(noticed.place()))
+        .filter(noticed -> names(noticed, fault))
         .mapToDouble(noticed -> (double) (noticed.micros() - fault.fromMicros()) / SECOND)
         .min()
         .orElse(Double.POSITIVE_INFINITY);
+  }
+
+  /** The notice of a cut names both ends, whichever stands aside. */
+  private static boolean names(Tally.Noticed noticed, GreyFault fault) {
+    return fault.strikesWorker(noticed.place())
+        || fault.places().stream()
+            .anyMatch(place -> noticed.notice().text().contains(ModelPool.nameAt(place)));
   }
 }

@@ -81,6 +81,9 @@ public sealed interface Command {
   /** Copy a whole run with its summary into a file. Answered like {@link Fetch}. */
   record Copy(long file, Peer peer, RunId run) implements Command {}
 
+  /** As the leader's order of that name. Answered by {@link Event.Probed}. */
+  record Probe(ToWorker.Probe order) implements Command {}
+
   /** Give up the requests to this peer. Their answers may still come, or not. */
   record Disconnect(String peer) implements Command {}
 

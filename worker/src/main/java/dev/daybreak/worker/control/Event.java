@@ -5,6 +5,7 @@ import dev.daybreak.plan.stage.KeySketch;
 import dev.daybreak.plan.stage.PackedSummary;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.RunId;
+import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +65,8 @@ public sealed interface Event {
 
   /** The peer did not answer a fetch or a copy. Nothing was kept. */
   record FetchFailed(long file) implements Event {}
+
+  record Probed(ToLeader.Probed answer) implements Event {}
 
   /** This worker's disk did not take a fetch or a copy. Nothing was kept. */
   record StoreFailed(long file, ErrorCode code, String message) implements Event {}

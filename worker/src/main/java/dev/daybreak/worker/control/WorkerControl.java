@@ -104,6 +104,7 @@ public final class WorkerControl {
           gathering.fill(blob.stage);
         }
       }
+      case Event.Probed(ToLeader.Probed answer) -> out.tell(answer);
       case Event.StoreFailed failed -> notStored(failed);
       case Event.FileLost(long file) -> {
         if (blobs.present(file) instanceof Blob blob) {
@@ -196,6 +197,7 @@ public final class WorkerControl {
       case ToWorker.CancelTask(long task) -> tasks.cancel(task);
       case ToWorker.Summarize order -> summaries.start(order);
       case ToWorker.CopyRuns order -> replicas.start(order);
+      case ToWorker.Probe order -> out.add(new Command.Probe(order));
       case ToWorker.Own order -> intakes.own(holdings.stage(order.stage()), order);
       case ToWorker.TakeIn order -> intakes.offer(holdings.stage(order.stage()), order);
       case ToWorker.Disown(StageId stage, int owner) ->

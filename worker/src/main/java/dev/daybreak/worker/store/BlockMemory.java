@@ -1,9 +1,11 @@
 package dev.daybreak.worker.store;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -56,6 +58,11 @@ final class BlockMemory {
   // In order of use.
   private final SequencedMap<Kind, Map<Long, Young>> young = new LinkedHashMap<>(16, 0.75f, true);
   private final List<StoredFile> leaving = new ArrayList<>();
+
+  /** The sizes of the runs that went to disk unread, and are still there. */
+  private final Map<Long, Long> writtenUnread = new HashMap<>();
+
+  private long writtenUnreadBytes;
   private long runBytes;
   private long second;
   private long lastStoredSecond;
@@ -104,6 +111,20 @@ final class BlockMemory {
         .put(file, new Young(stored, second));
     runBytes += stored.kind().fetched() ? 0 : stored.bytes();
     lastStoredSecond = second;
+  }
+
+  /** The file is going to disk, or has gone there straight. Writing it counts as reading it. */
+  synchronized void writing(long file, StoredFile stored) {
+    if (!stored.kind().fetched()
+        && !stored.wasReadOnce()
+        && writtenUnread.putIfAbsent(file, stored.bytes()) == null) {
+      writtenUnreadBytes += stored.bytes();
+    }
+  }
+
+  synchronized void deleted(long file, StoredFile stored) {
+    writtenUnreadBytes -= Objects.requireNonNullElse(writtenUnread.remove(file), 0L);
+    removed(file, stored);
   }
 
   /** The file has been deleted or written. */
@@ -245,7 +266,7 @@ final class BlockMemory {
                 .mapToLong(file -> file.stored.bytes())
                 .summaryStatistics();
         if (sizes.getCount() > 0 && sizes.getSum() >= leastBytes) {
-          return batch(entry.getValue(), wanted);
+          return batch(entry.getValue(), wanted, writtenUnreadBytes / 2);
         }
       }
     }
@@ -257,19 +278,22 @@ final class BlockMemory {
       long age = second - entry.getValue().values().iterator().next().sinceSecond;
       if (!entry.getKey().fetched()
           && (age > MOST_AGE_SECONDS || second - lastStoredSecond > QUIET_SECONDS)) {
-        return batch(entry.getValue(), _ -> true);
+        return batch(entry.getValue(), _ -> true, limitBytes);
       }
     }
     return List.of();
   }
 
   /**
-   * Of runs, only half of the memory at once: none is free until all are written. Those that have
-   * been read need no long reads, so they go an eighth at a time, and no more of them than must.
+   * Of runs, from a sixteenth to half of the memory at once: none is free until all are written. A
+   * worker that only just overflows should write little, since every reader will wait for its disk.
+   * One that has written much needs long reads. Runs that have been read go an eighth at a time.
    */
-  private List<Long> batch(Map<Long, Young> files, Predicate<Young> wanted) {
+  private List<Long> batch(Map<Long, Young> files, Predicate<Young> wanted, long aboutBytes) {
     long mostBytes =
-        limitBytes / (files.values().stream().filter(wanted).allMatch(Young::isSpent) ? 8 : 2);
+        files.values().stream().filter(wanted).allMatch(Young::isSpent)
+            ? limitBytes / 8
+            : Math.clamp(aboutBytes, limitBytes / 16, limitBytes / 2);
     List<Long> batch = new ArrayList<>();
     long bytes = 0;
     long blocks = 0;
@@ -278,6 +302,7 @@ final class BlockMemory {
       if (bytes < mostBytes && blocks < mostBlocks && wanted.test(entry.getValue())) {
         batch.add(entry.getKey());
         StoredFile stored = entry.getValue().stored;
+        writing(entry.getKey(), stored);
         bytes += stored.kind().fetched() ? 0 : stored.bytes();
         blocks += stored.backing() instanceof MemoryBacking held ? held.index().blocks() : 0;
       }

@@ -218,7 +218,7 @@ public final class FileStore implements AutoCloseable {
   /** Never waits for the disk. */
   public synchronized void delete(long file) {
     if (files.remove(file) instanceof StoredFile stored) {
-      memory.removed(file, stored);
+      memory.deleted(file, stored);
       stored.backing().release();
     }
   }
@@ -262,6 +262,8 @@ public final class FileStore implements AutoCloseable {
     files.put(file, stored);
     if (stored.backing() instanceof MemoryBacking) {
       memory.added(file, stored);
+    } else {
+      memory.writing(file, stored);
     }
   }
 
@@ -308,6 +310,10 @@ public final class FileStore implements AutoCloseable {
             : Math.clamp(
                 Math.min(bytes, memoryBytes / 64), RunWriter.PIECE_BYTES, MOST_WRITE_BYTES);
     return new RunWriter(path, claim(file, path), caching, Integer.highestOneBit(pieceBytes));
+  }
+
+  boolean hasRoomFor(long bytes) {
+    return budget.hasRoomFor(bytes);
   }
 
   PageCache pageCache() {

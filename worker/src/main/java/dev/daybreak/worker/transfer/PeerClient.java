@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Range;
+import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.wire.NodeCredentials;
 import dev.daybreak.wire.Transport;
 import dev.daybreak.worker.control.Command;
@@ -34,6 +35,7 @@ public final class PeerClient implements AutoCloseable {
   private final TaskConnections forTasks;
   private final Connections background;
   private final Connections forSummaries;
+  private final Connections forProbes;
 
   /**
    * Keeps up to {@code mostOpen} connections for tasks, as many for passing, and half as many for
@@ -54,6 +56,8 @@ public final class PeerClient implements AutoCloseable {
     background = new Connections(transport, store, disk, MOST_BUSY_IN_BACKGROUND, mostOpen / 2);
     forSummaries =
         new Connections(transport, store, disk, MOST_SUMMARIZED_PEERS, MOST_SUMMARIZED_PEERS);
+    forProbes =
+        new Connections(transport, store, disk, MOST_BUSY_IN_BACKGROUND, MOST_BUSY_IN_BACKGROUND);
   }
 
   /** Runs commands, whose calls to one peer then share a message. */
@@ -144,6 +148,10 @@ public final class PeerClient implements AutoCloseable {
   public void summarize(Command.AskSummary order) {
     Call call = PeerSummaries.call(order, events);
     onClientsThread(() -> forSummaries.call(order.share().holder(), call));
+  }
+
+  public void probe(ToWorker.Probe order) {
+    onClientsThread(() -> PeerProbes.ask(order, forProbes, events));
   }
 
   public void disconnect(String peer) {

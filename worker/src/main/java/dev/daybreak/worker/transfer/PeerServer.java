@@ -1,5 +1,7 @@
 package dev.daybreak.worker.transfer;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.RunId;
@@ -102,9 +104,10 @@ public final class PeerServer extends ByteToMessageDecoder {
         while (unflushedBytes < PieceSizes.SHORT_BYTES
             && nextStep() instanceof Supplier<List<ByteBuf>> step) {
           if (answering instanceof Request.Summarize
+              || answering instanceof Request.Probe
               || (outgoing != null && outgoing.readsDisk())) {
             var _ = flush();
-            sendFromDisk(step);
+            sendFromDisk(requireNonNull(answering).stage(), step);
             return;
           }
           queue(step.get());
@@ -151,6 +154,10 @@ public final class PeerServer extends ByteToMessageDecoder {
         yield () -> beginOrOnlyList(blocks, listing, mostBytes);
       }
       case Request.Summarize wanted -> () -> alone(PeerSummaries.reply(wanted, host, store));
+      case Request.Probe _ -> {
+        long askedNanos = System.nanoTime();
+        yield () -> alone(PeerProbes.reply(store, askedNanos));
+      }
       case Request.Buckets buckets -> {
         Outgoing blocks = ownRuns(buckets);
         yield () -> begin(blocks, blocks.header(false));
@@ -226,7 +233,7 @@ public final class PeerServer extends ByteToMessageDecoder {
     return written;
   }
 
-  private void sendFromDisk(Supplier<List<ByteBuf>> step) {
+  private void sendFromDisk(StageId stage, Supplier<List<ByteBuf>> step) {
     atDisk = true;
     store.ledger().peers.diskReadBegan();
     int[] pings = {0};
@@ -247,6 +254,7 @@ public final class PeerServer extends ByteToMessageDecoder {
               .ledger()
               .peers
               .diskReadEnded(
+                  stage,
                   failure == null ? buffers.stream().mapToLong(ByteBuf::readableBytes).sum() : 0);
           if (failure != null) {
             Transport.closeAfter(channel, failure);

@@ -36,6 +36,12 @@ sealed interface Reply {
 
   record Summary(PackedSummary summary) implements Reply {}
 
+  /**
+   * @param diskSpeed in bytes a second
+   * @param busyNanos for how long the request was with the disk
+   */
+  record Probe(byte[] bytes, long diskSpeed, long busyNanos) implements Reply {}
+
   record AskPeer(Peer peer) implements Reply {}
 
   record NotYet() implements Reply {}

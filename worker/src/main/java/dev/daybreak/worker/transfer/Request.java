@@ -55,6 +55,9 @@ sealed interface Request {
   /** Answered by {@link Reply.Summary}, or {@link Reply.NotYet} if that cannot be had quickly. */
   record Summarize(StageId stage, List<Range> ranges, int samples) implements Request {}
 
+  /** Answered by {@link Reply.Probe}. */
+  record Probe(StageId stage) implements Request {}
+
   /** A whole run. Answered by {@link Reply.Blocks} with its label. */
   record Copy(RunId run) implements Request {
     @Override

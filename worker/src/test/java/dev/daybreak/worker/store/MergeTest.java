@@ -94,6 +94,18 @@ class MergeTest {
   }
 
   @Test
+  void aWorkerThatOnlyJustOverflowsWritesLittle() throws InterruptedException {
+    try (FileStore store = new FileStore(dir, "cluster", 16 * MIB)) {
+      IntStream.range(0, 25).forEach(run -> write(store, run));
+      while (assertLanes(store, 0, 1, run -> run == 0) == 0) {
+        Thread.sleep(10);
+      }
+
+      assertThat(assertLanes(store, 0, 1, run -> run >= 8 && run < 25)).isZero();
+    }
+  }
+
+  @Test
   void slowShortReadsHaveTheFilesMergedAndThenAConsumerMakesOne() throws InterruptedException {
     try (FileStore store = new FileStore(dir, "cluster", 128 * MIB)) {
       for (int run = 0; run < 32; run++) {
