@@ -106,6 +106,20 @@ public final class NestedReader {
     }
   }
 
+  /**
+   * Steps past a VARCHAR or a BINARY whose bytes follow its tag as they are, and gives their
+   * number. At one that has a zero, it stays and gives -1.
+   */
+  public int skipPlainBytes() {
+    int end = Tags.findZero(bytes, at + 1);
+    if (bytes[end + 1] == Tags.ESCAPE) {
+      return -1;
+    }
+    int length = end - at - 1;
+    at = end + 1;
+    return length;
+  }
+
   /** Steps past the next part, whatever it is. */
   public void skip() {
     byte[] encoded = bytes;

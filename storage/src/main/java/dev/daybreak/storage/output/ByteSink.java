@@ -78,13 +78,6 @@ final class ByteSink extends OutputStream {
     size += count * width;
   }
 
-  /** The body of a page of a dictionary's codes. It may pad the array, as {@link #writeHybrid}. */
-  void writeCodes(long[] codes, int count, int entries) {
-    int width = Math.max(1, bitsOf(entries - 1L));
-    write(width);
-    writeHybrid(codes, count, width);
-  }
-
   void writeVarint(long value) {
     long rest = value;
     for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
@@ -119,13 +112,27 @@ final class ByteSink extends OutputStream {
   }
 
   /**
-   * Writes values as one run of the RLE and bit-packing hybrid. It may pad the array with zeros.
+   * Writes values as one bit-packed run of Parquet's hybrid. It pads the array with zeros, to a
+   * multiple of eight.
    */
-  void writeHybrid(long[] values, int count, int width) {
-    int padded = (count + 7) & ~7;
-    Arrays.fill(values, count, padded, 0);
-    writeVarint((padded / 8) << 1 | 1);
-    writePacked(values, 0, padded, width);
+  void writeHybrid(char[] values, int count, int width) {
+    int groups = (count + 7) / 8;
+    Arrays.fill(values, count, 8 * groups, (char) 0);
+    writeVarint(groups << 1 | 1);
+    reserve(groups * width);
+    for (int group = 0; group < groups; group++) {
+      long low = packFour(values, 8 * group, width);
+      long high = packFour(values, 8 * group + 4, width);
+      // Two shifts, since one of 64 bits would do nothing.
+      LittleEndian.putLong(bytes, size + group * width, low | high << 2 * width << 2 * width);
+      LittleEndian.putLong(bytes, size + group * width + 8, high >>> (Long.SIZE - 4 * width));
+    }
+    size += groups * width;
+  }
+
+  private static long packFour(char[] values, int at, int width) {
+    long first = values[at] | (long) values[at + 1] << width;
+    return first | (values[at + 2] | (long) values[at + 3] << width) << 2 * width;
   }
 
   static int bitsOf(long value) {

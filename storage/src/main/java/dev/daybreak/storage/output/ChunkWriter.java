@@ -2,14 +2,15 @@ package dev.daybreak.storage.output;
 
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.DictionaryColumn;
 import dev.daybreak.engine.column.Gatherer;
 import dev.daybreak.engine.column.StringColumn;
 import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Type;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts a stream of rows into chunks, at rows that the rows themselves decide. */
 public final class ChunkWriter {
@@ -22,9 +23,22 @@ public final class ChunkWriter {
   /** A chunk is held as values, as a page and compressed. */
   private static final int COPIES_HELD = 3;
 
-  /** One chunk in the making. Strings come as {@link StringColumn}s. */
+  /** A chunk that has reached that size goes on, if codes and nulls have spared so much of it. */
+  private static final long LEAST_SPARED = CHUNK_BYTES / 8;
+
+  /** One chunk in the making. */
   interface Builder {
     void append(Column[] columns, int from, int to);
+
+    /** If not, strings come as {@link StringColumn}s. */
+    default boolean takesDictionaries() {
+      return false;
+    }
+
+    /** How much less than eight bytes a value the rows take. It depends on the rows alone. */
+    default long sparedBytes(int rows) {
+      return 0;
+    }
 
     /** Encodes the rows appended, and forgets them. */
     Chunk build(int rows);
@@ -38,10 +52,10 @@ public final class ChunkWriter {
   private final List<Type> types;
   private final Gatherer[] flatteners;
   private final Column[] flat;
-  private final long[] rowBytes = new long[Batch.MAX_ROWS];
   private int rowsToBoundary = OutputEncoder.CHUNK_ROWS;
   private int rows;
   private long bytes;
+  private long spared;
   private long mostBytes;
   private int mostRows;
 
@@ -61,22 +75,25 @@ public final class ChunkWriter {
 
   /** Adds rows whose columns are the output's, in order. */
   public void append(Batch batch) {
-    flattenAndMeasure(batch);
-    for (int from = 0; from < batch.rows(); ) {
-      int limit = Math.min(batch.rows(), from + rowsToBoundary);
-      int to = from;
-      while (to < limit && bytes < CHUNK_BYTES) {
-        bytes += rowBytes[to++];
-      }
-      mostBytes = Math.max(mostBytes, bytes);
+    for (int i = 0; i < flat.length; i++) {
+      boolean flattens = types.get(i).bytes() && !builder.takesDictionaries();
+      flat[i] = flattens ? flatteners[i].flatten(batch.column(i), batch.rows()) : batch.column(i);
+    }
+    for (int from = 0, to; from < batch.rows(); from = to) {
+      to = measure(from, Math.min(batch.rows(), from + rowsToBoundary));
       builder.append(flat, from, to);
       rows += to - from;
       mostRows = Math.max(mostRows, rows);
+      // Less is spared once a column has given up its dictionary.
+      long sparedNow = spared > 0 || bytes >= CHUNK_BYTES ? builder.sparedBytes(rows) : 0;
+      mostBytes = Math.max(mostBytes, bytes - Math.min(spared, sparedNow));
       rowsToBoundary -= to - from;
-      if (rowsToBoundary == 0 || bytes >= CHUNK_BYTES) {
+      boolean full = bytes - spared >= CHUNK_BYTES;
+      if (rowsToBoundary == 0 || (full && bytes - sparedNow > CHUNK_BYTES - LEAST_SPARED)) {
         finish();
+      } else if (full) {
+        spared = sparedNow;
       }
-      from = to;
     }
   }
 
@@ -100,6 +117,7 @@ public final class ChunkWriter {
     }
     rows = 0;
     bytes = 0;
+    spared = 0;
     if (rowsToBoundary == 0) {
       rowsToBoundary = OutputEncoder.CHUNK_ROWS;
     }
@@ -111,20 +129,48 @@ public final class ChunkWriter {
     rowsToBoundary = OutputEncoder.CHUNK_ROWS;
   }
 
-  private void flattenAndMeasure(Batch batch) {
-    int count = batch.rows();
-    Arrays.fill(rowBytes, 0, count, (long) Long.BYTES * flat.length);
-    for (int i = 0; i < flat.length; i++) {
-      flat[i] = batch.column(i);
-      if (types.get(i).bytes()) {
-        StringColumn strings = flatteners[i].flatten(flat[i], count);
-        flat[i] = strings;
-        int[] lengths = strings.lengths();
-        long growth = types.get(i).nested() ? NESTED_GROWTH : 1;
-        for (int row = 0; row < count; row++) {
-          rowBytes[row] += strings.isNull(row) ? 0 : growth * lengths[row];
-        }
+  /** Counts rows up to a limit, or to the one that fills the chunk, and gives their end. */
+  private int measure(int from, int limit) {
+    int fits = from;
+    for (int step = limit - from; step > 0 && fits < limit; ) {
+      int to = Math.min(limit, fits + step);
+      long more = bytesOf(fits, to);
+      if (bytes + more - spared < CHUNK_BYTES) {
+        bytes += more;
+        fits = to;
+      } else if (to - fits == 1) {
+        bytes += more;
+        return to;
+      } else {
+        step = (to - fits) / 2;
       }
     }
+    return fits;
+  }
+
+  private long bytesOf(int from, int to) {
+    long total = (long) Long.BYTES * flat.length * (to - from);
+    for (int i = 0; i < flat.length; i++) {
+      total += (types.get(i).nested() ? NESTED_GROWTH : 1) * textOf(flat[i], from, to);
+    }
+    return total;
+  }
+
+  private static long textOf(Column column, int from, int to) {
+    return switch (column) {
+      case StringColumn text -> sum(text.lengths(), Batch.ALL_ROWS, text.nulls(), from, to);
+      case DictionaryColumn(var entries, var codes, var nulls) ->
+          sum(entries.values().lengths(), codes, nulls, from, to);
+      default -> 0;
+    };
+  }
+
+  private static long sum(
+      int[] lengths, int[] places, boolean @Nullable [] nulls, int from, int to) {
+    long total = 0;
+    for (int row = from; row < to; row++) {
+      total += lengths[places[row]] & (nulls != null && nulls[row] ? 0 : -1);
+    }
+    return total;
   }
 }

@@ -11,48 +11,65 @@ import dev.daybreak.plan.Type;
 
 /** Collects the values of one leaf of a nested column, and hands them on as short columns. */
 final class LeafValues {
-  private static final int CAPACITY = 128;
+  private static final int CAPACITY = 256;
 
-  private final Type type;
+  private final boolean isText;
+  private final boolean isWide;
+  private final boolean isReal;
   private final ValueBuffer buffer;
-  private final TextWriter text = new TextWriter();
   private final Int128 wide = new Int128();
-  private final int[] starts = new int[CAPACITY];
-  private final int[] lengths = new int[CAPACITY];
-  private final long[] high = new long[CAPACITY];
-  private final long[] low = new long[CAPACITY];
+  private final int[] starts;
+  private final int[] lengths;
+  private final long[] high;
+  private final long[] low;
+
   private int count;
 
   LeafValues(Type type, ValueBuffer buffer) {
-    this.type = type;
     this.buffer = buffer;
+    isText = type.string();
+    isWide = type.wide();
+    isReal = type.floating();
+    starts = new int[isText ? CAPACITY : 0];
+    lengths = new int[starts.length];
+    high = new long[isWide ? CAPACITY : 0];
+    low = new long[isText ? 0 : CAPACITY];
   }
 
-  /** Takes the reader's next part, which is not null. */
+  /** Takes the reader's next part, which is not null. Its bytes are the same until the flush. */
   void addNext(NestedReader reader) {
-    if (type.string()) {
-      starts[count] = text.size();
-      reader.readBytes(text);
-      lengths[count] = text.size() - starts[count];
-    } else if (type.wide()) {
+    if (isText) {
+      starts[count] = reader.position() + 1;
+      lengths[count] = reader.skipPlainBytes();
+      if (lengths[count] < 0) {
+        addEscaped(reader);
+        return;
+      }
+    } else if (isWide) {
       high[count] = reader.readWide(wide).high();
       low[count] = wide.low();
     } else {
-      low[count] = type.floating() ? Reals.bits(reader.readReal()) : reader.readLong();
+      low[count] = isReal ? Reals.bits(reader.readReal()) : reader.readLong();
     }
     if (++count == CAPACITY) {
-      flush();
+      flush(reader);
     }
   }
 
-  void flush() {
+  private void addEscaped(NestedReader reader) {
+    flush(reader);
+    var plain = new TextWriter();
+    reader.readBytes(plain);
+    buffer.append(new StringColumn(plain.bytes(), new int[1], new int[] {plain.size()}, null), 0, 1);
+  }
+
+  void flush(NestedReader reader) {
     buffer.append(
-        type.string()
-            ? new StringColumn(text.bytes(), starts, lengths, null)
-            : type.wide() ? new WideColumn(high, low, null) : new LongColumn(low, null),
+        isText
+            ? new StringColumn(reader.bytes(), starts, lengths, null)
+            : isWide ? new WideColumn(high, low, null) : new LongColumn(low, null),
         0,
         count);
-    text.clear();
     count = 0;
   }
 }

@@ -39,6 +39,11 @@ final class NanosBuffer implements ValueBuffer {
     longs.append(new LongColumn(narrow, column.nulls()), from, to);
   }
 
+  @Override
+  public long heldBytes() {
+    return longs.heldBytes();
+  }
+
   private long stored(Column column, int row) {
     if (value.set(column, row).fitsLong()) {
       outermost |= Civil.isInfinite(field.type().kind(), value.low());

@@ -3,21 +3,36 @@ package dev.daybreak.storage.output;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.storage.source.LittleEndian;
 import java.util.Arrays;
-import java.util.BitSet;
 
 /** The levels of a column that is not nested. */
 final class NullMarks implements LevelBuffer {
-  private final BitSet nulls = new BitSet();
+  /** A bit for each row, as far as the last batch with nulls. */
+  private long[] marks = {};
+
   private int rows;
+  private int nulls;
 
   void append(Column column, int from, int to) {
-    boolean[] isNull = column.nulls();
-    for (int row = from; isNull != null && row < to; row++) {
-      if (isNull[row]) {
-        nulls.set(rows + row - from);
+    if (column.nulls() instanceof boolean[] isNull) {
+      makeRoom(rows + to - from);
+      for (int row = from; row < to; ) {
+        int at = rows + row - from;
+        int count = Math.min(to - row, Long.SIZE - at % Long.SIZE);
+        long word = 0;
+        for (int i = count - 1; i >= 0; i--) {
+          word = word << 1 | (isNull[row + i] ? 1 : 0);
+        }
+        marks[at / Long.SIZE] |= word << at;
+        nulls += Long.bitCount(word);
+        row += count;
       }
     }
     rows += to - from;
+  }
+
+  private void makeRoom(int total) {
+    int words = Math.ceilDiv(total, Long.SIZE);
+    marks = words <= marks.length ? marks : Arrays.copyOf(marks, 2 * words);
   }
 
   @Override
@@ -27,24 +42,29 @@ final class NullMarks implements LevelBuffer {
 
   @Override
   public int nulls() {
-    return nulls.cardinality();
+    return nulls;
   }
 
   @Override
   public void encode(ByteSink page) {
     page.writeFixed(0, Integer.BYTES);
-    if (nulls.isEmpty()) {
+    if (nulls == 0) {
       page.writeVarint((long) rows << 1);
       page.write(1);
     } else {
       int groups = (rows + 7) / 8;
       page.writeVarint(groups << 1 | 1);
-      nulls.flip(0, rows);
-      byte[] present = Arrays.copyOf(nulls.toByteArray(), groups);
-      page.write(present, 0, groups);
+      int end = page.size() + groups;
+      makeRoom(rows);
+      for (int row = 0; row < rows; row += Long.SIZE) {
+        long used = -1L >>> Math.max(0, row + Long.SIZE - rows);
+        page.writeFixed(~marks[row / Long.SIZE] & used, Long.BYTES);
+      }
+      page.resize(end);
+      Arrays.fill(marks, 0);
     }
     LittleEndian.putInt(page.bytes(), 0, page.size() - Integer.BYTES);
-    nulls.clear();
     rows = 0;
+    nulls = 0;
   }
 }

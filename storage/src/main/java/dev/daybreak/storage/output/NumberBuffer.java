@@ -8,10 +8,23 @@ import java.util.Arrays;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Type;
+import org.jspecify.annotations.Nullable;
 
 /** Values that are held as one long each. */
 final class NumberBuffer implements ValueBuffer {
   private static final long MILLIS_PER_DAY = 86_400_000;
+
+  /** With fewer values for each entry, a dictionary is larger than the plain values compressed. */
+  private static final int INTEGERS_PER_ENTRY = 4;
+
+  /** The digits of these compress less. */
+  private static final int REALS_PER_ENTRY = 2;
+
+  /**
+   * The dictionaries of a wide table do not all fit the cache, so each is used for many values in a
+   * row. It is no less than a batch.
+   */
+  private static final int CODED_AT_ONCE = 1 << 13;
 
   /** How values are written. */
   enum Form {
@@ -27,11 +40,17 @@ final class NumberBuffer implements ValueBuffer {
   private final Form form;
   private final NumberDictionary dictionary = new NumberDictionary();
 
-  /** They are codes while there are entries. */
+  private final Codes codes = new Codes();
+
+  /** Whether the dictionary is still in use. */
+  private boolean coded;
+
+  private int codeCount;
+
+  /** Those after the codes. */
   private long[] values = new long[Byte.SIZE];
 
   private int count;
-  private int entryCount;
 
   /**
    * @param hasDays whether an interval's whole days are written as days, even where hours would fit
@@ -40,52 +59,97 @@ final class NumberBuffer implements ValueBuffer {
     this.form = form;
     this.hasDays = hasDays;
     this.physical = physical;
+    coded = mayBeCoded();
+  }
+
+  private boolean mayBeCoded() {
+    return form == Form.DICTIONARY && (isInteger() || isReal());
   }
 
   @Override
   public void append(Column column, int from, int to) {
-    // Codes are padded to a multiple of eight.
-    int needed = (count + to - from + 7) & ~7;
+    makeRoom(count - codeCount + to - from);
+    long[] source = ((LongColumn) column).values();
+    long[] target = values;
+    int end = count - codeCount;
+    if (column.nulls() instanceof boolean[] nulls) {
+      for (int row = from; row < to; row++) {
+        target[end] = source[row];
+        end += nulls[row] ? 0 : 1;
+      }
+    } else {
+      System.arraycopy(source, from, target, end, to - from);
+      end += to - from;
+    }
+    count = codeCount + end;
+    if (coded && end >= CODED_AT_ONCE) {
+      code(CODED_AT_ONCE);
+    }
+  }
+
+  private void makeRoom(int needed) {
     if (needed > values.length) {
       values = Arrays.copyOf(values, Math.max(needed, values.length * 2));
     }
-    long[] source = ((LongColumn) column).values();
-    boolean[] nulls = column.nulls();
-    if (nulls == null) {
-      System.arraycopy(source, from, values, count, to - from);
-      count += to - from;
-      return;
+  }
+
+  /** Turns so many of the waiting values into codes, or else gives up the dictionary. */
+  private void code(int taken) {
+    for (int i = 0; isReal() && i < taken; i++) {
+      // All NaNs are one entry.
+      values[i] = Double.doubleToLongBits(Double.longBitsToDouble(values[i]));
     }
-    for (int row = from; row < to; row++) {
-      values[count] = source[row];
-      count += nulls[row] ? 0 : 1;
+    if (dictionary.code(values, taken, codes.withRoom(codeCount + taken), codeCount)) {
+      codeCount += taken;
+      System.arraycopy(values, taken, values, 0, count - codeCount);
+    } else {
+      decode();
     }
+  }
+
+  private void decode() {
+    makeRoom(count);
+    System.arraycopy(values, 0, values, codeCount, count - codeCount);
+    long[] entries = dictionary.entries();
+    for (int i = 0; i < codeCount; i++) {
+      values[i] = entries[codes.get(i)];
+    }
+    codeCount = 0;
+    coded = false;
+  }
+
+  @Override
+  public long heldBytes() {
+    return (long) Character.BYTES * codeCount + (long) Long.BYTES * (count - codeCount);
   }
 
   @Override
   public int encodeDictionary(ByteSink page) {
-    if (form == Form.DICTIONARY && (isInteger() || isReal())) {
-      for (int i = 0; isReal() && i < count; i++) {
-        // All NaNs are one entry.
-        values[i] = Double.doubleToLongBits(Double.longBitsToDouble(values[i]));
-      }
-      entryCount = dictionary.replaceByCodes(values, count);
-      writePlain(dictionary.entries(), entryCount, page);
+    if (coded) {
+      code(count - codeCount);
     }
-    return entryCount;
+    int most = count / (isReal() ? REALS_PER_ENTRY : INTEGERS_PER_ENTRY);
+    if (coded && (count == 0 || dictionary.size() > most)) {
+      decode();
+    }
+    if (!coded) {
+      return 0;
+    }
+    writePlain(dictionary.entries(), dictionary.size(), page);
+    return dictionary.size();
   }
 
   @Override
   public int plainLongs() {
-    return form == Form.DICTIONARY && physical == Type.INT64 && entryCount == 0 ? count : 0;
+    return form == Form.DICTIONARY && physical == Type.INT64 && !coded ? count : 0;
   }
 
   @Override
   public Encoding encode(ByteSink page, Statistics statistics) {
     Encoding encoding = Encoding.PLAIN;
-    if (entryCount > 0) {
-      setBounds(dictionary.entries(), entryCount, statistics);
-      page.writeCodes(values, count, entryCount);
+    if (coded) {
+      setBounds(dictionary.entries(), dictionary.size(), statistics);
+      codes.write(count, dictionary.size(), page);
       encoding = Encoding.RLE_DICTIONARY;
     } else if (physical == Type.BOOLEAN) {
       page.writePacked(values, 0, count, 1);
@@ -100,7 +164,9 @@ final class NumberBuffer implements ValueBuffer {
       writePlain(values, count, page);
     }
     count = 0;
-    entryCount = 0;
+    codeCount = 0;
+    dictionary.clear();
+    coded = mayBeCoded();
     return encoding;
   }
 

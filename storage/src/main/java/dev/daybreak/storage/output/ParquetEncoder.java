@@ -8,6 +8,7 @@ import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.storage.parquet.page.Thrift;
+import dev.daybreak.storage.parquet.page.Levels;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -38,7 +39,7 @@ final class ParquetEncoder implements OutputEncoder {
 
   /**
    * Version 1 has snappy and plain strings. Version 2 has zstd and the delta encodings for them.
-   * Version 3 differs only for tables, whose numbers get dictionaries, and text larger ones.
+   * Version 3 differs only for tables, whose numbers get dictionaries, text larger ones, and wide rows longer row groups.
    */
   private final int version;
 
@@ -109,10 +110,11 @@ final class ParquetEncoder implements OutputEncoder {
     void append(Column column, int from, int to);
   }
 
-  private final class RowGroupBuilder implements ChunkWriter.Builder {
+  private final class RowGroupBuilder implements ChunkWriter.Builder, Shredder.Leaves {
     private final PageCodec codec = codecs.get();
     private final List<ColumnSink> sinks = new ArrayList<>();
     private final List<ColumnChunkBuilder> builders = new ArrayList<>();
+    private final List<ValueBuffer> flatValues = new ArrayList<>();
     private final ByteSink page = new ByteSink();
     private final ByteSink compressed = new ByteSink();
     private final ByteSink out = new ByteSink();
@@ -120,20 +122,27 @@ final class ParquetEncoder implements OutputEncoder {
     RowGroupBuilder() {
       for (TableOutput.Column column : columns) {
         sinks.add(
-            column.type().nested() ? new Shredder(column, this::addChunk)::append : flat(column));
+            column.type().nested() ? new Shredder(column, this)::append : flat(column));
       }
     }
 
     private ColumnSink flat(TableOutput.Column column) {
       NullMarks nulls = new NullMarks();
-      ValueBuffer values = addChunk(column, List.of(column.name()), nulls);
+      ValueBuffer values = add(column, List.of(column.name()), nulls);
+      flatValues.add(values);
       return (rows, from, to) -> {
         nulls.append(rows, from, to);
         values.append(rows, from, to);
       };
     }
 
-    private ValueBuffer addChunk(TableOutput.Column leaf, List<String> path, LevelBuffer levels) {
+    @Override
+    public NestedLevels levelsUpTo(Levels highest) {
+      return new NestedLevels(highest, version > 2);
+    }
+
+    @Override
+    public ValueBuffer add(TableOutput.Column leaf, List<String> path, LevelBuffer levels) {
       Field field = new Field(path.getFirst(), leaf.type());
       SchemaElement element = ParquetSchema.elementOf(field);
       ValueBuffer values = bufferOf(field, element);
@@ -158,6 +167,20 @@ final class ParquetEncoder implements OutputEncoder {
       for (int i = 0; i < columns.length; i++) {
         sinks.get(i).append(columns[i], from, to);
       }
+    }
+
+    @Override
+    public boolean takesDictionaries() {
+      return true;
+    }
+
+    @Override
+    public long sparedBytes(int rows) {
+      long spared = 0;
+      for (int i = 0; version > 2 && i < flatValues.size(); i++) {
+        spared += Math.max(0, (long) Long.BYTES * rows - flatValues.get(i).heldBytes());
+      }
+      return Math.min(spared, (Long.BYTES - Character.BYTES) * (long) rows * flatValues.size());
     }
 
     @Override

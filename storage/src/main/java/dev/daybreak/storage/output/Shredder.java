@@ -16,11 +16,14 @@ final class Shredder {
   /** Makes the buffer of a leaf's values. Leaves come in the order of the file's chunks. */
   interface Leaves {
     ValueBuffer add(TableOutput.Column leaf, List<String> path, LevelBuffer levels);
+
+    NestedLevels levelsUpTo(Levels highest);
   }
 
   private record Leaf(NestedLevels levels, LeafValues values) {}
 
   private final TableOutput.Column part;
+  private final Type.Kind kind;
   private final List<String> path;
   private final Levels own;
   private final Shredder[] children;
@@ -32,6 +35,7 @@ final class Shredder {
 
   private Shredder(TableOutput.Column part, List<String> path, Levels own, Leaves leaves) {
     this.part = part;
+    kind = part.type().kind();
     this.path = path;
     this.own = own;
     List<String> repeated = ParquetSchema.repeatedGroupOf(part.type()).stream().toList();
@@ -49,7 +53,7 @@ final class Shredder {
     if (part.type().nested()) {
       leaf = null;
     } else {
-      var levels = new NestedLevels(own);
+      var levels = leaves.levelsUpTo(own);
       leaf = new Leaf(levels, new LeafValues(part.type(), leaves.add(part, path, levels)));
     }
   }
@@ -63,7 +67,7 @@ final class Shredder {
         add(reader.at(column, row), 0);
       }
     }
-    flush();
+    flush(reader);
   }
 
   private void add(NestedReader reader, int repetition) {
@@ -72,7 +76,13 @@ final class Shredder {
     } else if (leaf != null) {
       leaf.levels.add(repetition, own.definition());
       leaf.values.addNext(reader);
-    } else if (part.type().kind() == Type.Kind.STRUCT) {
+    } else {
+      addParts(reader, repetition);
+    }
+  }
+
+  private void addParts(NestedReader reader, int repetition) {
+    if (kind == Type.Kind.STRUCT) {
       addFields(reader, repetition);
     } else {
       addElements(reader, repetition);
@@ -84,7 +94,7 @@ final class Shredder {
       addAbsent(repetition, own.definition());
     }
     for (int level = repetition; reader.hasNext(); level = own.repetition() + 1) {
-      if (part.type().kind() == Type.Kind.MAP) {
+      if (kind == Type.Kind.MAP) {
         addFields(reader, level);
       } else {
         children[0].add(reader, level);
@@ -113,19 +123,19 @@ final class Shredder {
 
   private void addAbsent(int repetition, int definition) {
     if (leaf != null) {
-      leaf.levels.add(repetition, definition);
+      leaf.levels.addAbsent(repetition, definition);
     }
     for (Shredder child : children) {
       child.addAbsent(repetition, definition);
     }
   }
 
-  private void flush() {
+  private void flush(NestedReader reader) {
     if (leaf != null) {
-      leaf.values.flush();
+      leaf.values.flush(reader);
     }
     for (Shredder child : children) {
-      child.flush();
+      child.flush(reader);
     }
   }
 }

@@ -8,6 +8,9 @@ import org.apache.parquet.format.Statistics;
 sealed interface ValueBuffer permits NumberBuffer, NanosBuffer, WideBuffer, TextBuffer {
   void append(Column column, int from, int to);
 
+  /** About what its values take, not counting any text. It depends on the values alone. */
+  long heldBytes();
+
   /** Writes the body of a dictionary page if one pays, and returns its entries, or else 0. */
   default int encodeDictionary(ByteSink page) {
     return 0;

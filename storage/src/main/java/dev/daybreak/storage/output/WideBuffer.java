@@ -27,6 +27,11 @@ final class WideBuffer implements ValueBuffer {
     }
   }
 
+  @Override
+  public long heldBytes() {
+    return plain.size();
+  }
+
   private void add(long high, long low) {
     plain.writeFixed(Long.reverseBytes(high), Long.BYTES);
     plain.writeFixed(Long.reverseBytes(low), Long.BYTES);

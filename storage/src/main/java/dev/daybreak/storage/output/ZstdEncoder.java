@@ -1,10 +1,13 @@
 package dev.daybreak.storage.output;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.NativeCode;
 import java.nio.charset.StandardCharsets;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.function.BiConsumer;
 import java.util.zip.CRC32C;
 import org.apache.parquet.format.CompressionCodec;
@@ -17,6 +20,14 @@ final class ZstdEncoder implements PageCodec {
   private static final int LEVEL = 1;
   private static final int SAMPLE_BYTES = 160 << 10;
   private static final long SAMPLE_CHECKSUM = 0x8748AC07L;
+
+  /**
+   * Making a context costs as much as a short page does, so those are used again. That changes no
+   * byte. A long page could meet the point at which a used context renumbers its tables.
+   */
+  private static final int SHORT_BYTES = 1 << 20;
+
+  private static final Queue<ZstdCompressCtx> IDLE = new ArrayBlockingQueue<>(16);
 
   private static volatile boolean checked;
 
@@ -52,10 +63,14 @@ final class ZstdEncoder implements PageCodec {
   private static void append(ByteSink input, ByteSink out) {
     int room = Math.toIntExact(Zstd.compressBound(input.size()));
     out.reserve(room);
-    long size =
-        Zstd.compressByteArray(
-            out.bytes(), out.size(), room, input.bytes(), 0, input.size(), LEVEL);
-    out.resize(out.size() + (int) size);
+    ZstdCompressCtx context = input.size() <= SHORT_BYTES ? IDLE.poll() : null;
+    context = context != null ? context : new ZstdCompressCtx().setLevel(LEVEL);
+    int size =
+        context.compressByteArray(out.bytes(), out.size(), room, input.bytes(), 0, input.size());
+    out.resize(out.size() + size);
+    if (input.size() > SHORT_BYTES || !IDLE.offer(context)) {
+      context.close();
+    }
   }
 
   /** Of what a codec makes of some text. */

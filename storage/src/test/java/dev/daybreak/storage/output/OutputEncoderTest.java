@@ -20,6 +20,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import com.github.luben.zstd.Zstd;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -134,6 +138,10 @@ class OutputEncoderTest {
         "false; i % 16000",
         "true; 'name ' || i // 5",
         "false; 'name ' || i // 3",
+        "true; 'town ' || hash(i) % 3000",
+        "true; ['', 'a', chr(0), 'a' || chr(0), repeat('é', 7), repeat('é', 8), repeat('é', 9) || i % 7][1 + i % 7]",
+        "true; [chr(0) || i % 3, NULL, 'a' || chr(0) || chr(0), '']",
+        "true; (hash(i) % 10000) / 100",
         "false; 'name ' || CASE WHEN i < 40000 THEN i // 9 ELSE i END",
         "true; nullif(i % 5 - 2, 0)::INT",
         "true; DATE '2026-01-01'",
@@ -157,6 +165,52 @@ class OutputEncoderTest {
         .matches(row -> row.getFirst().contains("RLE_DICTIONARY") == coded);
     assertThat(files.db.difference(query, "FROM " + quote(output))).isEmpty();
     files.assertSame(Reading.of(output).csv(), query);
+  }
+
+  /** Dictionaries are given up at other rows in each column, also after a group has been extended. */
+  @Test
+  void aWideTablesRowGroupsAreLongAndDependOnTheRowsAlone() throws IOException {
+    String columns =
+        IntStream.range(0, 40)
+            .mapToObj(
+                c ->
+                    """
+                    CASE WHEN i < #000 THEN i % 7 ELSE i * (# % 2) END a#, nullif(i % (# + 1), 0) / 8 b#, \
+                    'w' || i % (# * 9 + 1) c#, CASE WHEN i % 10 = 0 OR i > #000 * 9 THEN 'r' || i END d#"""
+                        .replace("#", "" + c))
+            .collect(Collectors.joining(", "));
+    String query = "SELECT " + columns + " FROM range(45000) t(i)";
+    byte[] written =
+        Reading.of(files.write("coded.parquet", query, "FORMAT parquet"))
+            .encodeForTable(Sink.Layout.VERSION);
+    Reading plain =
+        Reading.of(
+            files.write("cut.parquet", query, "ROW_GROUP_SIZE 5000, DICTIONARY_SIZE_LIMIT 0"));
+    assertThat(Arrays.mismatch(written, plain.encodeForTable(Sink.Layout.VERSION))).isEqualTo(-1);
+    Path output = Files.write(folder.resolve("long.parquet"), written);
+    assertThat(files.db.difference(query, "FROM " + quote(output))).isEmpty();
+    long unextended = ChunkWriter.CHUNK_BYTES / (160 * Long.BYTES);
+    assertThat(
+            files.db.rows(
+                "SELECT max(row_group_num_rows) > %d FROM parquet_metadata(%s)"
+                    .formatted(unextended * 3 / 2, quote(output))))
+        .containsExactly(List.of("true"));
+  }
+
+  @Test
+  void aUsedContextOfZstdGivesTheBytesOfANewOne() {
+    var random = new Random(1);
+    for (int i = 0; i < 200; i++) {
+      var page = new ByteSink();
+      for (int left = random.nextInt(1 << random.nextInt(17)), bound = 1 << random.nextInt(20);
+          left > 0;
+          left--) {
+        page.writeFixed(random.nextInt(bound), Integer.BYTES);
+      }
+      var out = new ByteSink();
+      new ZstdEncoder().compress(page, out);
+      assertThat(out.toArray()).isEqualTo(Zstd.compress(page.toArray(), 1));
+    }
   }
 
   @Test
