@@ -99,12 +99,17 @@ final class Assembler {
    * @param least the definition level of what holds it
    */
   void read(NestedWriter out, int repetition, int least) {
-    LeafCursor first = leaves[0];
-    int defined = first.definition(repetition);
-    MalformedException.require(defined >= least, LeafCursor.DAMAGED);
     if (isLeaf) {
-      first.copyTo(out);
-    } else if (defined < definition) {
+      leaves[0].copyTo(out, repetition, least);
+    } else {
+      readGroup(out, repetition, least);
+    }
+  }
+
+  private void readGroup(NestedWriter out, int repetition, int least) {
+    int defined = leaves[0].definition(repetition);
+    MalformedException.require(defined >= least, LeafCursor.DAMAGED);
+    if (defined < definition) {
       skipAbsent(repetition, defined);
       out.addNull();
     } else if (misfit != null) {

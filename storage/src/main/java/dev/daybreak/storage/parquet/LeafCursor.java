@@ -2,6 +2,8 @@ package dev.daybreak.storage.parquet;
 
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.DictionaryColumn;
+import dev.daybreak.engine.column.Gatherer;
+import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.engine.column.StringColumn;
 import dev.daybreak.engine.nested.NestedWriter;
 import dev.daybreak.plan.Type;
@@ -18,6 +20,7 @@ final class LeafCursor {
   private final Type type;
   private final ScanContext scan;
   private final ChunkPages pages;
+  private final Gatherer flattener = new Gatherer();
   private @Nullable LeafReader reader;
   private @Nullable Conversion conversion;
   private int valueLevel;
@@ -32,6 +35,10 @@ final class LeafCursor {
   private @Nullable Column stored;
   private @Nullable Column values;
   private int value;
+
+  // The same values, if they have one of the usual forms.
+  private long @Nullable [] integers;
+  private @Nullable StringColumn texts;
 
   /** Takes the type that the values are to have. */
   LeafCursor(Type type, ScanContext scan) {
@@ -67,6 +74,8 @@ final class LeafCursor {
     entry = 0;
     stored = null;
     values = null;
+    integers = null;
+    texts = null;
     value = 0;
     return count > 0;
   }
@@ -82,20 +91,38 @@ final class LeafCursor {
     return hasEntry() ? repetitions[entry] : 0;
   }
 
-  /** Adds the next entry's value, or a null. */
-  void copyTo(NestedWriter out) {
-    if (definitions[entry++] != valueLevel) {
+  /** Adds the next entry's value, or a null. What holds it has the definition level given. */
+  void copyTo(NestedWriter out, int repetition, int least) {
+    int defined = definition(repetition);
+    entry++;
+    if (defined != valueLevel) {
+      MalformedException.require(defined >= least, DAMAGED);
       out.addNull();
-      return;
+    } else if (integers instanceof long[] known) {
+      out.addLong(known[value++]);
+    } else if (texts instanceof StringColumn known) {
+      out.addBytes(known.bytes(), known.starts()[value], known.lengths()[value++]);
+    } else {
+      out.add(type, values(), value++);
     }
+  }
+
+  private Column values() {
     if (values == null) {
       values = Objects.requireNonNull(conversion).apply(stored(), present);
+      if (values.nulls() == null) {
+        integers = values instanceof LongColumn longs && !type.floating() ? longs.values() : null;
+        texts = values instanceof StringColumn strings && copiesText() ? strings : null;
+      }
     }
-    out.add(type, values, value++);
+    return values;
   }
 
   private Column stored() {
-    stored = stored == null ? Objects.requireNonNull(reader).readValues() : stored;
+    if (stored == null) {
+      Column read = Objects.requireNonNull(reader).readValues();
+      stored = read instanceof DictionaryColumn ? flattener.flatten(read, present) : read;
+    }
     return stored;
   }
 
@@ -111,24 +138,29 @@ final class LeafCursor {
     if ((!repeated && !copiesText()) || !hasEntry()) {
       return most;
     }
-    Column texts = copiesText() && present > 0 ? stored() : null;
-    int rows = 0;
-    long left = bytes;
-    for (int at = entry, next = value; at < count && left >= 0 && rows < most; at++) {
-      rows += repetitions[at] == 0 ? 1 : 0;
-      if (texts != null && definitions[at] == valueLevel) {
-        left -= lengthOf(texts, next++);
+    int end = count;
+    if (copiesText() && present > 0 && stored() instanceof StringColumn text) {
+      long left = bytes;
+      int fitting = value;
+      while (fitting < present && (left -= text.lengths()[fitting]) >= 0) {
+        fitting++;
       }
+      end = fitting < present ? entryOf(fitting) + 1 : count;
     }
-    return Math.max(1, rows);
+    int rows = 0;
+    for (int at = entry; at < end; at++) {
+      rows += (repetitions[at] - 1) >>> 31;
+    }
+    return Math.clamp(rows, 1, most);
   }
 
-  private static int lengthOf(Column column, int row) {
-    return switch (column) {
-      case StringColumn texts -> texts.lengths()[row];
-      case DictionaryColumn coded -> lengthOf(coded.dictionary().values(), coded.codes()[row]);
-      default -> 0;
-    };
+  /** The entry that has one of the block's later values. */
+  private int entryOf(int wanted) {
+    int at = entry - 1;
+    for (int next = value; next <= wanted; ) {
+      next += definitions[++at] == valueLevel ? 1 : 0;
+    }
+    return at;
   }
 
   /** Passes over the next entry, and those that go on in lists deeper than so many. */
