@@ -4,12 +4,13 @@ import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Gatherer;
 import dev.daybreak.engine.column.StringColumn;
 import dev.daybreak.engine.column.StringHeap;
-import dev.daybreak.engine.memory.Effort;
 import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Type;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +29,7 @@ final class JoinedStrings implements Accumulator {
 
   private final @Nullable KeyedValues keyed;
   private final boolean reversed;
-  private final ExtremeString separators = new ExtremeString(false);
-  private final Effort effort = new Effort();
+  private final SortedLists lists = new SortedLists();
   private final Scratch scratch = new Scratch();
   private final StateWriter writer = new StateWriter();
   private final Gatherer gatherer = new Gatherer();
@@ -40,6 +40,9 @@ final class JoinedStrings implements Accumulator {
   private int[] links = {};
   private int[] groupBytes = {};
   private int groupsInUse;
+
+  /** It is a constant, which comes with the first values or states. */
+  private byte @Nullable [] separator;
 
   JoinedStrings(boolean descending, List<Type> argTypes) {
     boolean hasKey = argTypes.size() > 2;
@@ -52,7 +55,6 @@ final class JoinedStrings implements Accumulator {
 
   @Override
   public void ensureCapacity(int groups) {
-    separators.ensureCapacity(groups);
     if (heads.length < groups) {
       heads = Heap.copyOf(heads, groups);
       groupBytes = Heap.copyOf(groupBytes, groups);
@@ -61,7 +63,10 @@ final class JoinedStrings implements Accumulator {
 
   @Override
   public void addValues(int[] groups, Column[] args, int count) {
-    separators.addStates(groups, args[1], count);
+    if (separator == null && count > 0) {
+      StringColumn first = gatherer.flatten(args[1], 1);
+      learnSeparator(first.bytes(), first.starts()[0], first.lengths()[0]);
+    }
     StringColumn column =
         keyed == null ? gatherer.flatten(args[0], count) : keyed.encode(args, true, count);
     for (int row = 0; row < count; row++) {
@@ -78,14 +83,18 @@ final class JoinedStrings implements Accumulator {
       int start = column.starts()[row];
       for (int at = start; at < start + column.lengths()[row]; ) {
         int length = (int) StateWriter.signed(column.bytes(), at, Integer.BYTES);
-        if (at == start) {
-          separators.offer(groups[row], column.bytes(), at + Integer.BYTES, length);
-        } else {
+        if (at > start) {
           add(groups[row], column.bytes(), at + Integer.BYTES, length);
+        } else if (separator == null) {
+          learnSeparator(column.bytes(), at + Integer.BYTES, length);
         }
         at += Integer.BYTES + length;
       }
     }
+  }
+
+  private void learnSeparator(byte[] bytes, int start, int length) {
+    separator = Arrays.copyOfRange(bytes, start, start + length);
   }
 
   private void add(int group, byte[] bytes, int start, int length) {
@@ -105,7 +114,6 @@ final class JoinedStrings implements Accumulator {
 
   @Override
   public void combine(int[] targets, int[] sources, int count) {
-    separators.combine(targets, sources, count);
     for (int i = 0; i < count; i++) {
       if (values.usedBytes() + (long) OVERHEAD_PER_VALUE * values.size() > MAX_COMBINED_BYTES) {
         throw new JobException(
@@ -122,7 +130,6 @@ final class JoinedStrings implements Accumulator {
 
   @Override
   public void clear(int fromGroup, int toGroup) {
-    separators.clear(fromGroup, toGroup);
     for (int group = fromGroup; group < toGroup; group++) {
       groupsInUse -= heads[group] == 0 ? 0 : 1;
       heads[group] = 0;
@@ -135,38 +142,38 @@ final class JoinedStrings implements Accumulator {
 
   @Override
   public Column states(int fromGroup, int count) {
-    StringColumn separator = separators.results(fromGroup, count);
     StringColumn held = values.view(null);
     writer.begin(count);
     for (int i = 0; i < count; i++) {
       if (heads[fromGroup + i] != 0) {
-        putWithLength(separator, i);
+        putWithLength(Objects.requireNonNull(separator), 0, separator.length);
       }
       for (int link = heads[fromGroup + i]; link != 0; link = links[link - 1]) {
-        putWithLength(held, link - 1);
+        putWithLength(held.bytes(), held.starts()[link - 1], held.lengths()[link - 1]);
       }
       writer.endRow();
     }
     return writer.column(null);
   }
 
-  private void putWithLength(StringColumn source, int row) {
-    writer.put(source.lengths()[row], Integer.BYTES);
-    writer.put(source, row);
+  private void putWithLength(byte[] bytes, int start, int length) {
+    writer.put(length, Integer.BYTES);
+    writer.put(bytes, start, length);
   }
 
   @Override
   public Column results(int fromGroup, int count) {
-    StringColumn separator = separators.results(fromGroup, count);
+    byte[] between = Objects.requireNonNullElse(separator, new byte[0]);
     StringColumn held = values.view(null);
     boolean[] nulls = scratch.nulls(count);
+    int[] positions = lists.sort(heads, fromGroup, count, links, held);
     writer.begin(count);
-    for (int i = 0; i < count; i++) {
-      int[] positions = sorted(fromGroup + i, held);
-      for (int k = 0; k < positions.length; k++) {
-        int position = positions[reversed ? positions.length - 1 - k : k];
-        if (k > 0) {
-          writer.put(separator, i);
+    for (int i = 0, from = 0; i < count; i++) {
+      int to = lists.endOf(i);
+      for (int k = from; k < to; k++) {
+        int position = positions[reversed ? from + to - 1 - k : k];
+        if (k > from && between.length > 0) {
+          writer.put(between, 0, between.length);
         }
         if (keyed == null) {
           writer.put(held, position);
@@ -174,53 +181,16 @@ final class JoinedStrings implements Accumulator {
           keyed.putStringValue(held, position, writer);
         }
       }
-      nulls[i] = positions.length == 0;
+      nulls[i] = from == to;
       writer.endRow();
+      from = to;
     }
     return writer.column(nulls);
-  }
-
-  /**
-   * The positions of a group's values, in ascending order. Boxes would take three times as much.
-   */
-  private int[] sorted(int group, StringColumn held) {
-    int count = 0;
-    for (int link = heads[group]; link != 0; link = links[link - 1]) {
-      count++;
-    }
-    int[] positions = Heap.newInts(count);
-    for (int link = heads[group]; link != 0; link = links[link - 1]) {
-      positions[--count] = link - 1;
-    }
-    sort(Heap.copyOf(positions, positions.length), positions, 0, positions.length, held);
-    return positions;
-  }
-
-  /** Sorts a stretch of {@code target}, which {@code spare} holds too. */
-  private void sort(int[] spare, int[] target, int from, int to, StringColumn held) {
-    if (to - from < 2) {
-      return;
-    }
-    int middle = (from + to) >>> 1;
-    sort(target, spare, from, middle, held);
-    sort(target, spare, middle, to, held);
-    effort.spend(to - from);
-    for (int at = from, left = from, right = middle; at < to; at++) {
-      boolean takesLeft =
-          right == to || (left < middle && !isAfter(spare[left], spare[right], held));
-      target[at] = spare[takesLeft ? left++ : right++];
-    }
-  }
-
-  private boolean isAfter(int position, int other, StringColumn held) {
-    return values.compareTo(position, held.bytes(), held.starts()[other], held.lengths()[other])
-        > 0;
   }
 
   @Override
   public long retainedBytes() {
     return values.retainedBytes()
-        + separators.retainedBytes()
         + writer.retainedBytes()
         + 8L * heads.length
         + 4L * links.length;
