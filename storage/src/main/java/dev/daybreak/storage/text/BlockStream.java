@@ -22,7 +22,7 @@ final class BlockStream extends InputStream {
   private final long expectedEnd;
   private final int blockBytes;
   private final Executor reads;
-  private final @Nullable TaskContext task;
+  private @Nullable TaskContext task;
   private final ArrayDeque<CompletableFuture<byte[]>> ahead = new ArrayDeque<>();
   private long requested;
   private long delivered;
@@ -45,6 +45,11 @@ final class BlockStream extends InputStream {
   /** How many bytes have been read from this stream. */
   long delivered() {
     return delivered;
+  }
+
+  /** Says that another thread than the task's reads on, which has no slot to lend as it waits. */
+  void leaveTask() {
+    task = null;
   }
 
   long fileSize() {

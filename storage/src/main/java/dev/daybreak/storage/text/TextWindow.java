@@ -21,6 +21,7 @@ final class TextWindow implements AutoCloseable {
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
   private static final int FIRST_BYTES = 16 << 10;
   private static final int USUAL_BYTES = 256 << 10;
+  static final int LARGE_GZIP_BYTES = 16 << 20;
 
   private final BlockStream stored;
   private final Compression compression;
@@ -140,12 +141,21 @@ final class TextWindow implements AutoCloseable {
   private InputStream decompressed() throws IOException {
     return switch (compression) {
       case NONE -> stored;
-      case GZIP -> new WholeGzip(stored, FIRST_BYTES);
+      case GZIP -> unzipped();
       case ZSTD -> new ZstdText(stored, ZstdWindows.OF_PROCESS, task);
       case BZIP2 -> new BZip2CompressorInputStream(stored, true);
       case DEFLATE -> new ZlibStreams(stored);
       case SNAPPY, LZ4 -> new HadoopBlocks(stored, compression);
     };
+  }
+
+  private InputStream unzipped() throws IOException {
+    var gzip = new WholeGzip(stored, FIRST_BYTES);
+    if (task == null || stored.fileSize() < LARGE_GZIP_BYTES) {
+      return gzip;
+    }
+    stored.leaveTask();
+    return new InflatedAhead(gzip, task);
   }
 
   static void requireWithin(int recordBytes, int maxRecordBytes) {

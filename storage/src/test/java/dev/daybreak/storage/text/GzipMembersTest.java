@@ -58,6 +58,23 @@ class GzipMembersTest {
     assertRefused(Arrays.copyOf(file.toByteArray(), file.size() - empty.size() + 1));
   }
 
+  @Test
+  void aLargeFileIsInflatedAheadAndStillChecked() throws IOException {
+    var text = new StringBuilder("s\n");
+    for (int i = 0; text.length() < TextWindow.LARGE_GZIP_BYTES; i++) {
+      text.append("a".repeat(1 + i % 999)).append('\n');
+    }
+    var file = new ByteArrayOutputStream();
+    addMember(file, text.toString());
+    int second = file.size();
+    addMember(file, "b\n");
+    byte[] whole = file.toByteArray();
+    assertThat(read(whole).equals(text + "b\n")).isTrue();
+    assertRefused(Arrays.copyOf(whole, second - 1));
+    whole[second] ^= 1;
+    assertRefused(whole);
+  }
+
   private static void addMember(ByteArrayOutputStream file, String text) throws IOException {
     try (var member =
         new GZIPOutputStream(file) {
