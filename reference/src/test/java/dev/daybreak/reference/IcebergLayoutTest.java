@@ -76,10 +76,10 @@ class IcebergLayoutTest {
       delimiter = '|',
       textBlock =
           """
-          two large partitions | 4 | 1100000 | SELECT i % 2 AS p, i // 2 AS i, count(*) AS n FROM r GROUP BY 1, 2
-          far more rows than expected | 2 | 600000 | SELECT 1 AS p, i FROM r WHERE i % 1 = 0 AND i // 600000 = 0
+          two large partitions | 8 | 1100000 | SELECT i % 2 AS p, i // 2 AS i, count(*) AS n FROM r GROUP BY 1, 2
+          far more rows than expected | 4 | 600000 | SELECT 1 AS p, i FROM r WHERE i % 1 = 0 AND i // 600000 = 0
           a year of days | 365 | 2200000 | SELECT i % 365 AS p, i FROM r
-          a large partition among small | 13 | 700000 | SELECT CASE WHEN i < 99999 THEN nullif(i % 11, 3) ELSE -1 END AS p, i FROM r
+          a large partition among small | 15 | 700000 | SELECT CASE WHEN i < 99999 THEN nullif(i % 11, 3) ELSE -1 END AS p, i FROM r
           one key with all the rows | 8 | 2700000 | SELECT 1 AS p, k, i FROM (SELECT i // 2700000 AS k, i FROM r) JOIN (SELECT 0::BIGINT AS k) USING (k)
           no rows | 0 | 10 | SELECT i AS p, i FROM r WHERE i % 20 = 11
           """)
@@ -109,10 +109,14 @@ class IcebergLayoutTest {
     // Tables that exist were laid out by this hash, and their files' names say so.
     assertThat(tables.liveFiles().stream().map(file -> nameOf(file) + " " + file.recordCount()))
         .containsExactly(
-            "00000-00000.h1-2int.0of4.parquet 274371",
-            "00001-00000.h1-2int.1of4.parquet 275262",
-            "00002-00000.h1-2int.2of4.parquet 275539",
-            "00003-00000.h1-2int.3of4.parquet 274828");
+"00000-00000.h1-2int.0of8.parquet 137200",
+"00001-00000.h1-2int.1of8.parquet 137171",
+"00002-00000.h1-2int.2of8.parquet 138107",
+"00003-00000.h1-2int.3of8.parquet 137155",
+"00004-00000.h1-2int.4of8.parquet 137793",
+"00005-00000.h1-2int.5of8.parquet 137746",
+"00006-00000.h1-2int.6of8.parquet 137970",
+"00007-00000.h1-2int.7of8.parquet 136858");
   }
 
   @ParameterizedTest(name = "{0}")
@@ -130,7 +134,7 @@ class IcebergLayoutTest {
     write(sql, 1_100_000, List.of(), TestTable.options().withSizing(new Sizing(70)));
     assertThat(stages).anyMatch(IcebergLayoutTest::isReversible);
     assertThat(tables.liveFiles().stream().map(file -> nameOf(file) + digestOf(file)))
-        .hasSize(2)
+        .hasSize(4)
         .containsExactlyElementsOf(files);
   }
 

@@ -235,7 +235,7 @@ class PlainLoadsTest {
               .collect(Collectors.joining(", "));
       tables.write(
           "SELECT range AS id, %s FROM range(70000)".formatted(columns), TableWrite.Mode.CREATE);
-      assertThat(tables.liveFiles()).hasSize(2);
+      assertThat(tables.liveFiles()).hasSize(4);
     }
   }
 }

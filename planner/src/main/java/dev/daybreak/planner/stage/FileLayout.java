@@ -24,6 +24,10 @@ public final class FileLayout {
   /** A bucket has at most about so many rows, until there are enough to keep a pool busy. */
   static final long SMALL_BUCKET_ROWS = 1 << 19;
 
+  /** A smaller table has buckets down to this size, so as to have enough for one machine. */
+  private static final long TINY_BUCKET_ROWS = 1 << 18;
+
+  static final int FEW_BUCKETS = 8;
   static final int AMPLE_BUCKETS = 256;
   private static final long LARGE_BUCKET_ROWS = 1 << 22;
   static final int MOST_BUCKETS = BucketCounts.MAX / 4;
@@ -132,8 +136,9 @@ public final class FileLayout {
   }
 
   private static long bucketRows(long total) {
+    long small = Math.clamp(Math.ceilDiv(total, FEW_BUCKETS), TINY_BUCKET_ROWS, SMALL_BUCKET_ROWS);
     return Math.max(
-        Math.clamp(Math.ceilDiv(total, AMPLE_BUCKETS), SMALL_BUCKET_ROWS, LARGE_BUCKET_ROWS),
+        Math.clamp(Math.ceilDiv(total, AMPLE_BUCKETS), small, LARGE_BUCKET_ROWS),
         Math.ceilDiv(total, MOST_BUCKETS));
   }
 

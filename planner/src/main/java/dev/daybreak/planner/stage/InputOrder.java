@@ -33,7 +33,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class InputOrder {
   /** A smaller load is sorted into one file or a few. */
-  private static final long LEAST_BYTES = 16 << 20;
+  private static final long LEAST_BYTES = 4 << 20;
+
+  /** A small load has shorter splits than usual, so as to have enough for one machine. */
+  private static final long TINY_SPLIT_BYTES = 1 << 20;
 
   private static final long SMALL_SPLIT_BYTES = 4 << 20;
   private static final long USUAL_SPLIT_BYTES = 12 << 20;
@@ -44,7 +47,7 @@ final class InputOrder {
   private static final double TEXT_SHARE = 0.25;
 
   /** If a file that cannot be cut has more of the input, its rows are better spread. */
-  private static final int LEAST_UNCUT_FILES = 8;
+  private static final int LEAST_UNCUT_FILES = 3;
 
   private static final Set<TableFormat> FORMATS =
       Set.of(TableFormat.PARQUET, TableFormat.JSONL, TableFormat.CSV);
@@ -132,10 +135,10 @@ final class InputOrder {
         : new InputOrder(rows, scan, files, table.schema().format(), (long) written);
   }
 
-  /** Whether it gives one row for each that it reads. */
+  /** Whether it has no filter. A list or a text that is taken apart seldom gives fewer rows. */
   boolean keepsEveryRow() {
     return scan.filters().isEmpty()
-        && Nodes.find(rows, Node.Unary.class).stream().allMatch(Node.Project.class::isInstance);
+        && Nodes.find(rows, Node.Unary.class).stream().noneMatch(Node.Filter.class::isInstance);
   }
 
   /** The splits of a load that keeps every row, to a table with no partitions. */
@@ -211,7 +214,8 @@ final class InputOrder {
 
   /** What each split should write, of so many bytes in all. */
   private static long splitBytes(long written) {
-    long usual = Math.clamp(written / FEW_SPLITS, SMALL_SPLIT_BYTES, USUAL_SPLIT_BYTES);
+    long small = Math.clamp(written / FileLayout.FEW_BUCKETS, TINY_SPLIT_BYTES, SMALL_SPLIT_BYTES);
+    long usual = Math.clamp(written / FEW_SPLITS, small, USUAL_SPLIT_BYTES);
     return Math.max(
         Math.clamp(written / FileLayout.AMPLE_BUCKETS, usual, LARGE_SPLIT_BYTES),
         written / FileLayout.MOST_BUCKETS);
