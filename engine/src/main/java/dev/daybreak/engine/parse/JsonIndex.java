@@ -298,6 +298,18 @@ public final class JsonIndex {
     return length(key) == name.length && Bytes.hasAt(bytes, start(key), name);
   }
 
+  /** The same, but quicker, given the name's {@link #wordOf}. */
+  public boolean isKey(int key, byte[] name, long word) {
+    return wordOf(bytes, start(key), length(key)) == word
+        && (name.length < Long.BYTES || isKey(key, name));
+  }
+
+  /** It tells a name of under eight bytes from any other. */
+  public static long wordOf(byte[] text, int start, int length) {
+    return Bytes.getShortWord(text, start, Math.min(length, Long.BYTES - 1))
+        | (long) Math.min(length, 0xFF) << 56;
+  }
+
   /** The value of an object's first key of this name, or -1. */
   public int member(int object, byte[] name) {
     int end = kind(object) == OBJECT ? after(object) : 0;

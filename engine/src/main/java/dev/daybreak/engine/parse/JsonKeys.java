@@ -14,6 +14,7 @@ public final class JsonKeys {
   private final ToIntFunction<String> numberOf;
   private byte[][] keys = emptySlots(32);
   private int[] numbers = new int[keys.length];
+  private long[] words = new long[keys.length];
   private int count;
 
   /** Takes a function that always gives a name the same number. */
@@ -33,7 +34,7 @@ public final class JsonKeys {
       int slot = (hash + probe) & (keys.length - 1);
       if (keys[slot].length == 0) {
         return learn(json, key, slot);
-      } else if (json.isKey(key, keys[slot])) {
+      } else if (json.isKey(key, keys[slot], words[slot])) {
         return numbers[slot];
       }
     }
@@ -44,10 +45,12 @@ public final class JsonKeys {
     int number = numberOf.applyAsInt(json.written(key));
     if (json.length(key) > 0 && json.length(key) <= MAX_KEY_BYTES) {
       keys[slot] = Arrays.copyOfRange(json.bytes(), json.start(key), json.end(key));
+      words[slot] = JsonIndex.wordOf(keys[slot], 0, keys[slot].length);
       numbers[slot] = number;
       if (++count > keys.length / 4 && keys.length < MAX_SLOTS) {
         keys = emptySlots(2 * keys.length);
         numbers = new int[keys.length];
+        words = new long[keys.length];
         count = 0;
       }
     }

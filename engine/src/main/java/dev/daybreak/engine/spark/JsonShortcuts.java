@@ -29,10 +29,10 @@ final class JsonShortcuts {
   }
 
   /** A key, or else a position. */
-  private record Step(byte @Nullable [] key, int position) {
+  private record Step(byte @Nullable [] key, long word, int position) {
     static Step of(JsonQueries.Step step) {
-      return new Step(
-          step.key() instanceof String key ? key.getBytes(UTF_8) : null, step.position());
+      byte[] key = step.key() instanceof String name ? name.getBytes(UTF_8) : null;
+      return new Step(key, key == null ? 0 : JsonIndex.wordOf(key, 0, key.length), step.position());
     }
   }
 
@@ -73,7 +73,7 @@ final class JsonShortcuts {
       return element == NONE ? NONE : find(json, element, path, depth + 1);
     }
     for (int key = JsonIndex.firstIn(value); key < json.after(value); key = json.nextKey(key)) {
-      if (json.isKey(key, name) && json.kind(JsonIndex.valueOf(key)) != JsonIndex.NULL) {
+      if (json.isKey(key, name, path[depth].word) && json.kind(JsonIndex.valueOf(key)) != JsonIndex.NULL) {
         int found = find(json, JsonIndex.valueOf(key), path, depth + 1);
         if (found != NONE) {
           return found;
