@@ -100,12 +100,36 @@ class RandomValuesTest {
         "DECLARE a = uuid(); DECLARE b = uuid(); SELECT count(DISTINCT a) = 1 AND every(a != b) FROM t",
         "CREATE TABLE lake.l (u STRING); INSERT INTO lake.l VALUES (uuid()), (uuid()); INSERT INTO lake.l VALUES (uuid()), (uuid()); SELECT count(DISTINCT u) = 4 FROM lake.l",
         "CREATE TABLE lake.l AS SELECT k, '' u FROM t; UPDATE lake.l SET u = uuid(); SELECT count(DISTINCT u) = 20000 FROM lake.l",
+        "CREATE TABLE lake.l AS SELECT k FROM t; DELETE FROM lake.l WHERE k % 100 = 3; SELECT count(DISTINCT uuid()) = 19800 FROM lake.l",
         "CREATE TABLE lake.l AS SELECT k FROM t; DELETE FROM lake.l WHERE rand() < 0.5; SELECT count(*) BETWEEN 9700 AND 10300 FROM lake.l",
         "CREATE TABLE lake.l AS SELECT 0L k, '' u; MERGE INTO lake.l USING range(9) ON k = id WHEN MATCHED THEN UPDATE SET u = uuid() WHEN NOT MATCHED THEN INSERT (k, u) VALUES (id, uuid()); SELECT count(DISTINCT u) = 9 AND min(u) != '' FROM lake.l",
         "CACHE TABLE c AS SELECT uuid() u FROM t; CREATE TABLE lake.l AS TABLE c; SELECT count(*) = 20000 FROM c JOIN lake.l USING (u)"
       })
   void holds(String sql) throws IOException {
     assertThat(run(sql, "a", 4)).containsExactly("true");
+  }
+
+  /** Two files are alike, and so are many rows in each. */
+  @ParameterizedTest
+  @ValueSource(strings = {"parquet", "orc", "csv", "json"})
+  void rowsOfFilesAreNamedByTheirPlaces(String format) throws IOException {
+    Path folder = scratch.resolve(format);
+    rig.run(
+        "INSERT OVERWRITE DIRECTORY '%s' USING %s OPTIONS (header true) SELECT id %% 50 k, 'x' v FROM range(30000)"
+            .formatted(folder, format));
+    Path written;
+    try (var files = Files.newDirectoryStream(folder, "part-*")) {
+      written = files.iterator().next();
+    }
+    Files.copy(written, folder.resolve("twin." + format));
+    String view = "CREATE TEMP VIEW f USING %s OPTIONS (path '%s'%s); ".formatted(format, folder, format.equals("csv") ? ", header true" : "");
+    assertThat(run(view + "SELECT count(DISTINCT uuid()) FROM f", "a", 4)).containsExactly("60000");
+    String thinned = view + "SELECT * FROM (SELECT k, uuid() u FROM f) WHERE k = 7";
+    List<String> rows = run(thinned, "a", 1);
+    assertThat(rows).hasSize(1200).doesNotHaveDuplicates().isEqualTo(run(thinned, "a", 40));
+    assertThat(
+            run(view + "WITH w AS (SELECT k, uuid() u FROM f) SELECT count(*) FROM w a JOIN w b ON a.u = b.u AND a.k = b.k WHERE a.k = 7", "a", 4))
+        .containsExactly("1200");
   }
 
   @Test

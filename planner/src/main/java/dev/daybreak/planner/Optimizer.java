@@ -22,6 +22,7 @@ import dev.daybreak.planner.rewrite.JoinOrder;
 import dev.daybreak.planner.rewrite.JoinedTotals;
 import dev.daybreak.planner.rewrite.LateValues;
 import dev.daybreak.planner.rewrite.OrderedEnds;
+import dev.daybreak.planner.rewrite.PlacedDraws;
 import dev.daybreak.planner.rewrite.Pushdown;
 import dev.daybreak.planner.rewrite.RankFilters;
 import dev.daybreak.planner.rewrite.RollUps;
@@ -58,6 +59,7 @@ public final class Optimizer {
             .distinct()
             .toList();
     Node node = Nodes.rewrite(select.root(), each -> RollUps.rewrite(each, ids));
+    node = Nodes.rewrite(node, each -> PlacedDraws.rewrite(each, tables, ids));
     node = Pushdown.apply(node);
     node = Nodes.rewrite(node, RankFilters::rewrite);
     node = Nodes.rewrite(node, WindowMerging::rewrite);

@@ -12,6 +12,7 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Set;
+import java.util.UUID;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,11 @@ final class BinaryKernels {
     kernels.define("lpad", args -> padded(args, true));
     kernels.define("rpad", args -> padded(args, false));
     kernels.define("make_valid_utf8", args -> new String(args.bytes(0), UTF_8));
+    kernels.define(
+        "uuid of bits",
+        args ->
+            new UUID((args.whole(0) & ~0xF000L) | 0x4000, args.whole(1) << 2 >>> 2 | Long.MIN_VALUE)
+                .toString());
     kernels.define("sha2", BinaryKernels::sha2);
     kernels.define("encode", BinaryKernels::encode);
     kernels.define("decode", BinaryKernels::decode);

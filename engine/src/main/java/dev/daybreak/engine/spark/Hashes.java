@@ -2,6 +2,7 @@ package dev.daybreak.engine.spark;
 
 import dev.daybreak.engine.column.Bytes;
 import dev.daybreak.engine.nested.NestedReader;
+import dev.daybreak.engine.text.TextWriter;
 import dev.daybreak.plan.Type;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -20,6 +21,7 @@ final class Hashes implements SparkKernels.Body {
 
   private final boolean wide;
   private final JavaValues values = new JavaValues();
+  private final TextWriter text = new TextWriter();
   private final byte[] word = new byte[Long.BYTES];
 
   Hashes(boolean wide) {
@@ -36,7 +38,7 @@ final class Hashes implements SparkKernels.Body {
       return seed;
     }
     if (!type.nested()) {
-      return ofLeaf(type, values.readLeaf(type.string() ? Type.BINARY : type, reader), seed);
+      return ofLeaf(type, reader, seed);
     }
     long hash = seed;
     reader.enter();
@@ -47,21 +49,30 @@ final class Hashes implements SparkKernels.Body {
     return hash;
   }
 
-  private long ofLeaf(Type type, Object value, long seed) {
+  private long ofLeaf(Type type, NestedReader reader, long seed) {
     return switch (type.kind()) {
-      case BOOLEAN -> ofNumber((boolean) value ? 1 : 0, Integer.BYTES, seed);
-      case TINYINT, SMALLINT, INTEGER, DATE -> ofNumber((long) value, Integer.BYTES, seed);
-      case FLOAT -> ofNumber(Float.floatToIntBits((float) value + 0f), Integer.BYTES, seed);
-      case DOUBLE -> ofNumber(Double.doubleToLongBits((double) value + 0.0), Long.BYTES, seed);
-      case VARCHAR, BINARY -> ofBytes((byte[]) value, ((byte[]) value).length, seed);
-      case DECIMAL, HUGEINT -> {
-        BigInteger digits = ((BigDecimal) value).unscaledValue();
-        byte[] bytes = digits.toByteArray();
-        yield type.wide()
-            ? ofBytes(bytes, bytes.length, seed)
-            : ofNumber(digits.longValue(), Long.BYTES, seed);
+      case BOOLEAN, TINYINT, SMALLINT, INTEGER, DATE ->
+          ofNumber(reader.readLong(), Integer.BYTES, seed);
+      case FLOAT ->
+          ofNumber(Float.floatToIntBits((float) reader.readReal() + 0f), Integer.BYTES, seed);
+      case DOUBLE -> ofNumber(Double.doubleToLongBits(reader.readReal() + 0.0), Long.BYTES, seed);
+      case VARCHAR, BINARY -> {
+        text.clear();
+        reader.readBytes(text);
+        yield ofBytes(text.bytes(), text.size(), seed);
       }
-      default -> ofNumber((long) value, Long.BYTES, seed);
+      case DECIMAL, HUGEINT -> {
+        if (!type.wide()) {
+          yield ofNumber(reader.readLong(), Long.BYTES, seed);
+        }
+        byte[] bytes = ((BigDecimal) values.readLeaf(type, reader)).unscaledValue().toByteArray();
+        yield ofBytes(bytes, bytes.length, seed);
+      }
+      default ->
+          ofNumber(
+              type.nanos() ? (long) values.readLeaf(type, reader) : reader.readLong(),
+              Long.BYTES,
+              seed);
     };
   }
 

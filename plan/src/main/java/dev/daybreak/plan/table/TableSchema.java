@@ -202,7 +202,7 @@ public record TableSchema(
 
   /** Whether a row has its value from where its file lies, and not from what that holds. */
   public boolean isPartition(String column) {
-    return column.equals(FileMetadata.NAME)
+    return RowPlace.isUnlisted(column)
         || partitionColumns().stream().anyMatch(field -> field.name().equals(column));
   }
 

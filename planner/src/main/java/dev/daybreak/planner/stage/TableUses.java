@@ -6,7 +6,7 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.stage.TableUse;
 import dev.daybreak.plan.table.ColumnStats;
-import dev.daybreak.plan.table.FileMetadata;
+import dev.daybreak.plan.table.RowPlace;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.planner.cost.Estimate;
 import dev.daybreak.planner.cost.Estimator;
@@ -82,7 +82,7 @@ public final class TableUses {
   /** Its filters will see the rows that pruning would have skipped, so they must not fail. */
   private boolean suits(Node.Scan scan) {
     double rows = (double) estimator.table(scan).rows();
-    return scan.columns().stream().noneMatch(column -> column.name().equals(FileMetadata.NAME))
+    return scan.columns().stream().noneMatch(column -> RowPlace.isUnlisted(column.name()))
         && rows >= (double) MIN_LANES * (double) sizing.laneRows()
         && estimator.rowsRead(scan) >= MIN_READ_SHARE * rows
         && scan.filters().stream()

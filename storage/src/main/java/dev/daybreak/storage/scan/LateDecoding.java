@@ -10,6 +10,12 @@ import dev.daybreak.engine.expr.Predicate;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
+import dev.daybreak.engine.column.LongColumn;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.RowPlace;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import net.jpountz.xxhash.XXHashFactory;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
@@ -49,6 +55,12 @@ final class LateDecoding {
   private final @Nullable Column[] decoded;
 
   private final List<Symbol> symbols;
+  private final String table;
+
+  /** The position of any {@link RowPlace#PLACE}, or -1. */
+  private final int placeColumn;
+
+  private final long[] places;
   private final int[] left = new int[Batch.MAX_ROWS];
   private final int[] passed = new int[Batch.MAX_ROWS];
   private @Nullable String folder;
@@ -72,6 +84,9 @@ final class LateDecoding {
     gatherers = symbols.stream().map(_ -> new Gatherer()).toArray(Gatherer[]::new);
     partitionValues = new Column[symbols.size()];
     decoded = new Column[symbols.size()];
+    table = request.schema().url();
+    placeColumn = symbols.stream().map(Symbol::name).toList().indexOf(RowPlace.PLACE);
+    places = new long[placeColumn < 0 ? 0 : Batch.MAX_ROWS];
   }
 
   /** The filters in order, cut before each that needs a column that those before it did not. */
@@ -104,10 +119,18 @@ final class LateDecoding {
             ConstantColumns.of(
                 Constants.evaluate(
                     FileMetadata.of(escaped(file.url()), file.size(), file.modifiedMs())));
-      } else if (inSource[i] < 0 && !folder.equals(before)) {
+      } else if (symbols.get(i).name().equals(RowPlace.FILE)) {
+        partitionValues[i] = ConstantColumns.of(Literal.of(Type.BIGINT, hashOf(file.url())));
+      } else if (i != placeColumn && inSource[i] < 0 && !folder.equals(before)) {
         partitionValues[i] = ConstantColumns.of(Partitions.valueOf(symbols.get(i), folder));
       }
     }
+  }
+
+  /** A copy of a table in another folder has the same hashes. */
+  private long hashOf(String url) {
+    byte[] path = (url.startsWith(table) ? "." + url.substring(table.length()) : url).getBytes(UTF_8);
+    return XXHashFactory.safeInstance().hash64().hash(path, 0, path.length, 0);
   }
 
   private static String escaped(String url) {
@@ -121,6 +144,12 @@ final class LateDecoding {
   /** The outputs for those of the source's current rows that pass, or null if none does. */
   @Nullable Batch read(RowSource source, int rows) {
     Arrays.fill(decoded, null);
+    if (placeColumn >= 0) {
+      for (int row = 0; row < rows; row++) {
+        places[row] = source.placeOf(row, rows);
+      }
+      decoded[placeColumn] = new LongColumn(places, null);
+    }
     int count = rows;
     for (int step = source.allPass() ? firstKeyFilter : 0; step < steps.size(); step++) {
       int kept = steps.get(step).select(batch(step, source, count < rows, count), passed);
@@ -139,7 +168,7 @@ final class LateDecoding {
     Column[] columns = new Column[needs[step].length];
     for (int i = 0; i < columns.length; i++) {
       int column = needs[step][i];
-      Column values = inSource[column] < 0 ? partitionValues[column] : decoded[column];
+      Column values = inSource[column] < 0 && column != placeColumn ? partitionValues[column] : decoded[column];
       if (values == null) {
         values = source.read(inSource[column], narrowed ? left : null, count);
         decoded[column] = values;

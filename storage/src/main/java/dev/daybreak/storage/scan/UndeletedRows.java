@@ -102,6 +102,11 @@ final class UndeletedRows implements RowSource {
   }
 
   @Override
+  public long placeOf(int row, int rows) {
+    return firstInBatch + (thinned ? kept[row] : row);
+  }
+
+  @Override
   public boolean allPass() {
     return !testsNumbers && source.allPass();
   }

@@ -4,4 +4,9 @@ package dev.daybreak.storage.source;
 public interface PlacedRows extends RowSource {
   /** The position after the current rows, which are consecutive. The file's first row is at 0. */
   long endPosition();
+
+  @Override
+  default long placeOf(int row, int rows) {
+    return endPosition() - rows + row;
+  }
 }

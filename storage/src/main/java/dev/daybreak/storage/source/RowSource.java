@@ -2,6 +2,7 @@ package dev.daybreak.storage.source;
 
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.plan.table.FilePiece;
+import dev.daybreak.plan.table.RowPlace;
 import org.jspecify.annotations.Nullable;
 
 /** Reads pieces of files of one format, a batch at a time, decoding only what it is asked for. */
@@ -22,6 +23,9 @@ public interface RowSource extends AutoCloseable {
    * @param rows the first {@code count} are the rows wanted, ascending; null for all
    */
   Column read(int column, int @Nullable [] rows, int count);
+
+  /** The {@link RowPlace#PLACE} of one of the current rows, which are so many. */
+  long placeOf(int row, int rows);
 
   @Override
   void close();

@@ -7,7 +7,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Symbol;
-import dev.daybreak.plan.table.FileMetadata;
+import dev.daybreak.plan.table.RowPlace;
 import dev.daybreak.plan.table.FolderCheck;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.storage.source.Bounds;
@@ -29,7 +29,7 @@ final class PartitionFilter {
         scan.columns().stream()
             .filter(
                 column ->
-                    schema.isPartition(column.name()) && !column.name().equals(FileMetadata.NAME))
+                    schema.isPartition(column.name()) && !RowPlace.isUnlisted(column.name()))
             .filter(column -> schema.folderChecks().get(column.name()) != FolderCheck.EVERYWHERE)
             .toList();
     filters =

@@ -122,7 +122,7 @@ final class Lines implements Records {
           && values.size() < TextFile.USUAL_BLOCK_BYTES
           && (text.offset() < end || !objects.isEmpty())) {
         if (objects.poll() instanceof byte[] object) {
-          store(cells, rows++, object, 0, object.length, offsetOfObjects);
+          store(cells, rows++, object, 0, object.length, offsetOfObjects++);
           continue;
         }
         int after = nextLine();
@@ -195,6 +195,9 @@ final class Lines implements Records {
   }
 
   private void store(Cells cells, int row, byte[] bytes, int start, int length, long offset) {
+    if (!onlyCounts) {
+      cells.offsets[row] = offset;
+    }
     if (onlyCounts || cells.starts.isEmpty()) {
       return;
     }
@@ -210,7 +213,6 @@ final class Lines implements Records {
     if (JsonDocument.isRead(file)) {
       JsonDocument.restore(values.bytes(), from, values.size());
     }
-    cells.offsets[row] = offset;
     cells.starts.getFirst()[row] = from;
     cells.lengths.getFirst()[row] = values.size() - from;
   }

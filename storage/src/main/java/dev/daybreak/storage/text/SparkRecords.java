@@ -83,6 +83,7 @@ final class SparkRecords implements RowSource {
   private final List<Gatherer> gatherers;
   private final Gatherer dropping = new Gatherer();
   private final int[] kept = new int[Batch.MAX_ROWS];
+  private boolean hasDropped;
   private Column records = Columns.nulls(Type.VARCHAR);
 
   SparkRecords(ObjectStore store, ScanRequest request, List<FilePiece> pieces, TaskContext task) {
@@ -157,6 +158,7 @@ final class SparkRecords implements RowSource {
   @Override
   public int advance() {
     wholeBatch = null;
+    hasDropped = false;
     for (int rows; (rows = lines.advance()) > 0; ) {
       Column texts = lines.read(0, null, rows);
       plainLines =
@@ -191,7 +193,8 @@ final class SparkRecords implements RowSource {
         return rows;
       }
       if (count > 0) {
-        records = count < rows ? dropping.gather(records, kept, count) : records;
+        hasDropped = count < rows;
+        records = hasDropped ? dropping.gather(records, kept, count) : records;
         return count;
       }
     }
@@ -200,6 +203,11 @@ final class SparkRecords implements RowSource {
 
   private static boolean isOfArray(Column lines, int row) {
     return TextWriter.show(Type.VARCHAR, lines, row).indexOf(Lines.OF_ARRAY) == 0;
+  }
+
+  @Override
+  public long placeOf(int row, int rows) {
+    return lines.placeOf(hasDropped ? kept[row] : row, rows);
   }
 
   @Override

@@ -292,6 +292,11 @@ public final class TextSource implements RowSource {
   }
 
   @Override
+  public long placeOf(int row, int rows) {
+    return cells.offsets[row];
+  }
+
+  @Override
   public boolean allPass() {
     return false;
   }

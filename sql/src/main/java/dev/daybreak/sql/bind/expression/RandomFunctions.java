@@ -112,7 +112,8 @@ public final class RandomFunctions {
               .formatted(name, fixed, takesSeed ? ", and may take a seed" : ""));
     }
     long site = nextSite();
-    var draw = new Draw(args.size() > fixed ? seedOf(args.getLast()) : ownSeed(site), site);
+    boolean seeded = args.size() > fixed;
+    var draw = new Draw(seeded ? seedOf(args.getLast()) : ownSeed(site), seeded, site);
     return switch (name) {
       case "rand", "random" -> draw.fraction(0);
       // A sample and a rand() of its rows may well have the same seed.
@@ -148,13 +149,13 @@ public final class RandomFunctions {
   }
 
   /** One call's random bits. */
-  private record Draw(long seed, long site) {
+  private record Draw(long seed, boolean seeded, long site) {
     /** Each stream has 64 bits of its own for each row. */
     Expr bits(Expr stream) {
       return hash(
           Build.bigint(seed),
           stream,
-          RowValues.of(RowValues.Kind.HASH, site, List.of(), Type.BIGINT),
+          RowValues.of(RowValues.Kind.HASH, site, List.of(Literal.of(seeded)), Type.BIGINT),
           RowValues.of(RowValues.Kind.COPY, site, List.of(), Type.BIGINT));
     }
 
@@ -189,27 +190,12 @@ public final class RandomFunctions {
 
   /** Of version 4, as text. */
   private static Expr uuid(Draw draw) {
-    return Lambdas.let(
-        digits(draw.bits(Build.bigint(3)), ~0xF000L, 0x4000),
-        digits(draw.bits(Build.bigint(4)), -1L >>> 2, Long.MIN_VALUE),
-        (high, low) ->
-            call(
-                "concat_ws",
-                Literal.of("-"),
-                part(high, 1, 8),
-                part(high, 9, 4),
-                part(high, 13, 4),
-                part(low, 1, 4),
-                part(low, 5, 12)));
-  }
-
-  private static Expr digits(Expr bits, long kept, long set) {
-    Expr marked = call("|", call("&", bits, Build.bigint(kept)), Build.bigint(set));
-    return call("lower", call("lpad", call("hex", marked), integer(16), Literal.of("0")));
-  }
-
-  private static Expr part(Expr text, int from, int length) {
-    return call("substr", text, integer(from), integer(length));
+    return Call.of(
+        Function.TRY_SPARK,
+        Type.VARCHAR,
+        Literal.of("uuid of bits"),
+        draw.bits(Build.bigint(3)),
+        draw.bits(Build.bigint(4)));
   }
 
   private static Expr uniform(Draw draw, Expr least, Expr end) {

@@ -19,6 +19,7 @@ import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Ordering;
 import dev.daybreak.sql.tree.Trees;
 import dev.daybreak.sql.tree.Windows;
+import dev.daybreak.plan.table.RowPlace;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -40,7 +41,7 @@ public final class RowValues {
 
   /** A call's first argument. Its second tells it from other calls of that kind. */
   enum Kind {
-    /** Of all the row's columns. */
+    /** Of all the row's columns. Its one argument says whether the draw has a seed of its own. */
     HASH,
     /** The row's place among those with its hash, from 1. With the hash it names the row. */
     COPY,
@@ -182,8 +183,10 @@ public final class RowValues {
     long earlier =
         Nodes.find(rows, Node.Window.class).stream()
             .filter(
-                window -> window.partition().stream().anyMatch(key -> key.name().equals(HASH_NAME)))
+                window -> window.partition().stream().anyMatch(key -> key.name().startsWith(HASH_NAME)))
             .count();
+    boolean seeded =
+        ofKind(Kind.HASH, calls).stream().anyMatch(call -> argsOf(call).contains(Exprs.TRUE));
     List<Expr> all = List.copyOf(rows.outputs());
     Expr bytes =
         all.isEmpty()
@@ -192,7 +195,7 @@ public final class RowValues {
                 Function.REINTERPRET,
                 Type.BINARY,
                 NestedExprs.struct(Collections.nCopies(all.size(), ""), all));
-    Symbol hash = context.ids.symbol(HASH_NAME, Type.BIGINT);
+    Symbol hash = context.ids.symbol(seeded ? HASH_NAME : RowPlace.ANY_NAME, Type.BIGINT);
     Symbol copy = context.ids.symbol("copy", Type.BIGINT);
     ofKind(Kind.HASH, calls).forEach(call -> columns.put(call, hash));
     Node hashed =
