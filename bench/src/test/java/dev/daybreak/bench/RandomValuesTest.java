@@ -122,13 +122,19 @@ class RandomValuesTest {
       written = files.iterator().next();
     }
     Files.copy(written, folder.resolve("twin." + format));
-    String view = "CREATE TEMP VIEW f USING %s OPTIONS (path '%s'%s); ".formatted(format, folder, format.equals("csv") ? ", header true" : "");
+    String view =
+        "CREATE TEMP VIEW f USING %s OPTIONS (path '%s'%s); "
+            .formatted(format, folder, format.equals("csv") ? ", header true" : "");
     assertThat(run(view + "SELECT count(DISTINCT uuid()) FROM f", "a", 4)).containsExactly("60000");
     String thinned = view + "SELECT * FROM (SELECT k, uuid() u FROM f) WHERE k = 7";
     List<String> rows = run(thinned, "a", 1);
     assertThat(rows).hasSize(1200).doesNotHaveDuplicates().isEqualTo(run(thinned, "a", 40));
     assertThat(
-            run(view + "WITH w AS (SELECT k, uuid() u FROM f) SELECT count(*) FROM w a JOIN w b ON a.u = b.u AND a.k = b.k WHERE a.k = 7", "a", 4))
+            run(
+                view
+                    + "WITH w AS (SELECT k, uuid() u FROM f) SELECT count(*) FROM w a JOIN w b ON a.u = b.u AND a.k = b.k WHERE a.k = 7",
+                "a",
+                4))
         .containsExactly("1200");
   }
 

@@ -109,14 +109,14 @@ class IcebergLayoutTest {
     // Tables that exist were laid out by this hash, and their files' names say so.
     assertThat(tables.liveFiles().stream().map(file -> nameOf(file) + " " + file.recordCount()))
         .containsExactly(
-"00000-00000.h1-2int.0of8.parquet 137200",
-"00001-00000.h1-2int.1of8.parquet 137171",
-"00002-00000.h1-2int.2of8.parquet 138107",
-"00003-00000.h1-2int.3of8.parquet 137155",
-"00004-00000.h1-2int.4of8.parquet 137793",
-"00005-00000.h1-2int.5of8.parquet 137746",
-"00006-00000.h1-2int.6of8.parquet 137970",
-"00007-00000.h1-2int.7of8.parquet 136858");
+            "00000-00000.h1-2int.0of8.parquet 137200",
+            "00001-00000.h1-2int.1of8.parquet 137171",
+            "00002-00000.h1-2int.2of8.parquet 138107",
+            "00003-00000.h1-2int.3of8.parquet 137155",
+            "00004-00000.h1-2int.4of8.parquet 137793",
+            "00005-00000.h1-2int.5of8.parquet 137746",
+            "00006-00000.h1-2int.6of8.parquet 137970",
+            "00007-00000.h1-2int.7of8.parquet 136858");
   }
 
   @ParameterizedTest(name = "{0}")

@@ -190,9 +190,6 @@ final class JoinedStrings implements Accumulator {
 
   @Override
   public long retainedBytes() {
-    return values.retainedBytes()
-        + writer.retainedBytes()
-        + 8L * heads.length
-        + 4L * links.length;
+    return values.retainedBytes() + writer.retainedBytes() + 8L * heads.length + 4L * links.length;
   }
 }

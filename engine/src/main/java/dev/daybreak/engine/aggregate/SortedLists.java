@@ -108,7 +108,9 @@ final class SortedLists {
     }
   }
 
-  /** A list has its latest value first, and values often come in order, so it works from the end. */
+  /**
+   * A list has its latest value first, and values often come in order, so it works from the end.
+   */
   private static void insertEach(int[] positions, int from, int to, StringColumn held) {
     for (int i = from, j = to - 1; i < j; i++, j--) {
       int first = positions[i];

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * collects its own text.
  */
 final class WaitingStrings {
+  private static final int FEW_ENTRIES = 64;
+
   private final int column;
   private final long maxDictionaryBytes;
   private StringTable merged = new StringTable();
@@ -32,6 +34,9 @@ final class WaitingStrings {
   private int wholeDictionaryEntries;
   private long seenTextBytes;
   private int draining;
+
+  /** Since the dictionary has had more than a few entries. */
+  private long codedValues;
 
   WaitingStrings(int column, TextPages text, long maxDictionaryBytes, double byteNanos) {
     compressor = new TextCompressor(byteNanos, this::copyDraining, this::sample);
@@ -75,7 +80,20 @@ final class WaitingStrings {
       // Giving up a few batches later would end a tiny block in every bucket.
       return false;
     }
+    if (merged.size() > FEW_ENTRIES && isSparse(strings, rows)) {
+      return false;
+    }
     return merged.fitsDictionary() && merged.retainedBytes() <= maxDictionaryBytes;
+  }
+
+  /**
+   * Whether the rows have few values, which hardly repeat. Each block would then list about as many
+   * entries as it has values, and each reader would look them all up again.
+   */
+  private boolean isSparse(Column strings, int rows) {
+    int values = Columns.values(strings, rows);
+    codedValues += values;
+    return values < rows / 4 && codedValues < 2L * (merged.size() - FEW_ENTRIES);
   }
 
   /** No rows are waiting. */

@@ -137,6 +137,9 @@ abstract sealed class ColumnBuffer {
     private int[] codes = {};
     private int[] batchCodes = {};
 
+    /** Not counting nulls, beside which any column would seem to repeat. */
+    private long codedValues;
+
     Strings(boolean keepsDictionaries, SpareArrays arrays) {
       heap = new StringHeap(arrays);
       coder = keepsDictionaries ? StringCoder.inserting(merged) : null;
@@ -147,7 +150,8 @@ abstract sealed class ColumnBuffer {
       // A few plain strings are coded too: a small block carries no dictionary.
       if (coder != null
           && merged.fitsDictionary()
-          && (source instanceof DictionaryColumn || merged.size() <= 64 + size / 4)) {
+          && (source instanceof DictionaryColumn || merged.size() <= 64 + codedValues / 4)) {
+        codedValues += Columns.values(source, count);
         codes = codes.length < capacity ? Heap.copyOf(codes, capacity) : codes;
         batchCodes = batchCodes.length < count ? new int[count] : batchCodes;
         coder.code(source, count, batchCodes);

@@ -59,6 +59,16 @@ public final class Columns {
     return nulls != null && Arrays.equals(nulls, 0, rows, ALL_NULL, 0, rows);
   }
 
+  /** How many of the rows are not null. */
+  public static int values(Column column, int rows) {
+    boolean[] nulls = column.nulls();
+    int values = rows;
+    for (int row = 0; nulls != null && row < rows; row++) {
+      values -= nulls[row] ? 1 : 0;
+    }
+    return values;
+  }
+
   /** A full batch of nulls. */
   public static Column nulls(Type type) {
     return type.bytes() ? NULL_STRINGS : NULL_NUMBERS;

@@ -13,6 +13,7 @@ public final class StringCoder {
   private final StringTable table;
   private final boolean inserts;
   private final Gatherer gatherer = new Gatherer();
+  private final Gatherer picker = new Gatherer();
   private final StringWords words = new StringWords();
   private int[] newCodes = {};
   private int[] newIds = {};
@@ -38,20 +39,35 @@ public final class StringCoder {
   public void code(Column column, int count, int[] ids) {
     if (column instanceof DictionaryColumn coded && remember(coded.dictionary(), count)) {
       translate(coded, count, ids);
-    } else if (allNull(column.nulls(), count)) {
-      // Grouping sets and several DISTINCT aggregates make such batches.
-      lookUp(gatherer.flatten(column, 1), 1, ids);
-      Arrays.fill(ids, 1, count, ids[0]);
+    } else if (column.nulls() instanceof boolean[] nulls
+        && 2 * Columns.values(column, count) < count) {
+      codeSparse(column, nulls, count, ids);
     } else {
       lookUp(gatherer.flatten(column, count), count, ids);
     }
   }
 
-  private static boolean allNull(boolean @Nullable [] nulls, int count) {
-    return nulls != null
-        && count > 0
-        && nulls[0]
-        && Arrays.equals(nulls, 0, count - 1, nulls, 1, count);
+  /** Wide tables have such columns, and grouping sets make batches with no value at all. */
+  private void codeSparse(Column column, boolean[] nulls, int count, int[] ids) {
+    makeRoom(count);
+    int values = 0;
+    for (int row = 0; row < count; row++) {
+      newCodes[values] = row;
+      values += nulls[row] ? 0 : 1;
+    }
+    int looked = Math.max(1, values);
+    lookUp(gatherer.flatten(picker.gather(column, newCodes, looked), looked), looked, newIds);
+    Arrays.fill(ids, 0, count, newIds[0]);
+    for (int i = 0; i < values; i++) {
+      ids[newCodes[i]] = newIds[i];
+    }
+  }
+
+  private void makeRoom(int count) {
+    if (newCodes.length < count) {
+      newCodes = new int[Math.max(count, 2 * newCodes.length)];
+      newIds = new int[newCodes.length];
+    }
   }
 
   /** Must follow the clearing of the table. */
@@ -78,10 +94,7 @@ public final class StringCoder {
     if (translateKnown(codes, count, ids)) {
       return;
     }
-    if (newCodes.length < count) {
-      newCodes = new int[Math.max(count, 2 * newCodes.length)];
-      newIds = new int[newCodes.length];
-    }
+    makeRoom(count);
     int fresh = 0;
     for (int row = 0; row < count; row++) {
       if (idOfCode[codes[row]] == NOT_LOOKED_UP) {

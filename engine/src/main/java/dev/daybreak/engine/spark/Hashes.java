@@ -5,7 +5,6 @@ import dev.daybreak.engine.nested.NestedReader;
 import dev.daybreak.engine.text.TextWriter;
 import dev.daybreak.plan.Type;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import net.jpountz.xxhash.XXHash64;

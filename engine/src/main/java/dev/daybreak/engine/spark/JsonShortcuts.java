@@ -73,7 +73,8 @@ final class JsonShortcuts {
       return element == NONE ? NONE : find(json, element, path, depth + 1);
     }
     for (int key = JsonIndex.firstIn(value); key < json.after(value); key = json.nextKey(key)) {
-      if (json.isKey(key, name, path[depth].word) && json.kind(JsonIndex.valueOf(key)) != JsonIndex.NULL) {
+      if (json.isKey(key, name, path[depth].word)
+          && json.kind(JsonIndex.valueOf(key)) != JsonIndex.NULL) {
         int found = find(json, JsonIndex.valueOf(key), path, depth + 1);
         if (found != NONE) {
           return found;

@@ -60,7 +60,8 @@ final class LeafValues {
     flush(reader);
     var plain = new TextWriter();
     reader.readBytes(plain);
-    buffer.append(new StringColumn(plain.bytes(), new int[1], new int[] {plain.size()}, null), 0, 1);
+    buffer.append(
+        new StringColumn(plain.bytes(), new int[1], new int[] {plain.size()}, null), 0, 1);
   }
 
   void flush(NestedReader reader) {

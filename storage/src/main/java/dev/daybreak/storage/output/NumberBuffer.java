@@ -8,7 +8,6 @@ import java.util.Arrays;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Type;
-import org.jspecify.annotations.Nullable;
 
 /** Values that are held as one long each. */
 final class NumberBuffer implements ValueBuffer {

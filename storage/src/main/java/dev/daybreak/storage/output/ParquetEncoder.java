@@ -7,8 +7,8 @@ import dev.daybreak.engine.column.Column;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableOutput;
-import dev.daybreak.storage.parquet.page.Thrift;
 import dev.daybreak.storage.parquet.page.Levels;
+import dev.daybreak.storage.parquet.page.Thrift;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -39,7 +39,8 @@ final class ParquetEncoder implements OutputEncoder {
 
   /**
    * Version 1 has snappy and plain strings. Version 2 has zstd and the delta encodings for them.
-   * Version 3 differs only for tables, whose numbers get dictionaries, text larger ones, and wide rows longer row groups.
+   * Version 3 differs only for tables, whose numbers get dictionaries, text larger ones, and wide
+   * rows longer row groups.
    */
   private final int version;
 
@@ -121,8 +122,7 @@ final class ParquetEncoder implements OutputEncoder {
 
     RowGroupBuilder() {
       for (TableOutput.Column column : columns) {
-        sinks.add(
-            column.type().nested() ? new Shredder(column, this)::append : flat(column));
+        sinks.add(column.type().nested() ? new Shredder(column, this)::append : flat(column));
       }
     }
 

@@ -67,7 +67,8 @@ final class TextBuffer implements ValueBuffer {
     }
   }
 
-  private void append(StringColumn text, int[] places, boolean @Nullable [] nulls, int from, int to) {
+  private void append(
+      StringColumn text, int[] places, boolean @Nullable [] nulls, int from, int to) {
     int first = coded ? code(text, places, nulls, from, to) : from;
     for (int row = first; row < to; row++) {
       if (nulls == null || !nulls[row]) {
@@ -92,13 +93,16 @@ final class TextBuffer implements ValueBuffer {
     return true;
   }
 
-  /** Gives the row after the last that it has taken, which is early if it gave up the dictionary. */
+  /**
+   * Gives the row after the last that it has taken, which is early if it gave up the dictionary.
+   */
   private int code(StringColumn text, int[] places, boolean @Nullable [] nulls, int from, int to) {
     char[] out = codes.withRoom(codeCount + to - from);
     for (int row = from; row < to; row++) {
       if (nulls == null || !nulls[row]) {
         int code =
-            dictionary.codeOf(text.bytes(), text.starts()[places[row]], text.lengths()[places[row]]);
+            dictionary.codeOf(
+                text.bytes(), text.starts()[places[row]], text.lengths()[places[row]]);
         out[codeCount++] = (char) code;
         if (code >= mostEntries && !admitsEntries()) {
           return row + 1;

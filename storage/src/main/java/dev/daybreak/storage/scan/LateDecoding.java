@@ -1,26 +1,26 @@
 package dev.daybreak.storage.scan;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.column.Gatherer;
+import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.engine.column.Sieve;
 import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.engine.expr.Predicate;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
-import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.plan.Literal;
-import dev.daybreak.plan.Type;
-import dev.daybreak.plan.table.RowPlace;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import net.jpountz.xxhash.XXHashFactory;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.FileMetadata;
 import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.plan.table.RowPlace;
 import dev.daybreak.storage.source.ConstantColumns;
 import dev.daybreak.storage.source.Partitions;
 import dev.daybreak.storage.source.RowSource;
@@ -33,6 +33,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import net.jpountz.xxhash.XXHashFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a scan's tests in turn, and decodes each column only at the rows that are left by then. */
@@ -129,7 +130,8 @@ final class LateDecoding {
 
   /** A copy of a table in another folder has the same hashes. */
   private long hashOf(String url) {
-    byte[] path = (url.startsWith(table) ? "." + url.substring(table.length()) : url).getBytes(UTF_8);
+    byte[] path =
+        (url.startsWith(table) ? "." + url.substring(table.length()) : url).getBytes(UTF_8);
     return XXHashFactory.safeInstance().hash64().hash(path, 0, path.length, 0);
   }
 
@@ -168,7 +170,8 @@ final class LateDecoding {
     Column[] columns = new Column[needs[step].length];
     for (int i = 0; i < columns.length; i++) {
       int column = needs[step][i];
-      Column values = inSource[column] < 0 && column != placeColumn ? partitionValues[column] : decoded[column];
+      Column values =
+          inSource[column] < 0 && column != placeColumn ? partitionValues[column] : decoded[column];
       if (values == null) {
         values = source.read(inSource[column], narrowed ? left : null, count);
         decoded[column] = values;

@@ -7,8 +7,8 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Symbol;
-import dev.daybreak.plan.table.RowPlace;
 import dev.daybreak.plan.table.FolderCheck;
+import dev.daybreak.plan.table.RowPlace;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.storage.source.Bounds;
 import dev.daybreak.storage.source.Partitions;
@@ -28,8 +28,7 @@ final class PartitionFilter {
     columns =
         scan.columns().stream()
             .filter(
-                column ->
-                    schema.isPartition(column.name()) && !RowPlace.isUnlisted(column.name()))
+                column -> schema.isPartition(column.name()) && !RowPlace.isUnlisted(column.name()))
             .filter(column -> schema.folderChecks().get(column.name()) != FolderCheck.EVERYWHERE)
             .toList();
     filters =

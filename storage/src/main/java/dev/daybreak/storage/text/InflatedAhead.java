@@ -21,8 +21,7 @@ final class InflatedAhead extends InputStream {
   /** Not those of {@link BackgroundReads}, since these wait for them. A task has at most one. */
   private static final Executor THREADS =
       Billing.through(
-          Executors.newCachedThreadPool(
-              Thread.ofPlatform().name("inflater").daemon().factory()));
+          Executors.newCachedThreadPool(Thread.ofPlatform().name("inflater").daemon().factory()));
 
   private final InputStream text;
   private final TaskContext task;

@@ -3,6 +3,7 @@ package dev.daybreak.storage.output;
 import static dev.daybreak.testkit.DuckDb.quote;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.luben.zstd.Zstd;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Literal;
@@ -23,7 +24,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import com.github.luben.zstd.Zstd;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -167,7 +167,9 @@ class OutputEncoderTest {
     files.assertSame(Reading.of(output).csv(), query);
   }
 
-  /** Dictionaries are given up at other rows in each column, also after a group has been extended. */
+  /**
+   * Dictionaries are given up at other rows in each column, also after a group has been extended.
+   */
   @Test
   void aWideTablesRowGroupsAreLongAndDependOnTheRowsAlone() throws IOException {
     String columns =

@@ -14,12 +14,12 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.RowPlace;
 import dev.daybreak.sql.bind.Context;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Ordering;
 import dev.daybreak.sql.tree.Trees;
 import dev.daybreak.sql.tree.Windows;
-import dev.daybreak.plan.table.RowPlace;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -183,7 +183,8 @@ public final class RowValues {
     long earlier =
         Nodes.find(rows, Node.Window.class).stream()
             .filter(
-                window -> window.partition().stream().anyMatch(key -> key.name().startsWith(HASH_NAME)))
+                window ->
+                    window.partition().stream().anyMatch(key -> key.name().startsWith(HASH_NAME)))
             .count();
     boolean seeded =
         ofKind(Kind.HASH, calls).stream().anyMatch(call -> argsOf(call).contains(Exprs.TRUE));
