@@ -63,6 +63,17 @@ public record TableStatement(
       dropped = files.dropped();
       tables.put(RowEdit.ROWS, files.mixed());
       select = files.mixed().files().isEmpty() ? withoutRemoval(rows) : rows;
+    } else if (removes(rows)
+        && rows.root() instanceof Node.Expand update
+        && filtersOf(update.input()) instanceof List<Expr> filters) {
+      PinnedTable all = requireNonNull(tables.get(RowEdit.ROWS));
+      EditedFiles files = EditedFiles.of(all, filters);
+      if (files.mixed().files().isEmpty() && !files.dropped().isEmpty() && !liesByKeys(all)) {
+        // Every row of these files changes, so they are loaded again, in their order.
+        requireRewritable(table);
+        dropped = files.dropped();
+        select = withoutRemoval(rows);
+      }
     }
     PinnedTable edited = removes(select) ? tables.get(RowEdit.ROWS) : null;
     var write = new TableWrite(mode, List.of());
@@ -110,8 +121,21 @@ public record TableStatement(
 
   /** The filters, if the query or its last branch only removes the rows that pass some. */
   private static @Nullable List<Expr> filtersOfRemoval(Select select) {
-    Node removal =
-        select.root() instanceof Node.Union union ? union.inputs().getLast() : select.root();
+    return filtersOf(
+        select.root() instanceof Node.Union union ? union.inputs().getLast() : select.root());
+  }
+
+  /** A load would lose the buckets by which joins find its rows. */
+  private static boolean liesByKeys(PinnedTable table) {
+    TableBuckets buckets = bucketsOfMost(table);
+    return buckets != null && buckets.keys().size() < table.schema().columns().size() - 1;
+  }
+
+  private static @Nullable TableBuckets bucketsOfMost(PinnedTable table) {
+    return TableBuckets.of(TableBuckets.apart(table).stream().findFirst().orElse(table));
+  }
+
+  private static @Nullable List<Expr> filtersOf(Node removal) {
     boolean plain =
         Nodes.find(removal, Node.class).stream()
             .allMatch(
@@ -128,9 +152,12 @@ public record TableStatement(
   private static Select withoutRemoval(Select select) {
     List<Symbol> layout = select.root().outputs();
     Node written =
-        select.root() instanceof Node.Union union
-            ? union.inputs().getFirst()
-            : new Node.Values(layout, List.of());
+        switch (select.root()) {
+          case Node.Union union -> union.inputs().getFirst();
+          case Node.Expand update ->
+              new Node.Project(update.input(), layout, update.projections().getFirst());
+          default -> new Node.Values(layout, List.of());
+        };
     int width = select.columns().size() - 1;
     return new Select(
         written,
@@ -198,8 +225,7 @@ public record TableStatement(
   }
 
   static TableOutput keyedAsMostOf(PinnedTable table, TableOutput output) {
-    TableBuckets buckets =
-        TableBuckets.of(TableBuckets.apart(table).stream().findFirst().orElse(table));
+    TableBuckets buckets = bucketsOfMost(table);
     List<String> names = output.columns().stream().map(TableOutput.Column::name).toList();
     int width = output.ownColumns().size();
     return buckets == null

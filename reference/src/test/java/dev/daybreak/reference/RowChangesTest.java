@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.HashCode;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.stage.Sink;
+import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.plan.table.DeleteFormat;
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.plan.table.IcebergUrl;
@@ -193,6 +196,45 @@ class RowChangesTest {
     assertThat(read).isEmpty();
   }
 
+  private List<Stage> stagesOf(String sql) {
+    List<Stage> stages = new ArrayList<>();
+    run(sql, tables.store, TestTable.options().withOnStage(stages::add));
+    expectAfter(sql);
+    return stages;
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"true | false", "day = 1 | false", "day = 1 AND id > 5 | true", "id % 2 = 1 | true"})
+  void anUpdateOfWholeFilesNumbersNoRow(String condition, boolean numbered) {
+    create(70_000, "day");
+    tables.table().updateProperties().set(DeleteFormat.DELETE_MODE, "merge-on-read").commit();
+    change("DELETE FROM t WHERE id % 101 = 0");
+    assertThat(
+            stagesOf("UPDATE t SET s = concat(s, '+'), day = id % 3 WHERE " + condition).stream()
+                .anyMatch(stage -> stage.program().sink() instanceof Sink.Range))
+        .isEqualTo(numbered);
+  }
+
+  @Test
+  void aSmallSourceMovesOnlyTheRowsThatItMayMatch() {
+    create(600_000);
+    Path feed = tables.parquet("SELECT range * 101 AS id FROM range(6000)", "id: 1");
+    String merge =
+        "MERGE INTO t USING f ON t.id = f.id WHEN MATCHED THEN UPDATE SET day = 3 WHEN NOT MATCHED THEN INSERT VALUES (f.id, 7, 'new')";
+    List<Stage> stages = new ArrayList<>();
+    ReferenceScript.run(
+        merge,
+        Map.of("t", TableSpec.of(tables.url()), "f", TableSpec.of(feed.toString())),
+        null,
+        tables.store,
+        TestTable.options().withOnStage(stages::add));
+    expectAfter("CREATE VIEW f AS FROM '" + feed + "'", merge);
+    assertThat(stages)
+        .anyMatch(stage -> !Nodes.find(stage.program().root(), Node.KeyFilter.class).isEmpty());
+  }
+
   /** What is left of the smaller file is written anew, and the larger is copied. */
   @ParameterizedTest
   @ValueSource(ints = {30_000, 300_000})
@@ -258,6 +300,8 @@ class RowChangesTest {
           """
       UPDATE t SET s = concat(s, 'a') WHERE id < 10          | UPDATE t SET s = concat(s, 'bb') WHERE id > 5 | 2
       UPDATE t SET s = concat(s, 'a') WHERE day = 0          | UPDATE t SET s = 'b' WHERE day = 1      | 1
+      UPDATE t SET s = concat(s, 'a') WHERE day = 0          | DELETE FROM t WHERE id = 4              | 2
+      UPDATE t SET s = concat(s, 'a')                        | INSERT INTO t VALUES (5000, 2, 'late')  | 2
       DELETE FROM t WHERE day = 0                      | INSERT INTO t VALUES (5000, 0, 'late')  | 2
       DELETE FROM t WHERE id < 10                      | INSERT INTO t VALUES (5000, 0, 'late')  | 1
           DELETE FROM t WHERE day = 0                      | UPDATE t SET s = 'b' WHERE day = 1      | 1

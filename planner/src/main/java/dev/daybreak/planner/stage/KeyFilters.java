@@ -5,6 +5,7 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.stage.PoolShape;
 import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.plan.table.RowEdit;
 import dev.daybreak.planner.cost.Spread;
 import dev.daybreak.planner.stage.KeyedScans.Target;
 import java.util.List;
@@ -20,7 +21,7 @@ final class KeyFilters {
   /** Keys that must be hashed cost more, on both sides, than numbers in a narrow range. */
   private static final double MIN_SCANNED_PER_HASHED_KEY = 4;
 
-  /** No statistic counts the combinations of several keys, so a cheap filter of them is tried. */
+  /** A filter whose use no statistic shows is tried if it is cheap. */
   private static final double MIN_SCANNED_PER_GUESS = 8;
 
   /** A filter's holder may serve this many times what the filter drops on one worker. */
@@ -74,12 +75,26 @@ final class KeyFilters {
   double rowsDropped() {
     double share = keyCount() / cutter.estimator().keyDomain(join);
     double scanned = targets.stream().map(Target::rows).mapToDouble(cutter.estimator()::rows).sum();
-    if (join.keys().size() > 1 && scanned > MIN_SCANNED_PER_GUESS * keyCount()) {
+    if (mayBeSelective() && scanned > MIN_SCANNED_PER_GUESS * keyCount()) {
       share = Math.min(share, MAX_SHARE);
     }
     boolean pays =
         share <= MAX_SHARE && keyCount() * BITS_PER_KEY <= MAX_BITS && repaysItsCopies(1 - share);
     return pays ? (1 - share) * scanned : 0;
+  }
+
+  /**
+   * Estimates take the smaller table to hold every key of the larger. But no statistic counts the
+   * combinations of several keys, and the source of a MERGE has few of its target's. Where the
+   * smaller side cannot be copied, that mistake would move the whole table.
+   */
+  private boolean mayBeSelective() {
+    return join.keys().size() > 1
+        || !join.kind().mayCopyRight()
+        || targets.stream()
+            .anyMatch(
+                target ->
+                    target.rows() instanceof Node.Scan scan && scan.table().equals(RowEdit.ROWS));
   }
 
   /**
