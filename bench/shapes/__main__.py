@@ -5,7 +5,6 @@ A shape's first round warms the engine, and of the others that with the least CP
 """
 
 import argparse
-import os
 import re
 import sys
 import tempfile
@@ -14,7 +13,7 @@ from contextlib import closing
 from pathlib import Path
 from typing import NamedTuple
 
-from engines import Daybreak, DuckDB
+from engines import Daybreak, DuckDB, cpu_seconds
 from inputs import generate
 
 from shapes import SHAPES, Shape
@@ -24,11 +23,6 @@ class Run(NamedTuple):
     cpu_s: float
     wall_s: float
     answer: list[str]
-
-
-def cpu_seconds(pids: list[int]) -> float:
-    stats = (Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split() for pid in pids)
-    return sum(int(stat[11]) + int(stat[12]) for stat in stats) / os.sysconf("SC_CLK_TCK")
 
 
 def measure(engine: Daybreak | DuckDB, shape: Shape) -> Run:

@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import urllib.request
 import uuid
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -19,13 +20,18 @@ CORES = len(os.sched_getaffinity(0))
 DAYBREAK = os.environ.get("DAYBREAK", str(Path(__file__).parents[2] / "daybreak"))
 
 
+def cpu_seconds(pids: list[int]) -> float:
+    stats = (Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split() for pid in pids)
+    return sum(int(stat[11]) + int(stat[12]) for stat in stats) / os.sysconf("SC_CLK_TCK")
+
+
 class Daybreak:
     """Workers of two slots, which write Iceberg tables to a local warehouse."""
 
-    def __init__(self, data: Path, home: Path) -> None:
+    def __init__(self, data: Path, home: Path, places: Sequence[str] = ()) -> None:
         self.data, self.pool = data, home / "pool"
-        size = ["--workers", str(max(1, CORES // 2)), "--slots", "2", "--memory", "4g", "--coordinators", "1"]
-        self.command("up", "--warehouse", str(home / "warehouse"), *size)
+        size = ["--workers", str(max(1, CORES // 2)), "--slots", "2", "--memory", "4g"]
+        self.command("up", *size, *(places or ("--coordinators", "1", "--warehouse", str(home / "warehouse"))))
         cluster = json.loads((self.pool / "cluster.json").read_text())
         self.url, self.token = cluster["coordinators"][0], cluster["token"]
         self.pids = [node["pid"] for node in cluster["nodes"]]
