@@ -23,6 +23,12 @@ import java.util.Optional;
 record DataFolder(ObjectStore store, String url) {
   private static final int COMPARED_BYTES = 1 << 20;
 
+  /**
+   * Such a file is sent with no look first. Its sender can hardly freeze within it: see {@link
+   * RewriteGuard}.
+   */
+  private static final int SENT_AT_ONCE_BYTES = 64 << 10;
+
   static DataFolder of(Sink.Target target, ObjectStore store) {
     return new DataFolder(store, TableOutput.dataFolder(target.url(), target.uploadId()));
   }
@@ -36,7 +42,10 @@ record DataFolder(ObjectStore store, String url) {
       if (ObjectStores.isLocal(url) && !Files.isDirectory(Path.of(url))) {
         throw StoreException.unmounted(url);
       }
-      Optional<ObjectInfo> old = putUnlessTaken(file, content);
+      Optional<ObjectInfo> old =
+          bytes <= SENT_AT_ONCE_BYTES
+              ? rivalOf(file, () -> store.put(file, content, Condition.IF_ABSENT))
+              : putUnlessTaken(file, content);
       boolean kept = old.isEmpty() || (old.get().size() == bytes && has(old.get(), content));
       Billing.charge(Use.storeWrite(bytes).plus(Use.storeWait(Billing.microsSince(startNanos))));
       return kept;

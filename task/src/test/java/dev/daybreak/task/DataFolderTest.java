@@ -42,7 +42,8 @@ class DataFolderTest {
 
   @Test
   void aRefusedLookDoesNotShowThatANameIsFree() throws Exception {
-    String md5 = HexFormat.of().formatHex(MessageDigest.getInstance("MD5").digest(new byte[1]));
+    byte[] large = new byte[100_000];
+    String md5 = HexFormat.of().formatHex(MessageDigest.getInstance("MD5").digest(large));
     List<Object> conditions = new ArrayList<>();
     InvocationHandler bucket =
         (_, method, arguments) -> {
@@ -61,7 +62,7 @@ class DataFolderTest {
                 getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, bucket);
     var folder = new DataFolder(store, "s3://" + UUID.randomUUID() + "/data/job");
     for (String name : List.of("first", "free", "refused")) {
-      assertThat(folder.keep(name, List.of(ByteBuffer.wrap(new byte[1])), 1)).isTrue();
+      assertThat(folder.keep(name, List.of(ByteBuffer.wrap(large)), large.length)).isTrue();
     }
     assertThat(conditions)
         .containsExactly(Condition.IF_ABSENT, Condition.ALWAYS, Condition.IF_ABSENT);

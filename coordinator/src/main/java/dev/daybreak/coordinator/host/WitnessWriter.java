@@ -24,7 +24,7 @@ final class WitnessWriter {
   private static final long STEP_BYTES = 64 << 10;
 
   /** How long a change that nothing waits for may stay unwitnessed. */
-  private static final long LINGER_MILLIS = 200;
+  private static final long LINGER_MILLIS = 1000;
 
   /** What the writer reports. */
   interface Listener {

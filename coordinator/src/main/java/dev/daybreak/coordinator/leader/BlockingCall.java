@@ -170,6 +170,7 @@ public sealed interface BlockingCall {
    * @param published the upload that it completed, if any
    * @param mayHaveStrays whether it may have opened an upload whose id was never logged
    * @param spared the upload of a later job to the same key
+   * @param onlyLeftover if not null, the job has left only the stored plan of this digest
    */
   record Clean(
       String job,
@@ -178,8 +179,20 @@ public sealed interface BlockingCall {
       @Nullable String published,
       boolean mayHaveStrays,
       @Nullable String spared,
-      boolean hasStoredPlans)
+      boolean hasStoredPlans,
+      @Nullable String onlyLeftover)
       implements BlockingCall {
+    Clean(
+        String job,
+        String url,
+        List<String> uploadIds,
+        @Nullable String published,
+        boolean mayHaveStrays,
+        @Nullable String spared,
+        boolean hasStoredPlans) {
+      this(job, url, uploadIds, published, mayHaveStrays, spared, hasStoredPlans, null);
+    }
+
     /**
      * Aborts one upload that nothing will use. A table's is the same for every leader, and stays.
      */
@@ -189,7 +202,8 @@ public sealed interface BlockingCall {
     }
 
     Clean sparing(@Nullable String other) {
-      return new Clean(job, url, uploadIds, published, mayHaveStrays, other, hasStoredPlans);
+      return new Clean(
+          job, url, uploadIds, published, mayHaveStrays, other, hasStoredPlans, onlyLeftover);
     }
   }
 
@@ -314,8 +328,17 @@ public sealed interface BlockingCall {
   /** The list is in the state store under this digest, which the log holds as the only ETag. */
   record FilesListed(int attempt, String digest) implements Result {}
 
-  /** The upload has been completed, whatever the key holds by now. */
-  record Published() implements Result {}
+  /**
+   * The upload has been completed, whatever the key holds by now.
+   *
+   * @param onlyLeftover the digest of a table's list of files, if this call has left nothing else
+   *     to sweep
+   */
+  record Published(@Nullable String onlyLeftover) implements Result {
+    Published() {
+      this(null);
+    }
+  }
 
   /**
    * The upload was not completed, and no call that has been made will complete it.

@@ -215,6 +215,10 @@ public final class BlockingCalls {
 
   /** A table's list of files goes first: without it, no leader that wakes late can commit them. */
   private BlockingCall.Cleaned clean(BlockingCall.Clean clean, BooleanSupplier stillLeads) {
+    if (clean.onlyLeftover() instanceof String digest) {
+      plans.discard(clean.job(), digest);
+      return new BlockingCall.Cleaned();
+    }
     if (clean.hasStoredPlans() && Action.of(clean.url()).listsFiles()) {
       plans.discard(clean.job());
     }

@@ -46,6 +46,7 @@ final class Cleanup {
   private boolean creationMayRecur;
 
   private final boolean inherited;
+  private @Nullable String onlyLeftover;
 
   Cleanup(Upload logged, boolean inherited, JobCalls calls, JobRun.Context leader) {
 
@@ -69,6 +70,9 @@ final class Cleanup {
   }
 
   void publishReturned(BlockingCall.Result result) {
+    if (result instanceof BlockingCall.Published published) {
+      onlyLeftover = published.onlyLeftover();
+    }
     commitRetried |=
         result instanceof BlockingCall.Unsettled || result instanceof BlockingCall.Failed;
     commitUnanswered |=
@@ -131,11 +135,9 @@ final class Cleanup {
     boolean published = ended.state() == JobState.SUCCEEDED;
     boolean table = ended.action().listsFiles();
     boolean mayBeLive = table && requireNonNull(ended.ending()).code() == ErrorCode.OUTCOME_UNKNOWN;
-    boolean hasStoredPlans =
-        !published
-            || table
-            || Stream.concat(Stream.ofNullable(ended.query()), ended.steps().stream())
-                .anyMatch(blob -> blob.bytes() == null);
+    boolean hasLargePlans =
+        Stream.concat(Stream.ofNullable(ended.query()), ended.steps().stream())
+            .anyMatch(blob -> blob.bytes() == null);
     Upload upload = ended.upload();
     // An abandoned upload may have been completed, which leaves the last one open.
     boolean closed = published && (table || upload.abandoned().isEmpty());
@@ -149,7 +151,10 @@ final class Cleanup {
         published ? upload.id() : null,
         unloggedOpens > 0 && !mayBeLive,
         null,
-        hasStoredPlans);
+        !published || table || hasLargePlans,
+        published && !inherited && !commitRetried && !hasLargePlans && upload.attempt() == 0
+            ? onlyLeftover
+            : null);
   }
 
   private static long firstPauseMicros(LoggedJob ended, @Nullable Staging staging) {

@@ -113,13 +113,9 @@ final class QueryRun extends JobRun implements Commit.Context {
       case Phase.Loading _, Phase.Ended _, Phase.Cleaning _ -> {}
     }
 
-    if (witnessed || commit.opensNothing(job.upload())) {
+    if (witnessed || commit.needsNoWitness(job)) {
       commit.advance(job.upload());
-    } else if (job.upload().id() == null
-        || job.parent() != null
-        || job.upload().publishable()
-        || (staging() instanceof Staging plan && plan.everHadLayout())) {
-      // Otherwise nothing needs the upload yet, and the witness catches up in its own time.
+    } else {
       leader.awaitWitness(this, commit.uploadVersion());
     }
   }
@@ -297,7 +293,7 @@ final class QueryRun extends JobRun implements Commit.Context {
       case BlockingCall.Opened(String uploadId) ->
           commit.opened(job.upload(), uploadId, cleanup.inDoubt());
       case BlockingCall.FilesListed list -> commit.listed(list);
-      case BlockingCall.Published() -> end(JobState.SUCCEEDED, null, null);
+      case BlockingCall.Published _ -> end(JobState.SUCCEEDED, null, null);
       case BlockingCall.Lost lost when call instanceof BlockingCall.Load ->
           planLost(job, lost.message());
       case BlockingCall.Lost _ -> commit.listLost(job);

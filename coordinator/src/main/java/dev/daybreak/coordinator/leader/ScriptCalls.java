@@ -45,6 +45,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -117,8 +118,13 @@ public final class ScriptCalls {
         Bound bound =
             plans
                 .unlogged()
-                .planning(() -> planning.bind(turn, statement, before), ScriptCalls::queriesOf);
-        switch (wanted ? bound : Discarded.rowsOf(bound, before)) {
+                .planning(
+                    () -> {
+                      Bound whole = planning.bind(turn, statement, before);
+                      return wanted ? whole : Discarded.rowsOf(whole, before);
+                    },
+                    ScriptCalls::queriesOf);
+        switch (bound) {
           case Bound.SessionChange(SessionState next) -> {
             HeapBudget.current()
                 .take(HEAP_PER_CHARACTER * Math.max(0, next.characters() - counted));
@@ -328,6 +334,9 @@ public final class ScriptCalls {
       case Bound.CatalogChange(CatalogIntent change) ->
           intent = Blob.of(new Intent(jobs.nextId(), change, call.grants()));
     }
+    Optional.ofNullable(next.work())
+        .map(ScriptCalls::queriesOf)
+        .ifPresent(plans.unlogged()::handedOn);
     List<String> tables =
         job.named().stream().filter(job.submission().tables()::containsKey).sorted().toList();
     var bound =

@@ -25,7 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +67,7 @@ public interface ScriptPlanning {
           namedTables,
           grants,
           Collections.synchronizedMap(new TreeMap<>()),
-          ConcurrentHashMap.newKeySet(),
+          Collections.synchronizedSet(new TreeSet<>()),
           begun,
           folderOutputs);
     }

@@ -76,6 +76,10 @@ public final class StoredPlans {
     store.list(plansOf(job), Integer.MAX_VALUE).forEach(object -> store.delete(object.url()));
   }
 
+  void discard(String job, String digest) {
+    store.delete(plansOf(job) + digest);
+  }
+
   /** The jobs for which {@link #keep} has stored anything that is still there. */
   public List<String> jobs() {
     return store.list(state.url() + PLANS, Integer.MAX_VALUE).stream()

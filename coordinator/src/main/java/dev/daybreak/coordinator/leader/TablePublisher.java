@@ -72,7 +72,8 @@ final class TablePublisher implements Publisher {
             .vouchingFor(publish.rival())
             .asLongAs(stillLeads);
     return switch (commit.publish(files, TableCommit.Doubt.valueOf(publish.doubt().name()))) {
-      case TableCommit.Committed() -> new BlockingCall.Published();
+      case TableCommit.Committed() ->
+          new BlockingCall.Published(commit.hasLeftNothing() ? list.digest() : null);
       case TableCommit.Rejected(JobException cause) -> unpublished(BlockingCall.Failed.of(cause));
       case TableCommit.Untraceable _
           when plans.find(publish.job(), list, WrittenFiles.class).isEmpty() ->

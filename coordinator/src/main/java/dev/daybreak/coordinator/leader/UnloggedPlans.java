@@ -33,6 +33,9 @@ public interface UnloggedPlans {
 
   default void kept(String job, Query query, Blob blob) {}
 
+  /** Forgets plans whose jobs have kept what was made of them. */
+  default void handedOn(List<Query> queries) {}
+
   /**
    * Planning that has begun may have read any snapshot. It ends first, or is done again if it needs
    * the table in this folder.

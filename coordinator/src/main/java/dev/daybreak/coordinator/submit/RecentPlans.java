@@ -123,6 +123,11 @@ final class RecentPlans implements UnloggedPlans {
   }
 
   @Override
+  public void handedOn(List<Query> queries) {
+    made.invalidateAll(queries);
+  }
+
+  @Override
   public synchronized Watch watch() {
     Map<String, Blob> plans = new ConcurrentHashMap<>(kept.asMap());
     watched.add(plans);

@@ -37,11 +37,16 @@ public final class Footers {
 
   /** The same, given any number of the file's last bytes. */
   public CompletableFuture<Footer> of(PinnedFile file, byte[] tail) {
-    return memo.get(file, () -> read.apply(file, tail));
+    return memo.get(versionOf(file), () -> read.apply(file, tail));
   }
 
   public boolean knows(PinnedFile file) {
-    return memo.has(file);
+    return memo.has(versionOf(file));
+  }
+
+  /** What a table says of a file changes with each of its deletes, and the footer does not. */
+  private static PinnedFile versionOf(PinnedFile file) {
+    return new PinnedFile(file.url(), file.size(), file.etag());
   }
 
   /**

@@ -14,6 +14,7 @@ import dev.daybreak.storage.iceberg.metadata.StoreIo;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
 import java.time.Duration;
 import java.util.Collections;
@@ -127,6 +128,8 @@ public final class TableCommit {
 
   private @Nullable Decline declined;
   private int standstills;
+  private int versionsBuilt;
+  private boolean mayHaveCreated;
 
   /** Takes a check that throws for a place that may not be written. */
   public TableCommit(
@@ -196,6 +199,17 @@ public final class TableCommit {
         new JobException(
             ErrorCode.STORE_UNAVAILABLE,
             "Other writers keep committing first to the table at %s.".formatted(root)));
+  }
+
+  /**
+   * Whether a {@link #publish} that has committed has left no work for a {@link TableSweep}. On a
+   * disk, killed workers may have left some.
+   */
+  public boolean hasLeftNothing() {
+    return earlier == Doubt.NONE
+        && versionsBuilt == 1
+        && !mayHaveCreated
+        && !ObjectStores.isLocal(root);
   }
 
   /**
@@ -434,6 +448,8 @@ public final class TableCommit {
       // At a path, a try that is under way built on an earlier version, whose successor exists.
       return IcebergUrl.isInCatalog(url) ? rejectedOnceQuiet(obstacle) : new Rejected(obstacle);
     }
+    versionsBuilt++;
+    mayHaveCreated |= current == null || written.table().base() == null;
     TableHome.Next next;
     try {
       next =

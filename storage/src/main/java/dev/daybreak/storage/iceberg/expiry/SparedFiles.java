@@ -7,10 +7,13 @@ import dev.daybreak.storage.iceberg.metadata.StoreIo;
 import dev.daybreak.storage.iceberg.metadata.UrlLists;
 import dev.daybreak.storage.iceberg.rest.RestNames;
 import dev.daybreak.storage.iceberg.warehouse.TableFolder;
+import dev.daybreak.storage.store.ObjectInfo;
 import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Files that no snapshot has any more, but that unfinished jobs may have pinned. They are listed in
@@ -30,7 +33,13 @@ public record SparedFiles(StoreIo io, String root, String owner) {
   }
 
   public boolean exist() {
-    return !notes().among(io.metadataUrls(root)).isEmpty();
+    return existAmong(io.metadataFiles(root));
+  }
+
+  public boolean existAmong(List<ObjectInfo> metadata) {
+    return !notes()
+        .among(metadata.stream().map(ObjectInfo::url).collect(Collectors.toSet()))
+        .isEmpty();
   }
 
   /** Deletes those that neither a job nor a table has. Returns whether a job keeps any. */

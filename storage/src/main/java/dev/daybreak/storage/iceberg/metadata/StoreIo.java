@@ -28,6 +28,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.zip.GZIPInputStream;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
@@ -46,6 +47,9 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("serial") // The interface is Serializable for engines that ship it to workers.
 public final class StoreIo implements FileIO {
   private static final Pattern FILE_SCHEME = Pattern.compile("^file:(//)?(?=/)");
+
+  /** A store that cannot delete them by one request gets one for each, in turn. */
+  private static final int DELETED_TOGETHER = 100;
 
   private final JudgedFiles files;
   private final Consumer<String> check;
@@ -149,8 +153,14 @@ public final class StoreIo implements FileIO {
     if (ObjectStores.isLocal(url)) {
       files.put(url, bytes, condition);
     } else {
-      KnownFiles.in(store()).put(url, new ObjectContent(bytes, store().put(url, bytes, condition)));
+      KnownFiles.in(store())
+          .wrote(url, new ObjectContent(bytes, store().put(url, bytes, condition)));
     }
+  }
+
+  /** Whether this process has given a file in a bucket this ETag within the last minute. */
+  public boolean hasJustWritten(String url, String etag) {
+    return KnownFiles.in(store()).hasJustWritten(url, etag);
   }
 
   /** Runs work that reads the table, and counts its memory against the thread's share of room. */
@@ -298,16 +308,22 @@ public final class StoreIo implements FileIO {
    * Deletes those that lie in this folder, and the checksum that Hadoop keeps beside a local one.
    */
   public void deleteAllBelow(String root, Set<String> urls) {
-    var _ =
-        SideBySide.map(
-            urls.stream()
-                .filter(url -> url.startsWith(root + "/") && !url.contains("/../"))
-                .toList(),
-            url -> {
-              deleteFile(url);
-              deleteChecksum(url);
-              return url;
-            });
+    List<String> inside =
+        urls.stream().filter(url -> url.startsWith(root + "/") && !url.contains("/../")).toList();
+    if (ObjectStores.isLocal(root)) {
+      SideBySide.each(
+          inside,
+          url -> {
+            deleteFile(url);
+            deleteChecksum(url);
+          });
+    } else {
+      List<String> names =
+          inside.stream().map(url -> urlOf(url).substring(root.length() + 1)).toList();
+      SideBySide.each(
+          names.stream().gather(Gatherers.windowFixed(DELETED_TOGETHER)).toList(),
+          some -> store().deleteAll(root + "/", some));
+    }
   }
 
   /** The same for a name that another writer may use again, as far as the store heeds the ETag. */

@@ -13,6 +13,7 @@ import dev.daybreak.storage.iceberg.commit.Targets;
 import dev.daybreak.storage.iceberg.expiry.DeadFiles;
 import dev.daybreak.storage.iceberg.expiry.SparedFiles;
 import dev.daybreak.storage.iceberg.metadata.StoreIo;
+import dev.daybreak.storage.store.ObjectInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,11 +44,12 @@ public record FolderDrop(StoreIo io, String root, String uuid, @Nullable Supplie
 
   void run(Attempt attempt) {
     Races.until(root, () -> io.briefly(root, () -> isGone(attempt)));
-    if (spared().exist()) {
+    List<ObjectInfo> left = io.metadataFiles(root);
+    if (spared().existAmong(left)) {
       attempt.askForSweep();
     }
     // The mark decides, since a refusal may have answered a second copy of the tombstone.
-    DropMarks marks = DropMarks.among(io.metadataFiles(root));
+    DropMarks marks = DropMarks.among(left);
     if (marks.numbers().get(uuid) instanceof Integer number
         && DropNote.at(io, root + "/metadata/" + DropMarks.nameFor(number, uuid)).orElse(null)
             instanceof DropNote note

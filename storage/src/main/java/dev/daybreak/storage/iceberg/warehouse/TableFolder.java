@@ -502,12 +502,13 @@ public final class TableFolder implements TableHome {
     byte[] bytes = whole.toByteArray();
     sentUrl = io.urlOf(url);
     sentBytes = bytes.length;
-    // It is not remembered, since success must rest on reading it back.
-    io.files()
-        .put(
-            sentUrl,
-            bytes,
-            stray == null ? Condition.IF_ABSENT : new Condition.IfMatch(stray.etag()));
+    Condition free = stray == null ? Condition.IF_ABSENT : new Condition.IfMatch(stray.etag());
+    if (base == null) {
+      // Only reading it back shows that this pool may read the new table.
+      io.files().put(sentUrl, bytes, free);
+    } else {
+      io.write(sentUrl, bytes, free);
+    }
   }
 
   /** This needs no read of that version, which may be damaged or too large. */

@@ -66,10 +66,17 @@ final class VersionHint {
     }
   }
 
-  /** Fails if it could not be raised past this number. It is written again, to find that out. */
+  /**
+   * Fails if it could not be raised past this number. It is written again to find that out, unless
+   * this process has just written it.
+   */
   void requireWritable(int number) {
     if (number() != number) {
       raiseTo(number);
+      return;
+    }
+    if (asRead instanceof Condition.IfMatch(String etag)
+        && io.hasJustWritten(folder + NAME, etag)) {
       return;
     }
     try {
