@@ -187,12 +187,12 @@ def test_partitioned_folders_are_written_and_name_their_files(pool, spark):
         frame = spark.range(4).withColumn("odd", F.col("id") % 2)
         frame.write.partitionBy("odd").parquet(path)
         old = spark.read.parquet(path).select("id", F.regexp_extract(F.input_file_name(), "odd=.", 0))
-        assert rows(old) == [(n, f"odd={n % 2}") for n in range(4)]
+        assert rows(old) == [(n, f"odd={n % 2}") for n in (0, 2, 1, 3)]
         frame.write.partitionBy("odd").parquet(path, mode="append")
         with pytest.raises(PySparkException, match="has changed since"):
             old.write.parquet(path, mode="overwrite")
         frame.limit(1).write.partitionBy("odd").option("partitionOverwriteMode", "dynamic").parquet(path, "overwrite")
-        assert rows(spark.read.parquet(path).select("id")) == [(0,), (1,), (1,), (3,), (3,)]
+        assert sorted(rows(spark.read.parquet(path).select("id"))) == [(0,), (1,), (1,), (3,), (3,)]
     finally:
         pool.command("team", "set", "default", "--no-folder-outputs")
 
@@ -201,7 +201,7 @@ def test_a_field_that_does_not_fit_is_null_unless_the_mode_says_otherwise(pool, 
     file = pool.folder / "misfits.csv"
     file.write_text("+4,n/a,2026/01/02,extra\n1.0,1.005,2026-1-2\n5\n")
     read = spark.read.schema("n int, amount decimal(5,2), day date")
-    assert rows(read.csv(str(file))) == [(4, None, None), (5, None, None), (None, Decimal("1.01"), date(2026, 1, 2))]
+    assert rows(read.csv(str(file))) == [(4, None, None), (None, Decimal("1.01"), date(2026, 1, 2)), (5, None, None)]
     with pytest.raises(PySparkException, match="BAD_DATA"):
         read.csv(str(file), mode="FAILFAST").collect()
     file.write_text('{"n": 1}\n{"n": 2, "am\n')
@@ -319,6 +319,52 @@ def test_a_long_chain_runs_and_a_longer_one_is_refused(spark):
         frame = frame.where("true")
     with pytest.raises(PySparkException, match="LIMIT_EXCEEDED"):
         frame.collect()
+
+
+def test_a_request_that_is_too_large_is_told_so(spark):
+    with pytest.raises(PySparkException, match="A request may have 16 MiB"):
+        spark.range(1).select(F.lit("x" * (20 << 20))).count()
+    assert spark.range(3).count() == 3
+
+
+def test_the_first_rows_of_a_file_are_its_first_lines(pool, spark):
+    (pool.folder / "lines.csv").write_text("c\na\nb\n")
+    frame = spark.read.csv(str(pool.folder / "lines.csv")).toDF("line")
+    assert (rows(frame), rows(frame.limit(2)), frame.tail(1)) == ([("c",), ("a",), ("b",)], [("c",), ("a",)], [("b",)])
+    for number in F.monotonically_increasing_id() + 1, F.row_number().over(Window.orderBy(F.lit(1))):
+        assert sorted(rows(frame.withColumn("n", number))) == [("a", 2), ("b", 3), ("c", 1)]
+
+
+def test_first_rows_read_no_further_than_they_must(pool, spark):
+    (pool.folder / "long").mkdir()
+    (pool.folder / "long/1.txt").write_text("".join(f"{n}\n" for n in range(3_000_000, 0, -1)))
+    (pool.folder / "long/2.txt").write_text("no number\n")
+    lines = spark.read.text(str(pool.folder / "long"))
+    assert rows(lines.where(F.col("value").cast("int") % 2 == 1).limit(2)) == [("2999999",), ("2999997",)]
+    assert not lines.isEmpty()
+    sparse = lines.where("value IN ('2999999', '1500000', '7', 'no number')")
+    assert rows(sparse.limit(3)) == [("2999999",), ("1500000",), ("7",)]
+
+
+def test_windows_stand_within_windows_and_beside_other_columns(spark):
+    times = [datetime(2026, 3, 29, 10, minute) for minute in (0, 5, 40)]
+    frame = spark.createDataFrame([(at,) for at in times], "at timestamp")
+    in_turn = Window.orderBy("at")
+    gap = F.col("at").cast("long") - F.lag("at").over(in_turn).cast("long")
+    frame = frame.withColumn("trip", F.count_if(gap > 600).over(in_turn)).withColumn("w", F.window("at", "30 minutes"))
+    assert frame.columns == ["at", "trip", "w"]
+    assert rows(frame.orderBy("at").select("trip", F.minute("w.end"))) == [(0, 30), (0, 30), (1, 0)]
+
+
+def test_fields_are_edited_within_a_lambda(spark):
+    frame = spark.sql("SELECT array(named_struct('a', 1, 'b', 2), NULL) AS s")
+    edited = F.transform("s", lambda each: each.withField("c", each.a + each.b).dropFields("a"))
+    assert frame.select(edited).first()[0] == [Row(b=2, c=3), None]
+
+
+def test_a_schema_says_which_nested_values_are_never_null(spark):
+    field = spark.range(2).agg(F.collect_list(F.struct("id", F.lit(None).alias("none")))).schema[0].dataType
+    assert (field.containsNull, [each.nullable for each in field.elementType]) == (False, [False, True])
 
 
 def test_errors_are_the_usual_exceptions(spark):

@@ -95,8 +95,9 @@ def test_functions_stand_wherever_a_value_can(spark):
     assert numbers.join(other, half("id") == F.col("other")).count() == 5
     assert rows(spark.sql("SELECT sum(inverse(id)) FROM range(5) WHERE id > 0 AND inverse(id) > 3")) == [(22,)]
     assert rows(numbers.select(F.explode(F.udf(lambda n: [n] * n, "array<long>")("id"))).groupBy().count()) == [(10,)]
+    assert sorted(rows(other.join(numbers, half("id") == F.col("other"), "anti"))) == [(3,), (4,)]
     with pytest.raises(PySparkException, match="join is not supported"):
-        numbers.join(other, half("id") == F.col("other"), "left").count()
+        numbers.join(other, half(F.col("id") + F.col("other")) == 1, "left").count()
 
 
 def test_a_later_step_calls_a_function_anew(spark):

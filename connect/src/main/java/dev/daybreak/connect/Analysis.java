@@ -202,11 +202,17 @@ record Analysis(Statements statements) {
                   .toList();
           case ARRAY ->
               List.of(
-                  new Part("element", type.getArray().getElementType(), " (containsNull = true)"));
+                  new Part(
+                      "element",
+                      type.getArray().getElementType(),
+                      " (containsNull = %b)".formatted(type.getArray().getContainsNull())));
           case MAP ->
               List.of(
                   new Part("key", type.getMap().getKeyType(), ""),
-                  new Part("value", type.getMap().getValueType(), " (valueContainsNull = true)"));
+                  new Part(
+                      "value",
+                      type.getMap().getValueType(),
+                      " (valueContainsNull = %b)".formatted(type.getMap().getValueContainsNull())));
           default -> List.of();
         };
     for (Part part : parts) {

@@ -8,13 +8,16 @@ import dev.daybreak.connect.plan.Messages;
 import dev.daybreak.connect.plan.PlanText;
 import dev.daybreak.connect.plan.PythonSteps;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Type;
 import dev.daybreak.sql.SqlException;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.PythonCalls;
 import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.StatementText;
+import java.util.List;
 import java.util.Map;
 import org.apache.spark.connect.proto.CheckpointCommandResult;
 import org.apache.spark.connect.proto.Command;
@@ -113,7 +116,11 @@ record Commands(Statements statements, String operation) {
     LocalRows rows =
         outcome.rows() instanceof Rows page
             ? LocalRows.ofText(page.columns(), Views.withoutHidden(statements.rowsOf(outcome)))
-            : LocalRows.NONE;
+            : statement instanceof Statement.Setting(_, var name, var value)
+                ? new LocalRows(
+                    List.of(new Field("key", Type.VARCHAR), new Field("value", Type.VARCHAR)),
+                    List.of(List.of(name, value)))
+                : LocalRows.NONE;
     return Relation.newBuilder()
         .setLocalRelation(LocalRelation.newBuilder().setData(rows.arrow()))
         .build();

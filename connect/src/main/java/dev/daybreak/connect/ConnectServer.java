@@ -1,12 +1,13 @@
 package dev.daybreak.connect;
 
 import dev.daybreak.api.client.Client;
-import dev.daybreak.connect.plan.PlanText;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.ServerStreamTracer;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -78,7 +79,14 @@ public final class ConnectServer implements AutoCloseable {
     var builder =
         NettyServerBuilder.forAddress(new InetSocketAddress(host, port))
             .directExecutor()
-            .maxInboundMessageSize(PlanText.MAX_BYTES)
+            .maxInboundMessageSize(Integer.MAX_VALUE)
+            .addStreamTracerFactory(
+                new ServerStreamTracer.Factory() {
+                  @Override
+                  public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
+                    return new RequestSize();
+                  }
+                })
             .maxConcurrentCallsPerConnection(MAX_CALLS_OF_CONNECTION)
             .keepAliveTime(1, TimeUnit.MINUTES)
             .permitKeepAliveTime(5, TimeUnit.SECONDS)

@@ -1,9 +1,13 @@
 package dev.daybreak.connect;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.Message;
 import dev.daybreak.api.client.Client;
+import dev.daybreak.connect.plan.PlanText;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
@@ -35,7 +39,8 @@ final class Exchange extends ServerCall.Listener<byte[]> {
         @Override
         public byte[] parse(InputStream stream) {
           try {
-            return stream.readAllBytes();
+            // A compressed one may be of any size. The parser refuses what is too long.
+            return stream.readNBytes(PlanText.MAX_BYTES + 1);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
@@ -53,6 +58,7 @@ final class Exchange extends ServerCall.Listener<byte[]> {
 
   private final Semaphore changes = new Semaphore(0);
   private volatile boolean abandoned;
+  private volatile boolean tooLarge;
   private boolean begun;
 
   interface Handler {
@@ -61,6 +67,12 @@ final class Exchange extends ServerCall.Listener<byte[]> {
 
   Exchange(ServerCall<byte[], byte[]> call) {
     this.call = call;
+    requireNonNull(RequestSize.OF_CALL.get())
+        .beyondLimit(
+            () -> {
+              tooLarge = true;
+              requests.add(Optional.empty());
+            });
   }
 
   Exchange start(Executor threads, Metadata headers, Admission admission, Handler handler) {
@@ -98,6 +110,12 @@ final class Exchange extends ServerCall.Listener<byte[]> {
     try {
       if (requests.poll(READ_WITHIN_S, TimeUnit.SECONDS) instanceof Optional<byte[]> message) {
         requireClient();
+        if (tooLarge) {
+          throw new JobException(
+              ErrorCode.LIMIT_EXCEEDED,
+              "A request may have %d MiB. Put large data in a DataFrame or a file, and join that."
+                  .formatted(PlanText.MAX_BYTES >> 20));
+        }
         return message.orElse(null);
       }
     } catch (InterruptedException _) {

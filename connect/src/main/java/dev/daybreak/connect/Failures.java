@@ -3,6 +3,7 @@ package dev.daybreak.connect;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Splitter;
 import com.google.protobuf.Any;
 import com.google.rpc.ErrorInfo;
 import dev.daybreak.api.client.RefusedException;
@@ -42,6 +43,18 @@ final class Failures {
           "TABLE_OR_VIEW_NOT_FOUND",
           "The table or view cannot be found. ");
 
+  /** By error condition. */
+  private static final Map<String, String> SQL_STATES =
+      Splitter.on(' ')
+          .withKeyValueSeparator('=')
+          .split(
+              "AMBIGUOUS_REFERENCE=42704 ARITHMETIC_OVERFLOW=22003 CANNOT_PARSE_TIMESTAMP=22007"
+                  + " CAST_INVALID_INPUT=22018 DATATYPE_MISMATCH=42K09 DIVIDE_BY_ZERO=22012"
+                  + " PARSE_SYNTAX_ERROR=42601 PATH_ALREADY_EXISTS=42K04 PATH_NOT_FOUND=42K03"
+                  + " TABLE_OR_VIEW_ALREADY_EXISTS=42P07 TABLE_OR_VIEW_NOT_FOUND=42P01"
+                  + " UNRESOLVED_COLUMN.WITH_SUGGESTION=42703 UNRESOLVED_ROUTINE=42883"
+                  + " UNSUPPORTED_FEATURE=0A000");
+
   private Failures() {}
 
   /**
@@ -51,6 +64,9 @@ final class Failures {
   static StatusRuntimeException ofRows(String code, String message) {
     if (!code.equals("INVALID_ARGUMENT") || message.contains("Division by zero")) {
       return of(code, message);
+    }
+    if (message.contains("is outside its array")) {
+      return named("java.lang.ArrayIndexOutOfBoundsException", "INVALID_ARRAY_INDEX", message);
     }
     return message.matches("(?s)Cannot compute \\w*(date|time).*")
         ? named("java.time.DateTimeException", "CANNOT_PARSE_TIMESTAMP", message)
@@ -109,14 +125,20 @@ final class Failures {
       case "TABLE_NOT_FOUND" ->
           named(
               ANALYSIS,
-              message.contains("There is no file") ? "PATH_NOT_FOUND" : "TABLE_OR_VIEW_NOT_FOUND",
+              message.contains("There is no file")
+                  ? "PATH_NOT_FOUND"
+                  : message.contains("has no schema")
+                      ? "SCHEMA_NOT_FOUND"
+                      : "TABLE_OR_VIEW_NOT_FOUND",
               message);
       case "OUTPUT_EXISTS" ->
           named(
               ANALYSIS,
               message.matches("(?is).*(folder|directory).*")
                   ? "PATH_ALREADY_EXISTS"
-                  : "TABLE_OR_VIEW_ALREADY_EXISTS",
+                  : message.contains("is a schema")
+                      ? "SCHEMA_ALREADY_EXISTS"
+                      : "TABLE_OR_VIEW_ALREADY_EXISTS",
               message);
       case "TYPE_MISMATCH" -> named(ANALYSIS, "DATATYPE_MISMATCH", message);
       case "INVALID_ARGUMENT" ->
@@ -126,7 +148,15 @@ final class Failures {
       case "NOT_SUPPORTED" ->
           named("java.lang.UnsupportedOperationException", "UNSUPPORTED_FEATURE", message);
       case "OVERFLOW" -> named("java.lang.ArithmeticException", "ARITHMETIC_OVERFLOW", message);
-      case "BAD_CAST" -> named("java.lang.NumberFormatException", "CAST_INVALID_INPUT", message);
+      case "BAD_CAST" ->
+          message.matches("(?s)Cannot cast the (\\w*INT|DECIMAL|DOUBLE|FLOAT).*")
+              ? named("java.lang.ArithmeticException", "CAST_OVERFLOW", message)
+              : named(
+                  message.matches("(?s).*' to (DATE|TIMESTAMP).*")
+                      ? "java.time.DateTimeException"
+                      : "java.lang.NumberFormatException",
+                  "CAST_INVALID_INPUT",
+                  message);
       case "BAD_DATA" -> named("org.apache.spark.SparkRuntimeException", code, message);
       case "FUNCTION_FAILED" -> named("org.apache.spark.api.python.PythonException", code, message);
       case "CANCELLED" -> named(GENERAL, "OPERATION_CANCELED", message);
@@ -144,6 +174,9 @@ final class Failures {
             .setDomain("org.apache.spark")
             .putMetadata("classes", "[\"" + exception + "\"]")
             .putMetadata("errorClass", condition);
+    if (SQL_STATES.get(condition) instanceof String state) {
+      info.putMetadata("sqlState", state);
+    }
     return StatusProto.toStatusRuntimeException(
         com.google.rpc.Status.newBuilder()
             .setCode(Status.Code.INTERNAL.value())

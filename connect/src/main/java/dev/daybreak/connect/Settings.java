@@ -46,11 +46,16 @@ record Settings(Statements statements) {
               """
       spark.app.name=pyspark
       spark.python.sql.dataFrameDebugging.enabled=false
+      spark.sql.adaptive.coalescePartitions.enabled=true
       spark.sql.adaptive.enabled=true
+      spark.sql.adaptive.skewJoin.enabled=true
       spark.sql.ansi.enabled=true
       spark.sql.autoBroadcastJoinThreshold=10485760b
+      spark.sql.broadcastTimeout=300000ms
       spark.sql.caseSensitive=false
       spark.sql.connect.serverStacktrace.enabled=false
+      spark.sql.defaultCatalog=spark_catalog
+      spark.sql.execution.arrow.maxRecordsPerBatch=10000
       spark.sql.execution.arrow.pyspark.enabled=false
       spark.sql.execution.arrow.pyspark.selfDestruct.enabled=false
       spark.sql.execution.arrow.useLargeVarTypes=false
@@ -63,6 +68,7 @@ record Settings(Statements statements) {
       spark.sql.files.maxPartitionBytes=134217728b
       spark.sql.legacy.timeParserPolicy=CORRECTED
       spark.sql.mapKeyDedupPolicy=EXCEPTION
+      spark.sql.parquet.compression.codec=zstd
       spark.sql.pyspark.inferNestedDictAsStruct.enabled=false
       spark.sql.pyspark.jvmStacktrace.enabled=false
       spark.sql.pyspark.legacy.inferArrayTypeFromFirstElement.enabled=false
@@ -72,7 +78,9 @@ record Settings(Statements statements) {
       spark.sql.repl.eagerEval.truncate=20
       spark.sql.session.timeZone=UTC
       spark.sql.shuffle.partitions=200
+      spark.sql.sources.default=parquet
       spark.sql.sources.partitionOverwriteMode=STATIC
+      spark.sql.storeAssignmentPolicy=ANSI
       spark.sql.timestampType=TIMESTAMP_LTZ
       """);
 
@@ -165,6 +173,7 @@ record Settings(Statements statements) {
 
   private Map<String, String> current() {
     Map<String, String> all = new HashMap<>(DEFAULTS);
+    all.put("spark.app.id", statements.session.id);
     all.putAll(statements.settings());
     all.putAll(FIXED);
     return all;

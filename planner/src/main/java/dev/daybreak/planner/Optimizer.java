@@ -28,6 +28,7 @@ import dev.daybreak.planner.rewrite.RankFilters;
 import dev.daybreak.planner.rewrite.RollUps;
 import dev.daybreak.planner.rewrite.SharedQueries;
 import dev.daybreak.planner.rewrite.SiblingTotals;
+import dev.daybreak.planner.rewrite.SmallTableOrder;
 import dev.daybreak.planner.rewrite.TopKeys;
 import dev.daybreak.planner.rewrite.UnreadSides;
 import dev.daybreak.planner.rewrite.UnusedJoins;
@@ -59,6 +60,7 @@ public final class Optimizer {
             .distinct()
             .toList();
     Node node = Nodes.rewrite(select.root(), each -> RollUps.rewrite(each, ids));
+    node = Nodes.rewrite(node, each -> SmallTableOrder.rewrite(each, tables));
     node = Nodes.rewrite(node, each -> PlacedDraws.rewrite(each, tables, ids));
     node = Pushdown.apply(node);
     node = Nodes.rewrite(node, RankFilters::rewrite);

@@ -18,7 +18,7 @@ record Attribute(
     String name,
     Object identity,
     Sight sight,
-    boolean nullable,
+    Nulls nulls,
     String metadata) {
 
   enum Sight {
@@ -29,8 +29,8 @@ record Attribute(
     DROPPED
   }
 
-  static Attribute fresh(int place, String name, boolean nullable) {
-    return new Attribute(place, "", name, new Object(), Sight.SHOWN, nullable, "");
+  static Attribute fresh(int place, String name, Nulls nulls) {
+    return new Attribute(place, "", name, new Object(), Sight.SHOWN, nulls, "");
   }
 
   boolean isShown() {
@@ -42,31 +42,42 @@ record Attribute(
   }
 
   Attribute at(int other) {
-    return new Attribute(other, qualifier, name, identity, sight, nullable, metadata);
+    return new Attribute(other, qualifier, name, identity, sight, nulls, metadata);
   }
 
   Attribute seen(Sight other) {
-    return new Attribute(place, qualifier, name, identity, other, nullable, metadata);
+    return new Attribute(place, qualifier, name, identity, other, nulls, metadata);
   }
 
   Attribute in(String alias) {
-    return new Attribute(place, alias, name, identity, sight, nullable, metadata);
+    return new Attribute(place, alias, name, identity, sight, nulls, metadata);
   }
 
   Attribute spelt(String other) {
-    return new Attribute(place, qualifier, other, identity, sight, nullable, metadata);
+    return new Attribute(place, qualifier, other, identity, sight, nulls, metadata);
   }
 
   Attribute renamed(String other) {
-    return new Attribute(place, "", other, new Object(), sight, nullable, metadata);
+    return new Attribute(place, "", other, new Object(), sight, nulls, metadata);
   }
 
   Attribute orNull(boolean mayBeNull) {
-    return new Attribute(place, qualifier, name, identity, sight, nullable || mayBeNull, metadata);
+    return new Attribute(
+        place,
+        qualifier,
+        name,
+        identity,
+        sight,
+        nulls.withWhole(nulls.whole() || mayBeNull),
+        metadata);
+  }
+
+  Attribute with(Nulls other) {
+    return new Attribute(place, qualifier, name, identity, sight, other, metadata);
   }
 
   Attribute described(String json) {
-    return new Attribute(place, qualifier, name, identity, sight, nullable, json);
+    return new Attribute(place, qualifier, name, identity, sight, nulls, json);
   }
 
   /** How many of a name's first parts mean this column, or 0. The rest would be fields. */

@@ -51,7 +51,7 @@ public final class CachedFrames {
                 rows.columns.stream(),
                 fields.stream(),
                 (column, field) ->
-                    Attribute.fresh(column.place(), field.getName(), field.getNullable())
+                    Attribute.fresh(column.place(), field.getName(), Nulls.of(field))
                         .described(field.getMetadata()))
             .toList());
   }

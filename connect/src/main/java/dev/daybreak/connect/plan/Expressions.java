@@ -5,6 +5,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.WindowCall;
+import dev.daybreak.sql.syntax.DataFrames;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Aliased;
 import dev.daybreak.sql.syntax.Expression.Star;
@@ -18,10 +19,13 @@ import dev.daybreak.sql.syntax.Parser;
 import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.Source;
 import dev.daybreak.sql.syntax.Window;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.apache.spark.connect.proto.Expression.SortOrder;
 import org.apache.spark.connect.proto.Expression.UnresolvedStar;
+import org.apache.spark.connect.proto.Expression.UpdateFields;
 import org.apache.spark.connect.proto.Expression.Window.WindowFrame;
 import org.apache.spark.connect.proto.SubqueryExpression;
 import org.jspecify.annotations.Nullable;
@@ -106,7 +110,7 @@ final class Expressions {
                   Operators.SUBSCRIPT,
                   value(value.getUnresolvedExtractValue().getChild()),
                   value(value.getUnresolvedExtractValue().getExtraction()));
-          case UPDATE_FIELDS -> new StructEdits(tree, this).of(value.getUpdateFields());
+          case UPDATE_FIELDS -> edited(value.getUpdateFields());
           case NAMED_ARGUMENT_EXPRESSION ->
               new Expression.NamedArgument(
                   tree.at(),
@@ -161,6 +165,25 @@ final class Expressions {
         ? tree.as(value, alias.getName(0))
         : new Expression.AliasedColumns(
             tree.at(), value, alias.getNameList().stream().map(tree::name).toList());
+  }
+
+  private Expression edited(UpdateFields last) {
+    Deque<Expression> args = new ArrayDeque<>();
+    for (UpdateFields edit = last; ; edit = edit.getStructExpression().getUpdateFields()) {
+      Expression path =
+          new Expression.Row(
+              tree.at(), Trees.partsOf(edit.getFieldName()).stream().map(tree::text).toList());
+      args.push(
+          new Expression.Row(
+              tree.at(),
+              edit.hasValueExpression()
+                  ? List.of(path, value(edit.getValueExpression()))
+                  : List.of(path)));
+      if (!edit.getStructExpression().hasUpdateFields()) {
+        args.push(value(edit.getStructExpression()));
+        return tree.call(DataFrames.UPDATE_FIELDS, List.copyOf(args));
+      }
+    }
   }
 
   /** A cast keeps an alias. */

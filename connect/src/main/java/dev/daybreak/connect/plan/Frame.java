@@ -53,7 +53,7 @@ final class Frame {
     return new Frame(
         rows,
         IntStream.range(0, fields.size())
-            .mapToObj(i -> Attribute.fresh(i, fields.get(i).name(), true))
+            .mapToObj(i -> Attribute.fresh(i, fields.get(i).name(), Nulls.ANYWHERE))
             .toList(),
         local,
         tree);
@@ -61,6 +61,11 @@ final class Frame {
 
   Frame with(List<Attribute> others) {
     return new Frame(rows, others, local, tree);
+  }
+
+  /** See {@link Frames#asStored}. */
+  Frame asStored(Frames frames) {
+    return new Frame(frames.asStored(rows), columns, local, tree);
   }
 
   /** The same rows, as the result of one relation of the plan. */

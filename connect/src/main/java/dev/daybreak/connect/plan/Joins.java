@@ -47,7 +47,7 @@ record Joins(Steps steps) {
                   tree.call("coalesce", left.nameOf(key), right.nameOf(rightKeys.get(i))),
                   key.name())
               : side.nameOf(key));
-      keys.add(full ? Attribute.fresh(i, key.name(), true) : key.at(i));
+      keys.add(full ? Attribute.fresh(i, key.name(), Nulls.ANYWHERE) : key.at(i));
     }
     List<Attribute> columns = new ArrayList<>(keys);
     for (Frame side : hasRight ? List.of(left, right) : List.of(left)) {

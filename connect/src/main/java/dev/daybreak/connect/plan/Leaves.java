@@ -16,6 +16,7 @@ import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.sql.syntax.SyntaxTrees;
 import dev.daybreak.sql.syntax.TimeTravel;
 import dev.daybreak.sql.syntax.TypeName;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -100,7 +101,9 @@ record Leaves(Steps steps) {
 
   Frame read(Read read) {
     Source source = sourceOf(read, steps.tree());
-    Frame frame = steps.fresh(steps.tree().everything(source), false);
+    Frame frame =
+        described(
+            steps.fresh(steps.tree().everything(source), false), read.getDataSource().getSchema());
     if (source instanceof Source.Files files && files.format().equals("json")) {
       // Spark takes a field that is always null for a string.
       Trees tree = steps.tree();
@@ -114,6 +117,19 @@ record Leaves(Steps steps) {
         ? frame.with(
             frame.columns.stream().map(column -> column.in(table.name().toString())).toList())
         : frame;
+  }
+
+  /** With the metadata of a declared schema, which only its form in JSON has. */
+  private static Frame described(Frame frame, String schema) {
+    List<Attribute> columns = new ArrayList<>(frame.columns);
+    if (schema.startsWith("{")) {
+      for (var field : DataTypes.parse(schema).getStruct().getFieldsList()) {
+        columns.replaceAll(
+            column ->
+                column.isCalled(field.getName()) ? column.described(field.getMetadata()) : column);
+      }
+    }
+    return frame.with(columns);
   }
 
   Frame sql(SQL sql, WithRelations with) {
@@ -144,7 +160,7 @@ record Leaves(Steps steps) {
             tree.everything(new Source.Generated(tree.at(), call)),
             ((double) range.getEnd() - (double) range.getStart()) / (double) range.getStep()
                 <= MAX_LOCAL_RANGE);
-    return frame.with(List.of(Attribute.fresh(0, "id", false)));
+    return frame.with(List.of(Attribute.fresh(0, "id", Nulls.of(false))));
   }
 
   Frame generated(UnresolvedTableValuedFunction function) {

@@ -186,7 +186,7 @@ public final class LocalFrames {
         IntStream.range(0, fields.size())
             .mapToObj(
                 i ->
-                    Attribute.fresh(i, fields.get(i).getName(), fields.get(i).getNullable())
+                    Attribute.fresh(i, fields.get(i).getName(), Nulls.of(fields.get(i)))
                         .described(fields.get(i).getMetadata()))
             .toList());
   }

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.spark.connect.proto.CachedRemoteRelation;
-import org.apache.spark.connect.proto.Expression.UpdateFields;
 import org.apache.spark.connect.proto.Hint;
 import org.apache.spark.connect.proto.Read;
 import org.apache.spark.connect.proto.Relation;
@@ -41,7 +40,9 @@ public final class PlanReader implements DataFrames {
         parts,
         frames -> {
           var steps = new Steps(frames, new Trees(), references, null);
-          return new Presentation(steps.tree()).of(steps.bind(plan, Set.of()), form);
+          Frame rows = steps.bind(plan, Set.of());
+          return new Presentation(steps.tree())
+              .of(form == PlanText.Form.ROWS ? rows.asStored(frames) : rows, form);
         });
   }
 
@@ -49,9 +50,8 @@ public final class PlanReader implements DataFrames {
   public Expression column(Position at, List<String> arguments) {
     org.apache.spark.connect.proto.Expression value =
         PlanText.decode(arguments.getFirst(), org.apache.spark.connect.proto.Expression.parser());
-    if (!Messages.find(value, SubqueryExpression.class).isEmpty()
-        || !Messages.find(value, UpdateFields.class).isEmpty()) {
-      throw Messages.unsupported("A subquery, withField or dropFields in this place");
+    if (!Messages.find(value, SubqueryExpression.class).isEmpty()) {
+      throw Messages.unsupported("A subquery in this place");
     }
     return new Expressions(new Trees()).value(value);
   }

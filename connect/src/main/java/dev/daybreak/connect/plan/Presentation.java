@@ -45,8 +45,8 @@ record Presentation(Trees tree) {
           struct
               .addFieldsBuilder()
               .setName(column.name())
-              .setDataType(DataTypes.of(type))
-              .setNullable(column.nullable());
+              .setDataType(column.nulls().markedIn(DataTypes.of(type)))
+              .setNullable(column.nulls().whole());
       if (!column.metadata().isEmpty()) {
         field.setMetadata(column.metadata());
       }

@@ -82,7 +82,14 @@ record SetOperations(Steps steps) {
                         ? nested.arranged(side.nameOf(own), side.typeOf(own), models.get(i))
                         : side.nameOf(own),
                 "#" + i));
-        columns.set(i, columns.get(i).at(i).orNull(own == null || own.nullable()));
+        // Fields that go by name may have other places.
+        Nulls nulls =
+            own == null
+                ? Nulls.ANYWHERE
+                : last.getByName() && !side.typeOf(own).equals(models.get(i))
+                    ? Nulls.of(own.nulls().whole())
+                    : own.nulls();
+        columns.set(i, columns.get(i).at(i).with(columns.get(i).nulls().or(nulls)));
       }
       if (numbered) {
         items.add(tree.number(place));

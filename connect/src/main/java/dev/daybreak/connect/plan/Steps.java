@@ -2,11 +2,14 @@ package dev.daybreak.connect.plan;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Frames;
+import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.SyntaxTrees;
+import dev.daybreak.sql.syntax.Window;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -15,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.connect.proto.Expression.SortOrder;
@@ -137,8 +141,10 @@ record Steps(
   }
 
   private Frame step(Relation relation, Frame input, Set<String> wanted) {
-    var columns = new Projections(this, input, wanted);
+    var columns =
+        new Projections(this, numbersRows(relation) ? input.asStored(frames) : input, wanted);
     var rows = new Selections(this, input, wanted);
+    Supplier<Selections> stored = () -> new Selections(this, input.asStored(frames), wanted);
     return switch (relation.getRelTypeCase()) {
       case PROJECT -> columns.project(relation.getProject());
       case WITH_COLUMNS -> columns.withColumns(relation.getWithColumns());
@@ -155,9 +161,9 @@ record Steps(
       case GROUP_MAP -> new PythonSteps(this).groups(relation.getGroupMap(), input);
       case FILTER -> rows.filter(relation.getFilter());
       case SORT -> rows.sort(relation.getSort());
-      case LIMIT -> rows.slice(null, tree.number(relation.getLimit().getLimit()));
-      case OFFSET -> rows.slice(tree.number(relation.getOffset().getOffset()), null);
-      case TAIL -> rows.tail(relation.getTail().getLimit());
+      case LIMIT -> stored.get().slice(null, tree.number(relation.getLimit().getLimit()));
+      case OFFSET -> stored.get().slice(tree.number(relation.getOffset().getOffset()), null);
+      case TAIL -> stored.get().tail(relation.getTail().getLimit());
       case DEDUPLICATE -> rows.distinct(relation.getDeduplicate());
       case SAMPLE -> rows.sample(relation.getSample());
       case SAMPLE_BY -> rows.sample(relation.getSampleBy());
@@ -179,6 +185,22 @@ record Steps(
           input;
       default -> throw Messages.unsupported(relation.getRelTypeCase());
     };
+  }
+
+  /** Programs take Spark's ids, or row numbers in a constant order, for those of a file's lines. */
+  private boolean numbersRows(Relation step) {
+    return Stream.concat(
+            step.getProject().getExpressionsList().stream(),
+            step.getWithColumns().getAliasesList().stream().map(each -> each.getExpr()))
+        .flatMap(value -> SyntaxTrees.find(new Expressions(tree).item(value), Invocation.class))
+        .anyMatch(
+            call ->
+                call.name().equals("monotonically_increasing_id")
+                    || (call.window() instanceof Window.Specification window
+                        && window.partition().isEmpty()
+                        && !window.order().isEmpty()
+                        && window.order().stream()
+                            .allMatch(key -> key.value() instanceof Expression.Constant)));
   }
 
   References referencesOf(boolean seesDropped, Frame... inputs) {

@@ -1,14 +1,24 @@
 package dev.daybreak.plan.table;
 
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Symbol;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Two BIGINT columns that any scan can give and no table lists. Together they name a row, however
- * its file is cut and whichever other files are read.
+ * Columns that any scan can give and no table lists. A file and a place name a row, however its
+ * file is cut and whichever other files are read.
  */
 public final class RowPlace {
   /** A hash of the file's path below its table. */
   public static final String FILE = "\0file";
+
+  /** The file's URL. Sorted by this and their place, rows are as they lie. */
+  public static final String URL = "\0url";
 
   /** The row's number in its file, or in a text its offset. */
   public static final String PLACE = "\0place";
@@ -19,12 +29,33 @@ public final class RowPlace {
    */
   public static final String ANY_NAME = "row hash for any seed";
 
-  private static final Set<String> UNLISTED = Set.of(FILE, PLACE, FileMetadata.NAME);
+  private static final Set<String> UNLISTED = Set.of(FILE, URL, PLACE, FileMetadata.NAME);
 
   private RowPlace() {}
 
   /** Whether a scan's column is one of these, or the {@link FileMetadata}. */
   public static boolean isUnlisted(String column) {
     return UNLISTED.contains(column);
+  }
+
+  /** The rows with these columns too. Null unless each is a row of a scan that suits. */
+  public static @Nullable Node addTo(Node rows, List<Symbol> place, Predicate<Node.Scan> suits) {
+    List<Symbol> outputs = Nodes.concat(rows.outputs(), place);
+    return switch (rows) {
+      case Node.Scan scan
+          when suits.test(scan)
+              && scan.columns().stream().noneMatch(column -> column.name().equals(PLACE)) ->
+          new Node.Scan(
+              scan.id(),
+              scan.table(),
+              Nodes.concat(scan.columns(), place),
+              scan.filters(),
+              outputs);
+      case Node.Filter filter when addTo(filter.input(), place, suits) instanceof Node input ->
+          new Node.Filter(input, filter.conjuncts(), outputs);
+      case Node.Project project when addTo(project.input(), place, suits) instanceof Node input ->
+          new Node.Project(input, outputs, Nodes.<Expr>concat(project.exprs(), place));
+      default -> null;
+    };
   }
 }

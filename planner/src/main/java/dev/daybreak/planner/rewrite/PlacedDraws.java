@@ -12,7 +12,6 @@ import dev.daybreak.plan.table.RowPlace;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Names the rows of {@code SELECT uuid(), * FROM t} by their {@link RowPlace}. They are then not
@@ -33,29 +32,13 @@ public final class PlacedDraws {
     List<Symbol> place =
         List.of(ids.symbol(RowPlace.FILE, Type.BIGINT), ids.symbol(RowPlace.PLACE, Type.BIGINT));
     List<Expr> others = hashed.exprs().subList(0, hashed.exprs().size() - 1);
-    return with(place, hashed.input(), tables) instanceof Node rows
+    return RowPlace.addTo(
+                hashed.input(),
+                place,
+                scan -> hasEachFileOnce(Objects.requireNonNull(tables.get(scan.table()))))
+            instanceof Node rows
         ? new Node.Project(rows, node.outputs(), Nodes.<Expr>concat(others, place))
         : node;
-  }
-
-  /** Null unless each of the rows is one of a scan. */
-  private static @Nullable Node with(
-      List<Symbol> place, Node rows, Map<String, PinnedTable> tables) {
-    List<Symbol> outputs = Nodes.concat(rows.outputs(), place);
-    return switch (rows) {
-      case Node.Scan scan when hasEachFileOnce(Objects.requireNonNull(tables.get(scan.table()))) ->
-          new Node.Scan(
-              scan.id(),
-              scan.table(),
-              Nodes.concat(scan.columns(), place),
-              scan.filters(),
-              outputs);
-      case Node.Filter filter when with(place, filter.input(), tables) instanceof Node input ->
-          new Node.Filter(input, filter.conjuncts(), outputs);
-      case Node.Project project when with(place, project.input(), tables) instanceof Node input ->
-          new Node.Project(input, outputs, Nodes.<Expr>concat(project.exprs(), place));
-      default -> null;
-    };
   }
 
   private static boolean hasEachFileOnce(PinnedTable table) {

@@ -364,10 +364,20 @@ public final class Cutter {
    * call cuts that stage. No leaf reads it, so it is kept for as long as each step asks.
    */
   @Nullable StageSummary aside(Predicate<Remainder.Input> isIt, Supplier<Node.Read> cut) {
+    return complete.get(keep(isIt, cut).stage());
+  }
+
+  /** A read of such a stage, for one whose rows may turn out to be of use. */
+  Node.Read asideRead(Predicate<Remainder.Input> isIt, Supplier<Node.Read> cut) {
+    Remainder.Input stage = keep(isIt, cut);
+    return new Node.Read(ids.fresh(), stage.stage(), false, stage.columns());
+  }
+
+  private Remainder.Input keep(Predicate<Remainder.Input> isIt, Supplier<Node.Read> cut) {
     Optional<Remainder.Input> earlier = inputs.values().stream().filter(isIt).findFirst();
     Remainder.Input stage = earlier.isPresent() ? earlier.get() : input(cut.get());
     awaited.add(stage);
-    return complete.get(stage.stage());
+    return stage;
   }
 
   /** Another leaf that reads the same stage. */

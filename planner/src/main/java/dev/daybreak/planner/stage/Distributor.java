@@ -227,6 +227,9 @@ public final class Distributor {
         node.limit() > Node.Sort.NO_LIMIT - node.offset()
             ? Node.Sort.NO_LIMIT
             : node.offset() + node.limit();
+    if (new FirstRows(cutter).of(node, needed) instanceof Flow first) {
+      return first;
+    }
     return grouped(
         node,
         visit(node.input()),

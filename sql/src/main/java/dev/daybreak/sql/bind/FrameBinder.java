@@ -131,6 +131,11 @@ public final class FrameBinder implements Frames {
   }
 
   @Override
+  public Rows asStored(Rows rows) {
+    return new Step(new RowsAsStored(context).of(((Step) rows).table));
+  }
+
+  @Override
   public boolean isAggregate(String function) {
     return context.dialect.aggregates().contains(function);
   }

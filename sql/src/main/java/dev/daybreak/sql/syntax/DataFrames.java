@@ -16,6 +16,12 @@ public interface DataFrames {
   String RELATION = "dataframe";
   String COLUMN = "dataframe_column";
 
+  /**
+   * The call for {@code withField} and {@code dropFields}. It takes the struct, and then a row for
+   * each edit, of the field's path as a row of strings, and of any new value.
+   */
+  String UPDATE_FIELDS = "update fields";
+
   Query relation(Position at, List<String> arguments);
 
   Expression column(Position at, List<String> arguments);

@@ -37,5 +37,11 @@ public interface Frames {
   /** A second use of the rows, which has the same answers of their Python functions. */
   Rows again(Rows rows);
 
+  /**
+   * The rows in the order of their files, if they have no order and come straight from a table. In
+   * Spark, programs count on that for the first rows of a file.
+   */
+  Rows asStored(Rows rows);
+
   boolean isAggregate(String function);
 }

@@ -29,7 +29,7 @@ public record SparkSettings(boolean ansi, ZoneId zone, boolean lastKeyWins) {
               + "|(repl|pyspark|connect|session\\.localRelation[^.]*)(\\..*)?"
               + "|streaming\\..*|maxConcurrentOutputFileWriters|analyzer\\.(failAmbiguousSelfJoin|maxIterations)"
               + "|sources\\.(commitProtocolClass|outputCommitterClass|parallelPartitionDiscovery\\..*)|parquet\\.(output\\.committer\\.class|fs\\.optimized\\..*)"
-              + "|(csv|sources)\\.compression.*|pivotMaxValues|subexpressionElimination\\..*"
+              + "|datetime\\.java8API\\.enabled|orc\\.impl|iceberg\\.handle-timestamp-without-timezone|(csv|sources)\\.compression.*|pivotMaxValues|subexpressionElimination\\..*"
               + "|iceberg\\.(vectorization\\.enabled|planning\\.preserve-data-grouping|distribution-mode|compression-.*|advisory-partition-size)|parquet\\.writeLegacyFormat|maxPlanStringLength"
               + "|files\\.(maxPartitionBytes|maxRecordsPerFile|openCostInBytes|m..PartitionNum)"
               + "|(parquet|orc)\\.(compression\\.codec|enableVectorizedReader|filterPushdown))");

@@ -131,8 +131,12 @@ public final class Windows {
   }
 
   public boolean isResult(Symbol symbol) {
-    return levels.containsKey(symbol)
-        || ties.values().stream().anyMatch(free -> free.isResult(symbol));
+    return levels.containsKey(symbol) || awaitsTies(symbol);
+  }
+
+  /** Whether it is a result whose level is settled only at the end, so that no call may read it. */
+  public boolean awaitsTies(Symbol symbol) {
+    return ties.values().stream().anyMatch(free -> free.isResult(symbol));
   }
 
   /** Every expression that the calls read. */

@@ -129,6 +129,7 @@ public final class CallBinder {
         new PythonFunctions(context)
             .call(call, exprs, nested.isInLambda())
             .or(() -> nested.special(call))
+            .or(() -> new FieldEdits(exprs).bind(call))
             .or(() -> context.session.call(call, exprs, context));
     if (ofList.isPresent()) {
       return ofList.get();
@@ -149,7 +150,7 @@ public final class CallBinder {
         throw text.unsupported(
             call, "A window outside the select list and GROUP BY (use the column window)");
       }
-      return exprs.column(new Name(call.at(), TimeWindows.NAME));
+      return exprs.column(new Name(call.at(), List.of(TimeWindows.TABLE, TimeWindows.NAME)));
     }
     Optional<String> advice = Advice.forFunction(call.name());
     if (advice.isPresent() && !context.spark) {

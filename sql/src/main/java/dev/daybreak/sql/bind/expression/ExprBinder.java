@@ -3,6 +3,7 @@ package dev.daybreak.sql.bind.expression;
 import com.google.common.collect.Sets;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
@@ -214,8 +215,14 @@ public final class ExprBinder {
     return expr;
   }
 
+  /** Only Spark takes one window function within another. */
   Expr bindWindowInput(Expression node) {
-    return requireNoWindow(bind(node), node, "another window function");
+    Expr input = bind(node);
+    return context.spark
+            && context.subqueries.inputsOf(input).stream().noneMatch(windows::awaitsTies)
+            && Exprs.symbols(input).stream().noneMatch(context.subqueries::isResult)
+        ? input
+        : requireNoWindow(input, node, "another window function");
   }
 
   public Expr bindCondition(Expression node) {

@@ -129,6 +129,32 @@ public final class RowValues {
     return addTo(more, values.stream().map(value -> Trees.replace(value, here)).toList());
   }
 
+  /** Adds a column for each Python call in a join's conditions that reads only this side. */
+  public Added addToSide(Node side, List<Expr> conditions) {
+    Set<Call> calls = new LinkedHashSet<>();
+    conditions.forEach(value -> collectInnermost(value, calls));
+    List<Expr> own =
+        ofKind(Kind.PYTHON, calls).stream()
+            .filter(
+                call ->
+                    !Exprs.symbols(call).isEmpty()
+                        && side.outputs().containsAll(Exprs.symbols(call)))
+            .map(Expr.class::cast)
+            .toList();
+    if (own.isEmpty()) {
+      return new Added(side, conditions);
+    }
+    Added added = addTo(side, own);
+    return addToSide(
+        added.rows,
+        conditions.stream()
+            .map(
+                value ->
+                    Trees.replace(
+                        value, Maps.toMap(own, call -> added.values.get(own.indexOf(call)))))
+            .toList());
+  }
+
   private boolean isElsewhere(Call call, Node rows) {
     return columns.get(call) instanceof Symbol column && !rows.outputs().contains(column);
   }

@@ -157,7 +157,13 @@ public final class WindowBinder {
             ? Aggregates.seesOrder(function)
                 || (spec.frame().rows() && !spec.frame().equals(Windows.WHOLE_PARTITION))
             : !RANK_PEERS.contains(function);
-    if (!seesOrder || !spec.order().isEmpty() || exprs.rowOrder.isEmpty()) {
+    // Spark demands an order, so its users write a constant for none.
+    boolean unordered =
+        spec.order().isEmpty()
+            || (exprs.context.spark
+                && (spec.frame().rows() || spec.frame().equals(Windows.UP_TO_PEERS))
+                && spec.order().stream().allMatch(key -> key.value() instanceof Literal));
+    if (!seesOrder || !unordered || exprs.rowOrder.isEmpty()) {
       return spec;
     }
     return new Windows.Spec(

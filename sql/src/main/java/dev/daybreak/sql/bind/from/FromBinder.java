@@ -22,6 +22,7 @@ import dev.daybreak.sql.bind.Context;
 import dev.daybreak.sql.bind.FrameBinder;
 import dev.daybreak.sql.bind.QueryBinder;
 import dev.daybreak.sql.bind.expression.ExprBinder;
+import dev.daybreak.sql.bind.expression.RowValues;
 import dev.daybreak.sql.bind.names.Column;
 import dev.daybreak.sql.bind.names.Scope;
 import dev.daybreak.sql.bind.names.Table;
@@ -360,7 +361,12 @@ public final class FromBinder {
   }
 
   private Node joined(
-      JoinKind kind, Node left, Node right, List<Expr> conditions, List<Expr> later) {
+      JoinKind kind, Node leftRows, Node rightRows, List<Expr> written, List<Expr> later) {
+    RowValues.Added first = context.rowValues.addToSide(leftRows, written);
+    RowValues.Added both = context.rowValues.addToSide(rightRows, first.values());
+    Node left = first.rows();
+    Node right = both.rows();
+    List<Expr> conditions = both.values();
     Relation rows = new Relation(context, left);
     List<Symbol> results =
         Exprs.symbols(conditions).stream().filter(context.subqueries::isResult).toList();

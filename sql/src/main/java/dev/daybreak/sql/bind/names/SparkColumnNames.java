@@ -16,6 +16,7 @@ import dev.daybreak.sql.scalar.Intervals;
 import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.spark.SparkDialect;
 import dev.daybreak.sql.scalar.spark.SparkTypes;
+import dev.daybreak.sql.syntax.DataFrames;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Aliased;
 import dev.daybreak.sql.syntax.Expression.AliasedColumns;
@@ -327,6 +328,9 @@ public final class SparkColumnNames {
     return switch (call.name().replaceFirst("^not ", "")) {
       case Operators.SUBSCRIPT ->
           typeOf(call.args().getFirst()).kind() == Type.Kind.STRUCT
+                  || (typeOf(call.args().getFirst()).kind() == Type.Kind.ARRAY
+                      && call.args().getLast() instanceof Text
+                      && typeOf(call.args().getFirst()).element().kind() == Type.Kind.STRUCT)
               ? String.join(".", args)
               : args.getFirst() + "[" + args.getLast() + "]";
       case "is true", "is false", "is not true", "is not false" ->
@@ -343,6 +347,11 @@ public final class SparkColumnNames {
           "(%s %s %s)".formatted(printCompared(call, args, 0), word, printCompared(call, args, 1));
       case "~" -> word + args.getFirst();
       case "between" -> negated(not, "between(" + String.join(", ", args) + ")");
+      case "*" ->
+          "("
+              + String.join(
+                  " * ", typeOf(call.args().getLast()).interval() ? args.reversed() : args)
+              + ")";
       case "div" -> "(" + String.join(" div ", args) + ")";
       case "||" -> args.stream().collect(Collectors.joining(", ", "concat(", ")"));
 
@@ -363,6 +372,17 @@ public final class SparkColumnNames {
     String name = call.name();
     if (name.equals(Operators.INTERVAL_FUNCTION)) {
       return printInterval(call);
+    }
+    if (name.equals(DataFrames.UPDATE_FIELDS)) {
+      return call.args().stream()
+          .map(
+              arg ->
+                  !(arg instanceof Row edit)
+                      ? print(arg)
+                      : edit.items().size() == 1
+                          ? "dropfield()"
+                          : "WithField(" + print(edit.items().getLast()) + ")")
+          .collect(Collectors.joining(", ", "update_fields(", ")"));
     }
     if (name.equals(PythonCalls.CALL) && call.args().getFirst() instanceof Text function) {
       return call.args().stream()
@@ -409,6 +429,7 @@ public final class SparkColumnNames {
     String printed =
         switch (name) {
           case "window" -> name;
+          case "shuffle" -> SparkCallNames.of(name, args.subList(0, 1));
           case SparkDialect.PRODUCT -> SparkCallNames.of("product", args);
           case "string_agg" -> SparkCallNames.of(call.order().isEmpty() ? name : "listagg", args);
           case "first_value", "last_value" ->

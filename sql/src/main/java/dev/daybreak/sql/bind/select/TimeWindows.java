@@ -31,6 +31,7 @@ import dev.daybreak.sql.syntax.Syntax;
 import dev.daybreak.sql.syntax.SyntaxTrees;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 
 /**
@@ -39,6 +40,7 @@ import java.util.stream.LongStream;
  */
 public record TimeWindows(Context context) {
   public static final String NAME = "window";
+  public static final String TABLE = "#time";
   private static final int MAX_OVERLAP = 1000;
 
   /** The rows of a SELECT's FROM, in its windows if it has any. */
@@ -60,14 +62,16 @@ public record TimeWindows(Context context) {
                         .toList())
             .distinct()
             .toList();
-    if (distinct.size() > 1
-        || source.names().stream().anyMatch(NameCase.sameAs(NAME))
-        || select.items().stream().anyMatch(Expression.Star.class::isInstance)) {
-      throw context.text.unsupported(calls.getLast(), "A window beside another, or beside a star,");
+    if (distinct.size() > 1) {
+      throw context.text.unsupported(calls.getLast(), "A window beside another");
     }
+    // No star shows it, and it takes the name from no column.
+    boolean hidden =
+        source.names().stream().anyMatch(NameCase.sameAs(NAME))
+            || select.items().stream().anyMatch(Expression.Star.class::isInstance);
     context.timeWindows.addAll(calls);
     return context.text.at(
-        calls.getFirst(), () -> windowed(source, new Arguments(NAME, distinct.getFirst())));
+        calls.getFirst(), () -> windowed(source, new Arguments(NAME, distinct.getFirst()), hidden));
   }
 
   private static void collect(Syntax part, List<Invocation> calls) {
@@ -81,7 +85,7 @@ public record TimeWindows(Context context) {
     }
   }
 
-  private Table windowed(Table source, Arguments args) {
+  private Table windowed(Table source, Arguments args, boolean hidden) {
     args.expect(2, 4);
     long length = micros(args, 1);
     long slide = args.size() > 2 ? micros(args, 2) : length;
@@ -123,7 +127,8 @@ public record TimeWindows(Context context) {
             .getFirst();
     return new Table(
         rows.node(),
-        Nodes.concat(source.columns(), List.of(Column.of(NAME, window))),
+        Nodes.concat(
+            source.columns(), List.of(new Column(TABLE, NAME, window, hidden, Set.of(), null))),
         source.order());
   }
 
