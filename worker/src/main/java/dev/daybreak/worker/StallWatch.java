@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -25,6 +26,8 @@ final class StallWatch {
   private static final double LEAST_STALL_S = 1;
   private static final int REMEMBERED_TICKS = 20;
   private static final double NANOS = 1e9;
+  private static final List<GarbageCollectorMXBean> COLLECTORS =
+      ManagementFactory.getGarbageCollectorMXBeans();
 
   /** Running totals, in seconds. */
   record Clocks(double wall, double collecting, double running, double queued, double stolen) {
@@ -76,9 +79,11 @@ final class StallWatch {
   }
 
   static long collectingMillis() {
-    return ManagementFactory.getGarbageCollectorMXBeans().stream()
-        .mapToLong(GarbageCollectorMXBean::getCollectionTime)
-        .sum();
+    long millis = 0;
+    for (GarbageCollectorMXBean collector : COLLECTORS) {
+      millis += collector.getCollectionTime();
+    }
+    return millis;
   }
 
   /** Runs a step of the control logic, whose time includes the wait for its lock. */

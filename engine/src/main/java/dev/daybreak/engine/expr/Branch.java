@@ -6,6 +6,7 @@ import dev.daybreak.engine.column.Gatherer;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Symbol;
 import java.util.Arrays;
 import java.util.List;
@@ -63,6 +64,14 @@ final class Branch {
       columns[i] = whole ? column : gatherers[i].gather(column, rows, count);
     }
     return evaluator.evaluate(new Batch(whole ? batch.rows() : count, columns));
+  }
+
+  /** Whether it is a column, a constant or a harmless test of numbers, and so suits all rows. */
+  static boolean isCheap(Expr expr) {
+    return !(expr instanceof Call)
+        || (isHarmless(expr)
+            && !Exprs.calls(expr, Function.IN)
+            && Exprs.symbols(expr).stream().noneMatch(column -> column.type().bytes()));
   }
 
   /** Whether an expression cannot fail, and costs about as little as picking its rows would. */

@@ -54,7 +54,8 @@ record Compiler(List<Symbol> layout, boolean perEntry, Workspace workspace) {
     }
     return switch (call.function()) {
       case AND, OR -> new Connective(call, this);
-      case CASE, COALESCE -> new Choice(call, this);
+      case CASE -> Blend.suits(call) ? new Blend(call, this) : new Choice(call, this);
+      case COALESCE -> new Choice(call, this);
       case TRY, FAULT -> new Attempt(call, this);
       case LET -> Closure.let(call, this);
       case TRANSFORM, FILTER -> new EachElement(call, this);

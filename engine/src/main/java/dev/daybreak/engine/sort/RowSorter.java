@@ -176,11 +176,22 @@ public final class RowSorter {
     for (int i = from; i < to; i++) {
       values[i] = values[i] << shift | rows[i];
     }
-    radix.sort(values, scratch, from, to, shift, bits);
+    if (!ascend(values, from, to)) {
+      radix.sort(values, scratch, from, to, shift, bits);
+    }
     int mask = (1 << shift) - 1;
     for (int i = from; i < to; i++) {
       rows[i] = (int) values[i] & mask;
     }
+  }
+
+  /** The rows of a second window often come in the order that it needs. */
+  private static boolean ascend(long[] values, int from, int to) {
+    int at = from + 1;
+    while (at < to && values[at - 1] < values[at]) {
+      at++;
+    }
+    return at >= to;
   }
 
   private void insertionSort(int from, int to, int key) {

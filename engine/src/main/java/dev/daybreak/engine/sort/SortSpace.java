@@ -65,6 +65,11 @@ final class SortSpace implements SpareArrays.User {
     return new RowSorter(order, columns, rows.rowCount(), packed, scratch).sort();
   }
 
+  /** Has room for every row, and is free once they are sorted. */
+  long[] scratch() {
+    return scratch;
+  }
+
   /** An array that is outgrown gets some room to spare, since buckets differ a little. */
   private long[] longEnough(long[] array) {
     int count = rows.rowCount();

@@ -87,6 +87,11 @@ public final class Sorter implements AutoCloseable {
     return new SortedRows.Merged(merge, rowCount, batchRows);
   }
 
+  /** Rearranges one column of what it has sorted, to which the order then no longer applies. */
+  public void moveInOrder(SortedRows.InMemory sorted, int column) {
+    Permutation.apply(sorted.order(), sorted.columns()[column], space.scratch());
+  }
+
   public void add(Batch batch) {
     // Large arrays are not doubled first and refused after.
     if (space.rows.retainedBytes() > MIN_FORESEEN_BYTES

@@ -6,15 +6,19 @@ import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.column.RowBuffer;
+import dev.daybreak.engine.column.StringColumn;
 import dev.daybreak.engine.expr.Projection;
 import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.engine.memory.TaskScratch;
 import dev.daybreak.engine.sort.SortedRows;
+import dev.daybreak.engine.sort.Sorter;
 import dev.daybreak.engine.spill.PagedSpill;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,13 +28,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class OrderedRows implements AutoCloseable {
   private final List<Symbol> layout;
+  private final Sorter sorter;
   private final SortedRows sorted;
   private final @Nullable PagedSpill pages;
   private final long count;
   private final int batchRows;
   private final Reservation memory;
+  private final BitSet moved = new BitSet();
 
-  OrderedRows(List<Symbol> layout, SortedRows sorted, TaskContext task) {
+  OrderedRows(List<Symbol> layout, Sorter sorter, SortedRows sorted, TaskContext task) {
+    this.sorter = sorter;
     this.layout = layout;
     this.sorted = sorted;
     this.memory = task.newReservation();
@@ -74,7 +81,7 @@ final class OrderedRows implements AutoCloseable {
     int[] positions = Columns.positions(symbols, layout);
     RowReader reader =
         pages == null
-            ? new InMemory((SortedRows.InMemory) sorted, positions)
+            ? new InMemory(inOrder(positions))
             : new OnDisk(pages, positions, Columns.types(symbols));
     if (symbols.size() == exprs.size()) {
       return reader;
@@ -88,6 +95,21 @@ final class OrderedRows implements AutoCloseable {
     };
   }
 
+  /**
+   * Moves these columns' values to their rows' positions. A whole column at a time stays in the
+   * cache, where a batch of each in turn does not, and most are then read several times.
+   */
+  private Column[] inOrder(int[] positions) {
+    var rows = (SortedRows.InMemory) sorted;
+    for (int position : positions) {
+      if (!moved.get(position)) {
+        moved.set(position);
+        sorter.moveInOrder(rows, position);
+      }
+    }
+    return Columns.pick(rows.columns(), positions);
+  }
+
   @Override
   public void close() {
     if (pages != null) {
@@ -98,28 +120,30 @@ final class OrderedRows implements AutoCloseable {
 
   private static final class InMemory extends RowReader {
     private final Column[] columns;
-    private final int[] order;
+    private final boolean hasText;
     private final BatchGatherer gatherer;
     private final int[] picked = new int[Batch.MAX_ROWS];
 
-    InMemory(SortedRows.InMemory rows, int[] positions) {
-      columns = Columns.pick(rows.columns(), positions);
-      order = rows.order();
-      gatherer = new BatchGatherer(positions.length);
+    InMemory(Column[] columns) {
+      this.columns = columns;
+      hasText = Arrays.stream(columns).anyMatch(StringColumn.class::isInstance);
+      gatherer = new BatchGatherer(columns.length);
     }
 
     @Override
     Column[] pick(long[] rows, int count) {
       for (int i = 0; i < count; i++) {
-        picked[i] = order[(int) rows[i]];
+        picked[i] = (int) rows[i];
       }
       return gatherer.gather(columns, picked, count).columns();
     }
 
+    /** Text lies where it came, and a gather fetches it ahead. */
     @Override
     Column[] range(long first, int count) {
-      System.arraycopy(order, (int) first, picked, 0, count);
-      return gatherer.gather(columns, picked, count).columns();
+      return hasText
+          ? super.range(first, count)
+          : gatherer.slice(columns, (int) first, count).columns();
     }
   }
 

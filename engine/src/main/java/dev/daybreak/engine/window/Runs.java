@@ -24,6 +24,11 @@ final class Runs {
   private final int scanRows;
   private final long[] differs = new long[Batch.MAX_ROWS];
   private final long[] boundaries = new long[Batch.MAX_ROWS];
+
+  // Of the batch: 1 at each row that begins a run, and the positions between its runs.
+  private final byte[] begins = new byte[Batch.MAX_ROWS];
+  private final long[] edges = new long[Batch.MAX_ROWS + 2];
+
   private int boundaryCount;
   private int boundariesUsed;
 
@@ -42,15 +47,25 @@ final class Runs {
 
   /** Moves to the next batch. */
   void advance(long first, int count) {
-    for (int row = 0; row < count; ) {
-      if (first + row == end) {
-        start = end;
-        end = nextBoundary();
-      }
-      for (int limit = (int) Math.min(count, end - first); row < limit; row++) {
-        starts[row] = start;
-        ends[row] = end;
-      }
+    if (first + count <= end) {
+      Arrays.fill(starts, 0, count, start);
+      Arrays.fill(ends, 0, count, end);
+      return;
+    }
+    // A loop over each run's rows would mispredict its end, and most runs are short.
+    Arrays.fill(begins, 0, count, (byte) 0);
+    edges[0] = start;
+    edges[1] = end;
+    for (int edge = 2; end < first + count; edge++) {
+      begins[(int) (end - first)] = 1;
+      start = end;
+      end = nextBoundary();
+      edges[edge] = end;
+    }
+    for (int row = 0, run = 0; row < count; row++) {
+      run += begins[row];
+      starts[row] = edges[run];
+      ends[row] = edges[run + 1];
     }
   }
 

@@ -18,7 +18,10 @@ interface WindowKernel {
       case ROW_NUMBER, RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST, NTILE ->
           new Ranking(call, outline);
       case LAG, LEAD, FIRST_VALUE, LAST_VALUE, NTH_VALUE -> new OtherRow(call, outline);
-      case AGGREGATE -> new FrameAggregate(call, outline);
+      case AGGREGATE ->
+          FrameSize.suits(call, outline)
+              ? new FrameSize(call, outline)
+              : new FrameAggregate(call, outline);
     };
   }
 }

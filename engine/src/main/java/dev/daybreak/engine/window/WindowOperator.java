@@ -127,7 +127,7 @@ public final class WindowOperator implements BatchStream {
       }
     }
     SortedRows sorted = sorter.sort();
-    OrderedRows rows = new OrderedRows(layout, sorted, task);
+    OrderedRows rows = new OrderedRows(layout, sorter, sorted, task);
     if (sorted instanceof SortedRows.Merged) {
       sorter.close();
     }

@@ -18,6 +18,7 @@ public final class Distributor {
 
   private final Cutter cutter;
   private final BucketedUnions unions;
+  private final ColdPartitions cold = new ColdPartitions();
 
   public Distributor(Cutter cutter) {
     this.cutter = cutter;
@@ -127,7 +128,7 @@ public final class Distributor {
       java.util.function.Function<Flow, Node> move) {
     Node inPlace = Nodes.withInput(node, input.node());
     if (input.isWaiting()) {
-      return input.with(inPlace);
+      return input.with(cold.over(node, input.node(), keys) instanceof Node each ? each : inPlace);
     }
     if (input.groups(keys)) {
       Node cooled = new HotGroups(cutter, input).apart(node, keys, move);
@@ -199,6 +200,7 @@ public final class Distributor {
     Flow uncut = input.filtered() == null ? input : input.uncut();
     HotWindows hot = new HotWindows(cutter, node);
     if (hot.apart(uncut) instanceof Node cooled) {
+      cold.note(node, cooled);
       return Flow.waiting(cooled);
     }
     // A move by the keys that the rows lie by would only bring a hot bucket together again.

@@ -135,11 +135,16 @@ public record Flow(
 
   /** The stored rows that this flow only filters and computes columns of, or else null. */
   Node.@Nullable Read filtered() {
+    return belowRowWise(node) instanceof Node.Read read ? read : null;
+  }
+
+  /** The first node that is neither a filter nor a projection. */
+  static Node belowRowWise(Node node) {
     Node below = node;
     while (below instanceof Node.Project || below instanceof Node.Filter) {
       below = ((Node.Unary) below).input();
     }
-    return below instanceof Node.Read read ? read : null;
+    return below;
   }
 
   /** Whether it is some buckets of a stage, which have been set apart from the rest. */

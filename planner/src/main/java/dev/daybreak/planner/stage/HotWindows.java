@@ -25,6 +25,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -139,12 +140,20 @@ final class HotWindows {
   /** The buckets that are far too full, if an earlier step has spread the rows by partition. */
   private List<Node.Read.Buckets> pinning(Flow input) {
     if (input.isSingle()
+        || followsOwnKind(input.node())
         || !input.groups(window.partition())
         || cutter.estimator().rows(input.node()) < minHotRows()) {
       return List.of();
     }
     double leastRows = leastHotRows(input.node());
     return new Lanes(cutter, input.node(), false, leastRows / 2).hotBuckets(leastRows);
+  }
+
+  /** Whether a window over the same partitions has just found that none is worth sharing. */
+  private boolean followsOwnKind(Node input) {
+    return Flow.belowRowWise(input) instanceof Node.Window earlier
+        && Set.copyOf(earlier.partition()).equals(Set.copyOf(window.partition()))
+        && new HotWindows(cutter, earlier).canShare;
   }
 
   /** The rows are those of the read, through any filters and projections. */

@@ -25,6 +25,16 @@ public interface Accumulator {
   /** For each row, its place among its group's rows in this order, from 1. */
   Expr rank(List<Ordering> order);
 
+  /**
+   * The places, from 1, of the first and the last of some rows that tie.
+   *
+   * @param count of the group's values that are not null
+   */
+  record Places(Expr first, Expr last, Expr count) {}
+
+  /** For each row, where it and its peers lie among its group's rows in an order of the value. */
+  Places placesOfPeers(Expr value, Ordering order);
+
   /** For each row, how many values are not null among its group's rows that have the same keys. */
   Expr countAmong(List<Expr> keys, Expr value);
 

@@ -39,19 +39,19 @@ public final class Quantiles {
    * which 5 of 6 rows are just 5 / 6, and 7 of 100 just 0.07. Their product would be off.
    */
   static Expr discrete(Expr value, BigDecimal fraction, boolean descending, Accumulator group) {
-    Expr rank = rank(value, descending, group);
+    Accumulator.Places places = places(value, descending, group);
     UnaryOperator<Expr> reaches =
         rows ->
             Comparisons.compare(
                 Function.GREATER_EQUAL,
-                Arithmetic.divide(rows, group.countAmong(List.of(), value)),
+                Arithmetic.divide(rows, places.count()),
                 Build.real(fraction.doubleValue()));
     Expr isThere =
         fraction.signum() == 0
-            ? Comparisons.equal(rank, Build.bigint(1))
+            ? Comparisons.equal(places.first(), Build.bigint(1))
             : Build.and(
-                reaches.apply(rank),
-                Build.not(reaches.apply(Arithmetic.subtract(rank, Build.bigint(1)))));
+                reaches.apply(places.last()),
+                Build.not(reaches.apply(Arithmetic.subtract(places.first(), Build.bigint(1)))));
     return Aggregates.min(Build.onlyIf(isThere, value), group);
   }
 
@@ -97,11 +97,17 @@ public final class Quantiles {
         count ->
             Arithmetic.multiply(
                 Arithmetic.subtract(count, Build.bigint(1)), Build.real(fraction.doubleValue()));
-    Expr rowsPlace = placeAmong.apply(group.countAmong(List.of(), value));
-    // The one or two rows that lie less than a step from the place.
-    Expr index = Arithmetic.subtract(rank(value, false, group), Build.bigint(1));
-    Expr distance = Functions.call("abs", Arithmetic.subtract(index, rowsPlace));
-    Expr nearest = Build.onlyIf(Exprs.test(Function.LESS, distance, Build.real(1)), value);
+    Accumulator.Places places = places(value, false, group);
+    Expr rowsPlace = placeAmong.apply(places.count());
+    // The one or two values that have a row less than a step from the place.
+    Expr first = Arithmetic.subtract(places.first(), Build.bigint(1));
+    Expr last = Arithmetic.subtract(places.last(), Build.bigint(1));
+    Expr nearest =
+        Build.onlyIf(
+            Build.and(
+                Exprs.test(Function.LESS, Arithmetic.subtract(first, rowsPlace), Build.real(1)),
+                Exprs.test(Function.LESS, Arithmetic.subtract(rowsPlace, last), Build.real(1))),
+            value);
     Expr low = Aggregates.min(nearest, group);
     Expr high = group.aggregate(AggregateFunction.MAX, List.of(nearest));
     Expr place = placeAmong.apply(Aggregates.count(value, group));
@@ -135,7 +141,8 @@ public final class Quantiles {
     return Arithmetic.add(low, Arithmetic.multiply(gap, exactShare));
   }
 
-  private static Expr rank(Expr value, boolean descending, Accumulator group) {
-    return group.rank(List.of(new Ordering(NestedCoercion.sortKey(value), descending, false)));
+  private static Accumulator.Places places(Expr value, boolean descending, Accumulator group) {
+    return group.placesOfPeers(
+        value, new Ordering(NestedCoercion.sortKey(value), descending, false));
   }
 }

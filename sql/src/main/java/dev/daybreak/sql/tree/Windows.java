@@ -11,6 +11,7 @@ import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.WindowCall;
 import dev.daybreak.plan.WindowFunction;
+import dev.daybreak.sql.scalar.Accumulator;
 import dev.daybreak.sql.scalar.Ordering;
 import dev.daybreak.sql.syntax.Names;
 import java.util.ArrayList;
@@ -102,6 +103,18 @@ public final class Windows {
         Request.of(WindowFunction.ROW_NUMBER),
         new Spec(partition, order, UP_TO_PEERS),
         Type.BIGINT);
+  }
+
+  /** Unlike {@link #rank}, it breaks no ties, so equal values can be counted and not sorted. */
+  public Accumulator.Places placesOfPeers(List<Expr> partition, Expr value, Ordering order) {
+    Spec spec = new Spec(partition, List.of(order), UP_TO_PEERS);
+    return new Accumulator.Places(
+        add(Request.of(WindowFunction.RANK), spec, Type.BIGINT),
+        add(Request.of(AggregateFunction.COUNT, List.of()), spec, Type.BIGINT),
+        add(
+            Request.of(AggregateFunction.COUNT, List.of(value)),
+            new Spec(partition, spec.order, WHOLE_PARTITION),
+            Type.BIGINT));
   }
 
   /** The aggregates over this window that are free to choose among rows. */

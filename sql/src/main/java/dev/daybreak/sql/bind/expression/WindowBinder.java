@@ -515,6 +515,11 @@ public final class WindowBinder {
     }
 
     @Override
+    public Places placesOfPeers(Expr value, Ordering order) {
+      return windows.placesOfPeers(wholePartition(), value, order);
+    }
+
+    @Override
     public Expr countAmong(List<Expr> keys, Expr value) {
       Windows.Spec among =
           new Windows.Spec(

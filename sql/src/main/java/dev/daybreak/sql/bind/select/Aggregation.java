@@ -144,6 +144,12 @@ public final class Aggregation {
       }
 
       @Override
+      public Places placesOfPeers(Expr value, Ordering order) {
+        requireAllRows();
+        return ranks.placesOfPeers(List.of(), value, order);
+      }
+
+      @Override
       public Expr countAmong(List<Expr> among, Expr value) {
         return overGroup(
             Windows.Request.of(AggregateFunction.COUNT, List.of(value)),

@@ -392,14 +392,12 @@ final class SparkAggregates {
     Expr value = rows.counted(key.value());
     double share =
         Quantiles.fraction(new Arguments(c.name(), List.of(value, fraction))).doubleValue();
+    var places = rows.group.placesOfPeers(value, key.by(value));
     Expr place =
-        Call.of(
-            Function.CEIL,
-            Type.DOUBLE,
-            Arithmetic.multiply(rows.group.countAmong(List.of(), value), Build.real(share)));
+        Call.of(Function.CEIL, Type.DOUBLE, Arithmetic.multiply(places.count(), Build.real(share)));
+    Expr wanted = c.call("greatest", place, Build.real(1));
     Expr isThere =
-        c.call(
-            "=", rows.group.rank(List.of(key.by(value))), c.call("greatest", place, Build.real(1)));
+        Build.and(c.call("<=", places.first(), wanted), c.call(">=", places.last(), wanted));
     return rows.group.aggregate(AggregateFunction.MIN, List.of(Build.onlyIf(isThere, value)));
   }
 
