@@ -9,6 +9,7 @@ Json = dict[str, Any]
 STATEMENTS = {
     "create": "CREATE EXTERNAL TABLE {table} (n BIGINT) USING csv LOCATION 's3://lake/{folder}'",
     "keep": "CREATE TABLE IF NOT EXISTS {table} (n BIGINT) STORED AS TEXTFILE LOCATION 's3://lake/{folder}'",
+    "fill": "CREATE TABLE {table} USING csv LOCATION 's3://lake/{folder}' AS SELECT {n} AS n",
     "drop": "DROP TABLE {table}",
     "purge": "DROP TABLE IF EXISTS {table} PURGE",
 }
@@ -18,7 +19,7 @@ NO_TABLE, REFUSED = 0, -1
 def after(named: int, change: Json) -> int:
     """A table is known by the one number in its folder."""
     kind = change["kind"]
-    if named == REFUSED or (kind, named == NO_TABLE) in (("create", False), ("drop", True)):
+    if named == REFUSED or (kind, named == NO_TABLE) in (("create", False), ("fill", False), ("drop", True)):
         return REFUSED
     return NO_TABLE if kind in ("drop", "purge") else change["n"] if named == NO_TABLE else named
 
@@ -36,5 +37,10 @@ def breaches(race: Json) -> Iterator[tuple[str, str]]:
         yield "WRONG_EXTERNAL", str(race)
     elif not any(all(any(after(named, one) == REFUSED for named in each) for one in failed) for each in courses):
         yield "UNEXPLAINED_FAILURE", str(race)
+    for change in race["changes"]:
+        # Its files come before its name, so one that fails may have written them.
+        allowed = [[change["n"]]] if change in done else [[change["n"]], []]
+        if change["kind"] == "fill" and change["written"] not in allowed:
+            yield "WRONG_EXTERNAL", f"its folder has {change['written']}: {change}"
     if race["gone"]:
         yield "WRONG_EXTERNAL", f"files are gone: {race}"

@@ -10,6 +10,8 @@ from lake import Json, Lake
 from trial import Aside
 from users import Submitter, together
 
+LARGE_BYTES = 1_100_000
+
 
 class FolderWriter(Submitter):
     def __init__(self, pool: Lake, number: int, give_up: threading.Event) -> None:
@@ -19,8 +21,11 @@ class FolderWriter(Submitter):
 
     def write(self, rng: random.Random) -> Json:
         write = {"mode": rng.choice(list(MODES)), "tag": next(self.tags), "partitions": rng.sample(range(5), 3)}
+        # A large file waits as an upload, and a small one is copied.
+        padding = f"repeat('x', if(p = {rng.randrange(5)}, {LARGE_BYTES // ROWS_EACH}, 1))"
         sql = (
-            f"{MODES[write['mode']].format(table=self.table)} SELECT {write['tag']}, id, p FROM range({ROWS_EACH}),"
+            f"{MODES[write['mode']].format(table=self.table)} SELECT {write['tag']}, {padding}, p"
+            f" FROM range({ROWS_EACH}),"
             f" (SELECT explode(array({', '.join(map(str, write['partitions']))})) AS p)"
         )
         if rng.random() < 0.25:
@@ -49,7 +54,7 @@ class FolderWriter(Submitter):
         self.call("PUT", f"/v1/teams/{self.team}", {"folder_outputs": True})
         job = self.run(
             f"CREATE SCHEMA {self.team}; CREATE TABLE {self.table} USING csv PARTITIONED BY (p)"
-            f" LOCATION 's3://lake/{self.folder}' AS SELECT 0 AS tag, id, 0 AS p FROM range({ROWS_EACH})"
+            f" LOCATION 's3://lake/{self.folder}' AS SELECT 0 AS tag, '' AS padding, 0 AS p FROM range({ROWS_EACH})"
         )
         self.rows = self.look(False)
         first = {"mode": "append", "tag": 0, "partitions": [0]} | job

@@ -19,7 +19,7 @@ from proxy import Proxy, Rule, head_bytes, operation, read_body, read_head
 # The writes that make a change visible.
 DECISIVE = re.compile(
     rb"PUT /lake/warehouse/\S*(/v\d+\.metadata\.json|/view\.json|/function\.json|/_schema\.json)"
-    rb"|PUT /lake/out/folders\d+/(p|_[A-Z])"
+    rb"|PUT /lake/out/folders\d+/(p[^?\s]*(?!\S*uploadId)[? ]|_[A-Z])|POST /lake/out/folders\d+/\S*uploadId="
 )
 
 

@@ -89,6 +89,23 @@ class FolderOutputsTest {
   }
 
   @Test
+  void aLargeFileInABucketIsNotCopied(@TempDir Path scratch) throws Exception {
+    try (var rig = new ScriptRig(ScriptRig.Kind.BUCKET, scratch)) {
+      String out = rig.folder + "/out";
+      String write =
+          "INSERT OVERWRITE DIRECTORY '%s' USING csv PARTITIONED BY (p) SELECT sha1(string(id)), int(id < 9) p FROM range(40000)"
+              .formatted(out);
+      rig.run(write);
+      assertThat(rig.run("SELECT p, count(DISTINCT _c0) FROM csv.`%s` GROUP BY p".formatted(out)))
+          .containsExactly("0,39991", "1,9");
+      // A copy would have the ETag of a plain object.
+      assertThat(rig.stores.list(out + "/", 9))
+          .map(file -> file.etag().contains("-1"))
+          .containsExactly(false, true, false);
+    }
+  }
+
+  @Test
   void eachCodecHoldsTheLinesInOrder(@TempDir Path scratch) throws Exception {
     try (var rig = new ScriptRig(ScriptRig.Kind.WAREHOUSE, scratch)) {
       for (String codec : List.of("gzip", "bzip2", "zstd")) {

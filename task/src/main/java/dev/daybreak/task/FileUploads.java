@@ -14,9 +14,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -49,8 +49,8 @@ final class FileUploads implements AutoCloseable {
   private final TaskContext context;
   private final LongFunction<String> spareName;
 
-  /** If not null, it gives a file another name for each request. */
-  private @Nullable UnaryOperator<String> freshName;
+  /** If not null, it stores a file under another name at each call, and says where. */
+  private @Nullable BiFunction<String, PartContent, String> stage;
 
   private final Consumer<FileReport> written;
   private final Deque<Upload> underWay = new ArrayDeque<>();
@@ -72,10 +72,10 @@ final class FileUploads implements AutoCloseable {
   static FileUploads renaming(
       DataFolder folder,
       TaskContext context,
-      UnaryOperator<String> freshName,
+      BiFunction<String, PartContent, String> stage,
       Consumer<FileReport> written) {
     var uploads = new FileUploads(folder, context, Long::toString, written);
-    uploads.freshName = freshName;
+    uploads.stage = stage;
     return uploads;
   }
 
@@ -115,8 +115,8 @@ final class FileUploads implements AutoCloseable {
   }
 
   private FileReport send(FileReport file, PartContent content) {
-    if (freshName != null) {
-      return sendRenamed(file, content, freshName);
+    if (stage != null) {
+      return sendRenamed(file, content, stage);
     }
     if (putUntilAnswered(file.name(), content)) {
       return file;
@@ -153,13 +153,11 @@ final class FileUploads implements AutoCloseable {
 
   /** A task that is tried again writes all its files again, so one lost reply must not fail it. */
   private FileReport sendRenamed(
-      FileReport file, PartContent content, UnaryOperator<String> fresh) {
+      FileReport file, PartContent content, BiFunction<String, PartContent, String> stage) {
     for (int tries = 1; ; tries++) {
-      String name = fresh.apply(file.name());
+      awaitLease();
       try {
-        if (put(name, content)) {
-          return file.named(name);
-        }
+        return file.named(stage.apply(file.name(), content));
       } catch (JobException e) {
         if (e.code() != ErrorCode.STORE_UNAVAILABLE || tries >= MAX_NAMES) {
           throw e;
@@ -176,13 +174,17 @@ final class FileUploads implements AutoCloseable {
   }
 
   private boolean put(String name, PartContent content) {
-    // A worker that has lost its leader may not have heard that the job has ended, and was swept.
+    awaitLease();
+    return folder.keep(name, content, content.bytes());
+  }
+
+  /** A worker that has lost its leader may not have heard that the job has ended, and was swept. */
+  private void awaitLease() {
     while (!context.slot().isCountedOn()) {
       context.checkCancelled();
       LockSupport.parkNanos(LEASE_CHECK_NANOS);
     }
     context.checkCancelled();
-    return folder.keep(name, content, content.bytes());
   }
 
   /** Waits for what is under way, so that no file lands after its task has ended. */

@@ -8,21 +8,26 @@ import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.expr.Constants;
+import dev.daybreak.engine.memory.Billing;
 import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.Use;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.plan.table.FolderOutput;
+import dev.daybreak.storage.folder.WaitingFile;
 import dev.daybreak.storage.output.Chunk;
 import dev.daybreak.storage.output.ChunkWriter;
 import dev.daybreak.storage.output.OutputEncoder;
 import dev.daybreak.storage.parquet.FileReport;
 import dev.daybreak.storage.source.Partitions;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.storage.store.StoreException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,7 +36,7 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** Writes one split's sorted rows as files of a folder, where they wait for the leader's commit. */
 final class FolderFiles {
-  /** A file ends with the chunk that takes it to this size. S3 copies no object of over 5 GiB. */
+  /** A file ends with the chunk that takes it to this size. S3 takes no part of over 5 GiB. */
   private static final long FILE_BYTES = 4L << 30;
 
   /** A worker sends the paths in one message. */
@@ -42,6 +47,8 @@ final class FolderFiles {
   private final Sink.Layout layout;
   private final FolderOutput output;
   private final String job;
+  private final String url;
+  private final DataFolder staging;
 
   /** The columns that the files have. Those of partitions follow. */
   private final int width;
@@ -73,12 +80,9 @@ final class FolderFiles {
     encoder =
         OutputEncoder.of(
             layout.format(), layout.fields().subList(0, width), requireNonNull(layout.version()));
-    uploads =
-        FileUploads.renaming(
-            new DataFolder(store, FolderOutput.stagingOf(target.url(), job)),
-            context,
-            path -> FolderOutput.staged(path, ThreadLocalRandom.current().nextLong()),
-            this::note);
+    url = target.url();
+    staging = new DataFolder(store, FolderOutput.stagingOf(url, job));
+    uploads = FileUploads.renaming(staging, context, this::stage, this::note);
     content = new PartContent(context);
   }
 
@@ -176,6 +180,32 @@ final class FolderFiles {
     content = new PartContent(context);
     metadata.clear();
     uploads.start(new FileReport(path, whole.bytes(), 0, List.of(), List.of(), List.of()), whole);
+  }
+
+  private String stage(String path, PartContent file) {
+    String name = FolderOutput.staged(path, ThreadLocalRandom.current().nextLong());
+    boolean small = ObjectStores.isLocal(url) || file.bytes() < WaitingFile.MIN_UPLOAD_BYTES;
+    // An upload's mark comes first, so that a sweep finds it whenever this task stops.
+    if (!(small ? staging.keep(name, file, file.bytes()) : staging.keep(name, List.of(), 0))) {
+      throw new IllegalStateException("The random name %s is taken".formatted(name));
+    }
+    return new WaitingFile(name, small ? null : upload(url + path, file)).line();
+  }
+
+  private WaitingFile.Upload upload(String key, PartContent file) {
+    long startNanos = System.nanoTime();
+    try {
+      String id = staging.store().createUpload(key, job);
+      String etag = staging.store().uploadPart(key, id, 1, file, () -> OutputParts.permit(context));
+      Billing.charge(
+          Use.storeWrite(file.bytes()).plus(Use.storeWait(Billing.microsSince(startNanos))));
+      return new WaitingFile.Upload(id, etag);
+    } catch (StoreException e) {
+      // Only the file is sent again, where the loss of an output's one upload ends its stage.
+      throw e.kind() == StoreException.Kind.UPLOAD_GONE
+          ? new JobException(ErrorCode.STORE_UNAVAILABLE, requireNonNull(e.getMessage()), e)
+          : e.asJobException();
+    }
   }
 
   private void note(FileReport file) {

@@ -164,13 +164,13 @@ final class OutputParts {
     long startNanos = System.nanoTime();
     String etag =
         store.uploadPart(
-            target.url(), target.uploadId(), task.firstSplit() + 1, part, this::permit);
+            target.url(), target.uploadId(), task.firstSplit() + 1, part, () -> permit(context));
     Billing.charge(
         Use.storeWrite(part.bytes()).plus(Use.storeWait(Billing.microsSince(startNanos))));
     return etag;
   }
 
-  private PartPermit.State permit() {
+  static PartPermit.State permit(TaskContext context) {
     // An order to cancel is obeyed before it renews the lease, so the lease is read first.
     boolean countedOn = context.slot().isCountedOn();
     if (context.isCancelled()) {

@@ -2,6 +2,9 @@ package dev.daybreak.plan.table;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,8 @@ public record FolderOutput(
 
   private static final int GROWTH = 8;
   private static final String STAGED = ".staged";
+  private static final Pattern STAGING =
+      Pattern.compile("/_daybreak-[^/]+/(?=.*\\.\\p{XDigit}+\\.staged$)");
 
   /** What becomes of the files that the folder has. */
   public enum Mode {
@@ -65,6 +70,12 @@ public record FolderOutput(
    */
   public static String staged(String path, long once) {
     return path + "." + Long.toHexString(once) + STAGED;
+  }
+
+  /** Where a file is to appear, if it waits in a job's hidden folder. */
+  public static Optional<String> placeOf(String url) {
+    Matcher hidden = STAGING.matcher(url);
+    return hidden.find() ? Optional.of(pathOf(hidden.replaceFirst("/"))) : Optional.empty();
   }
 
   /** The path of the file that waits under a name. */

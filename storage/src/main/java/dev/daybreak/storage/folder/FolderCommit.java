@@ -1,13 +1,12 @@
 package dev.daybreak.storage.folder;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.table.FolderOutput;
 import dev.daybreak.storage.iceberg.metadata.SideBySide;
 import dev.daybreak.storage.source.Partitions;
+import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
@@ -15,9 +14,9 @@ import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.storage.store.Versions;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -31,8 +30,9 @@ import java.util.stream.Collectors;
  * </pre>
  *
  * <p>Invariant: a step that comes late, from a paused leader or a slow request, does nothing. Each
- * file appears by a move, marks too, and a move needs a source that the first one has taken away.
- * Each delete names a version that was seen before the step was known to be due.
+ * file appears by a move, marks too, or as an upload is completed, and either needs what the first
+ * one has taken away. Each delete names a version that was seen before the step was known to be
+ * due.
  */
 public final class FolderCommit {
   /** How a try has ended. */
@@ -53,12 +53,6 @@ public final class FolderCommit {
   /** The folder may have been changed, and the change cannot be finished. */
   public record Stuck(String whatIsVisible) implements Outcome {}
 
-  /**
-   * In a bucket each is a copy, for which readers wait. Half of the connections are left for
-   * others.
-   */
-  private static final int MOVES_AT_ONCE = 128;
-
   private final OutputFolder folder;
   private final ObjectStore store;
   private final String url;
@@ -78,7 +72,9 @@ public final class FolderCommit {
   /** Takes the change, which is empty if the state store has lost it. */
   public Outcome publish(Supplier<Optional<FolderChange>> logged) {
     try {
-      return attempt(logged);
+      attempt(logged);
+      sweepIfLocal();
+      return new Committed();
     } catch (StoreException e) {
       return e.refusesTheCall()
           ? cannotFinish(e.asJobException())
@@ -90,31 +86,39 @@ public final class FolderCommit {
     }
   }
 
-  private Outcome attempt(Supplier<Optional<FolderChange>> logged) {
+  /** A program may list or move the folder as soon as its write has returned. */
+  private void sweepIfLocal() {
+    try {
+      if (ObjectStores.isLocal(url)) {
+        folder.sweep();
+      }
+    } catch (JobException | StoreException _) {
+      // The job's end sweeps again.
+    }
+  }
+
+  private void attempt(Supplier<Optional<FolderChange>> logged) {
     Optional<ObjectInfo> success = store.head(url + OutputFolder.SUCCESS);
     if (success.filter(this::isOwn).isPresent()) {
       waiting().stream()
           .filter(name -> name.startsWith(OutputFolder.SUCCESS))
           .forEach(name -> folder.files().delete(folder.staging() + name));
       store.syncFolder(url);
-      return new Committed();
+      return;
     }
     FolderChange change =
         logged
             .get()
             .orElseThrow(() -> lost("The state store has lost the list of the job's files."));
     Set<String> waiting = waiting();
-    Map<Boolean, List<String>> waits =
-        change.added().stream().collect(Collectors.partitioningBy(waiting::contains));
-    List<String> toMove = requireNonNull(waits.get(true));
-    SideBySide.each(requireNonNull(waits.get(false)), this::requireInPlace);
+    List<WaitingFile> toMove = stillWaiting(change, waiting);
     if (!waiting.contains(FolderOutput.staged(OutputFolder.SUCCESS, change.marks()))) {
       if (triedBefore
           && toMove.isEmpty()
           && !change.added().isEmpty()
           && store.head(url + OutputFolder.UNFINISHED).isEmpty()) {
         // A reader has taken the mark away.
-        return new Committed();
+        return;
       }
       throw lost("Something has deleted the job's hidden files.");
     }
@@ -125,15 +129,35 @@ public final class FolderCommit {
     if (toMove.size() == change.added().size()) {
       deleteReplaced(change);
     }
-    SideBySide.each(toMove, MOVES_AT_ONCE, this::moveIn);
-    syncFoldersOf(Nodes.concat(change.added(), List.copyOf(change.replaced().keySet())));
+    SideBySide.each(toMove, OutputFolder.CALLS_AT_ONCE, this::bringIn);
+    syncFoldersOf(
+        Nodes.concat(
+            change.added().stream().map(WaitingFile::path).toList(),
+            List.copyOf(change.replaced().keySet())));
     store
         .head(url + OutputFolder.UNFINISHED)
         .filter(this::isOwn)
         .ifPresent(mark -> delete(mark.url(), mark.etag(), change));
     moveIn(FolderOutput.staged(OutputFolder.SUCCESS, change.marks()));
     store.syncFolder(url);
-    return new Committed();
+  }
+
+  /** It fails unless all the others are in place. */
+  private List<WaitingFile> stillWaiting(FolderChange change, Set<String> names) {
+    Set<WaitingFile> placed = ConcurrentHashMap.newKeySet();
+    SideBySide.each(
+        change.added().stream()
+            .filter(file -> file.upload() != null || !names.contains(file.name()))
+            .toList(),
+        OutputFolder.CALLS_AT_ONCE,
+        file -> {
+          if (!(file.upload() instanceof WaitingFile.Upload upload
+              && store.hasParts(url + file.path(), upload.id()))) {
+            requireInPlace(file.path());
+            placed.add(file);
+          }
+        });
+    return change.added().stream().filter(file -> !placed.contains(file)).toList();
   }
 
   private void begin(Optional<ObjectInfo> success, FolderChange change) {
@@ -177,6 +201,8 @@ public final class FolderCommit {
       return;
     }
     requireLead(change);
+    // Another job's sweep will no longer find them.
+    folder.abortUploadsOf(change.replaced().keySet().stream().map(path -> url + path));
     SideBySide.each(
         change.replaced().entrySet(), file -> delete(url + file.getKey(), file.getValue(), change));
     folder.foldersOf(change.replaced().keySet()).reversed().forEach(folder.files()::removeIfEmpty);
@@ -195,6 +221,15 @@ public final class FolderCommit {
       folder.files().delete(file);
     } else if (!ObjectStores.isLocal(file) || store.hasFolder(Partitions.folderOf(file))) {
       folder.files().delete(file, etag);
+    }
+  }
+
+  private void bringIn(WaitingFile file) {
+    if (file.upload() instanceof WaitingFile.Upload(String id, String etag)) {
+      folder.check().accept(url + file.path());
+      store.completeUpload(url + file.path(), id, List.of(etag), Condition.ALWAYS);
+    } else {
+      moveIn(file.name());
     }
   }
 
@@ -217,8 +252,7 @@ public final class FolderCommit {
         .collect(Collectors.toSet());
   }
 
-  private void requireInPlace(String staged) {
-    String path = FolderOutput.pathOf(staged);
+  private void requireInPlace(String path) {
     if (store.head(url + path).isEmpty()) {
       throw lost("Something has deleted its file %s.".formatted(path));
     }

@@ -28,6 +28,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A folder that one job is to write, and that job's hidden folder within it.
@@ -43,6 +44,9 @@ public record OutputFolder(ObjectStore store, String url, String job, Consumer<S
 
   /** Among the waiting files, it notes that the job has made the local folder. */
   private static final String MADE = "_MADE";
+
+  /** Half of the connections are left for others. */
+  static final int CALLS_AT_ONCE = 128;
 
   private static final int MAX_FILES = 1_000_000;
 
@@ -144,8 +148,14 @@ public record OutputFolder(ObjectStore store, String url, String job, Consumer<S
     }
   }
 
-  /** Works out what the commit of these files does, and has its marks wait with them. */
-  public FolderChange prepare(FolderOutput output, List<String> added) {
+  /**
+   * Works out what the commit of these files does, and has its marks wait with them.
+   *
+   * @param lines each a {@link WaitingFile#line}
+   */
+  public FolderChange prepare(FolderOutput output, List<String> lines) {
+    List<WaitingFile> files = lines.stream().map(WaitingFile::parse).toList();
+    List<String> added = files.stream().map(WaitingFile::path).toList();
     long once = ThreadLocalRandom.current().nextLong();
     boolean replacesAll = output.mode() == FolderOutput.Mode.OVERWRITE && output.scope().isEmpty();
     if (!replacesAll && store.head(url + UNFINISHED).isPresent()) {
@@ -183,7 +193,7 @@ public record OutputFolder(ObjectStore store, String url, String job, Consumer<S
     files().put(staged(UNFINISHED, once), signature(), Condition.ALWAYS);
     files().put(staged(SUCCESS, once), signature(), Condition.ALWAYS);
     return new FolderChange(
-        added, once, replaced, conditional, store.head(url + SUCCESS).isPresent());
+        files, once, replaced, conditional, store.head(url + SUCCESS).isPresent());
   }
 
   /** For a folder that has this mark, while no job of the pool is committing there. */
@@ -252,17 +262,22 @@ public record OutputFolder(ObjectStore store, String url, String job, Consumer<S
 
   /** Deletes whatever still waits, after which no commit of the job can go on. */
   public void sweep() {
-    List<String> left =
-        store.list(staging(), Integer.MAX_VALUE).stream().map(ObjectInfo::url).toList();
+    List<ObjectInfo> all = store.list(staging(), Integer.MAX_VALUE);
+    List<String> left = all.stream().map(ObjectInfo::url).toList();
     if (!left.isEmpty()) {
       requireReal(staging());
     }
     // No link leads to a file of the job's own.
-    SideBySide.each(
+    List<String> own =
         left.stream()
             .filter(file -> !file.endsWith("/") && ObjectStores.real(file).equals(file))
-            .toList(),
-        files()::delete);
+            .toList();
+    if (ObjectStores.isLocal(url)) {
+      SideBySide.each(own, files()::delete);
+    } else {
+      abortUploadsOf(all.stream().filter(file -> file.size() == 0).map(ObjectInfo::url));
+      store.deleteAll(staging(), own.stream().map(this::nameOf).toList());
+    }
     // Some stores list the folders that they keep objects in.
     left.reversed().stream().filter(file -> file.endsWith("/")).forEach(store::delete);
     if (ObjectStores.isLocal(url)) {
@@ -271,6 +286,25 @@ public record OutputFolder(ObjectStore store, String url, String job, Consumer<S
         files().removeIfEmpty(url);
       }
     }
+  }
+
+  private String nameOf(String staged) {
+    return staged.substring(staging().length());
+  }
+
+  /**
+   * Ends the uploads that any job's marks among these files stand for. A key has its job's id, so
+   * every upload to it is that job's.
+   */
+  void abortUploadsOf(Stream<String> files) {
+    SideBySide.each(
+        files
+            .filter(file -> !ObjectStores.isLocal(file))
+            .flatMap(file -> FolderOutput.placeOf(file).stream())
+            .distinct()
+            .toList(),
+        CALLS_AT_ONCE,
+        key -> store.listUploads(key).forEach(id -> store.abortUpload(key, id)));
   }
 
   private void removeTree(String folder) {

@@ -11,11 +11,14 @@ import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.storage.store.S3Settings;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.storage.table.Tables;
+import dev.daybreak.testkit.EmbeddedS3;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -182,6 +185,61 @@ class FolderCommitTest {
     var rejected = (FolderCommit.Rejected) publish(store, "j1", change, false);
     assertThat(rejected.cause().code()).isEqualTo(ErrorCode.UPLOAD_GONE);
     assertThat(visible()).containsExactly("_SUCCESS", "p=1/old", "p=3/old");
+  }
+
+  @Test
+  void uploadsAreCompletedOnceOrAborted() throws Exception {
+    try (var s3 = EmbeddedS3.start(scratch);
+        var bucket =
+            ObjectStores.of(new S3Settings(s3.endpoint(), s3.accessKey(), s3.secretKey()))) {
+      var folder = new OutputFolder(bucket, s3.createBucket("lake") + "/out/", "j1", _ -> {});
+      bucket.put(folder.url() + "p=3/old", new byte[1], Condition.ALWAYS);
+      Function<String, WaitingFile> upload =
+          path -> {
+            long once = ++folders;
+            bucket.put(folder.staged(path, once), new byte[0], Condition.ALWAYS);
+            String key = folder.url() + path;
+            String id = bucket.createUpload(key, "j1");
+            String etag = bucket.uploadPart(key, id, 1, List.of(ByteBuffer.allocate(5)));
+            return new WaitingFile(
+                FolderOutput.staged(path, once), new WaitingFile.Upload(id, etag));
+          };
+      Function<List<WaitingFile>, FolderChange> prepare =
+          files -> folder.prepare(OVERWRITE, files.stream().map(WaitingFile::line).toList());
+      url = folder.url();
+
+      List<WaitingFile> lost = NEW.stream().map(upload).toList();
+      bucket.abortUpload(url + NEW.getLast(), lost.getLast().upload().id());
+      assertThat(publish(bucket, "j1", prepare.apply(lost), false))
+          .isInstanceOf(FolderCommit.Rejected.class);
+      assertThat(bucket.head(url + "p=3/old")).isPresent();
+
+      bucket.put(
+          url + "_daybreak-j0/" + FolderOutput.staged("p=1/j0", 1), new byte[0], Condition.ALWAYS);
+      var _ = bucket.createUpload(url + "p=1/j0", "j0");
+      List<WaitingFile> files = NEW.stream().map(upload).toList();
+      FolderChange change = prepare.apply(files);
+      var stopping =
+          new OutputFolder(
+              bucket,
+              url,
+              "j1",
+              place -> {
+                if (place.equals(url + NEW.getLast())) {
+                  throw new StoreException(StoreException.Kind.DOUBTFUL, "No reply.");
+                }
+              });
+      assertThat(new FolderCommit(stopping, false, () -> true).publish(() -> Optional.of(change)))
+          .isInstanceOf(FolderCommit.Unsettled.class);
+      assertThat(publish(bucket, "j1", change, true)).isEqualTo(new FolderCommit.Committed());
+      folder.sweep();
+      assertThat(bucket.list(url, 99))
+          .filteredOn(file -> !file.url().endsWith("/"))
+          .map(file -> file.url().substring(url.length()) + " " + file.size())
+          .containsExactly("_SUCCESS 3", NEW.getFirst() + " 5", NEW.getLast() + " 5");
+      assertThat(Nodes.concat(NEW, List.of("p=1/j0")))
+          .allMatch(path -> bucket.listUploads(url + path).isEmpty());
+    }
   }
 
   @Test

@@ -1,0 +1,16 @@
+# How a folder's files appear
+
+Workers write a folder's files where no reader looks, and the leader brings them in once their list is logged. On a disk that is a rename. A bucket has none, so each file was copied, 128 at a time.
+The store made the copies, but readers waited for all the bytes, and the bucket held them twice.
+
+| Option | Why, or why not |
+|---|---|
+| Workers make the copies | It needs a stage after the logged decision, and the time still grows with the bytes |
+| Workers write the final keys | A failed job's files would be visible, and a paused worker's could come back |
+| Each file waits as an open upload to its own key | Chosen. One request completes it, at most once, whatever its size |
+
+A file under 1 MiB is still copied: that takes three requests, and an upload takes six.
+
+MinIO lists uploads only for a key that is known. So a worker first puts an empty object among the waiting files, from whose name a sweep learns the key. Whether a file still waits is asked of the upload itself, so those objects go only after `_SUCCESS`, a thousand in a request.
+
+The check of scripts found one leak in the first version. An overwrite deleted the empty objects of a job that had just been cancelled, before that job's sweep. An overwrite now aborts the uploads that they stand for.
