@@ -194,6 +194,65 @@ class PlainLoadsTest {
     assertThat(runs.getFirst()).isNotEmpty().isEqualTo(runs.getLast());
   }
 
+  /** Later rows repeat the ids of earlier ones, in other row groups. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "nullif(id, 5), c0 % 1 ORDER BY c1 % 2, nullif(v, 7) NULLS FIRST; c2 % 9 > 0; true; false; true",
+        "id % 9000 ORDER BY v DESC; true; c3 % 3 = 0; true; false",
+        "id % 40000 ORDER BY CASE WHEN id = 3 THEN 0 ELSE v END; true; true; false; false"
+      })
+  void theLatestWideRowsAreChosenByTheirKeysAlone(
+      String window, String before, String after, boolean partitioned, boolean asRead)
+      throws IOException {
+    Path input = folder.resolve("in.parquet");
+    String columns =
+        IntStream.range(0, 40)
+            .mapToObj(c -> "(hash(range, %1$d) %% 999)::INT AS c%1$d".formatted(c))
+            .collect(Collectors.joining(", "));
+    String sql =
+        "SELECT *, id %% 2 AS p FROM (SELECT *, row_number() OVER (PARTITION BY %s) n FROM @ WHERE %s) WHERE n = 1 AND %s"
+            .formatted(window, before, after);
+    List<Map<String, HashCode>> runs = new ArrayList<>();
+    for (Reference.Options pool :
+        List.of(
+            TestTable.options(),
+            TestTable.options().withPool(8, 2, 128 << 20).withSizing(new Sizing(2000)))) {
+      try (var tables = new TestTable(Files.createDirectory(folder.resolve("" + runs.size())))) {
+        if (runs.isEmpty()) {
+          tables.duck.execute(
+              "COPY (SELECT range %% 80000 AS id, range AS v, [range]::VARCHAR AS s, %s, %s FROM range(100000)) TO '%s' (ROW_GROUP_SIZE 9000)"
+                  .formatted(columns, texts(), input));
+        }
+        List<Stage> stages = new ArrayList<>();
+        Reference.run(
+            sql.replace("@", "input"),
+            Map.of("input", TableSpec.of(input.toString())),
+            tables.url(),
+            new TableWrite(TableWrite.Mode.CREATE, partitioned ? List.of("p") : List.of()),
+            tables.store,
+            pool.withOnStage(stages::add));
+        assertThat(stages.getFirst().program().root().outputs()).hasSizeLessThan(6);
+        assertThat(stages.getLast().label().contains("scan")).isEqualTo(asRead);
+        // Of two rows that tie, that with the lesser v comes first.
+        String digest = "SELECT count(*), sum(id), sum(v), sum(v * c39), max(s) FROM ";
+        assertThat(tables.query(digest + "t"))
+            .isEqualTo(
+                tables.expected(
+                    "%s(%s)"
+                        .formatted(
+                            digest, sql.replace("@", "'" + input + "'").replace(") n", ", v) n"))));
+        runs.add(digestsOf(tables));
+      }
+    }
+    assertThat(runs.getFirst()).isEqualTo(runs.getLast());
+  }
+
+  private static String texts() {
+    return IntStream.range(0, 100).mapToObj(c -> "'x' AS t" + c).collect(Collectors.joining(", "));
+  }
+
   private static Map<String, HashCode> digestsOf(TestTable tables) throws IOException {
     Map<String, HashCode> files = new TreeMap<>();
     for (DataFile file : tables.liveFiles()) {

@@ -16,6 +16,7 @@ import dev.daybreak.engine.expr.ValuesOperator;
 import dev.daybreak.engine.join.JoinTable;
 import dev.daybreak.engine.join.Joins;
 import dev.daybreak.engine.join.KeyFilter;
+import dev.daybreak.engine.join.NumberSet;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.engine.memory.TaskScratch;
 import dev.daybreak.engine.sort.SortOperator;
@@ -30,6 +31,7 @@ import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.WindowCall;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Slice;
+import dev.daybreak.plan.table.RowPlace;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.storage.scan.Scanner;
 import dev.daybreak.storage.store.ObjectStore;
@@ -153,6 +155,8 @@ final class Pipelines {
           overSomeColumns(project, window, lane);
       case Node.Values values -> new ValuesOperator(values);
       case Node.Unary unary -> unary(unary, open(unary.input(), lane));
+      case Node.Join join when join.left() instanceof Node.Scan scan && isByNumbers(join) ->
+          numbered(join, scan, lane);
       case Node.Join join -> join(join, () -> open(join.left(), lane), lane);
       case Node.KeyFilter filter -> keyFilter(filter, lane);
       case Node.Union union -> {
@@ -272,6 +276,20 @@ final class Pipelines {
       }
     }
     return Joins.open(join, left.get(), open(join.right(), lane), context);
+  }
+
+  private static boolean isByNumbers(Node.Join join) {
+    return join.keys().stream().anyMatch(key -> key.left().name().equals(RowPlace.NUMBER));
+  }
+
+  /** A semi join by rows' numbers, which runs inside the scan. */
+  private BatchStream numbered(Node.Join join, Node.Scan scan, Lane lane) {
+    try (BatchStream numbers = open(join.right(), lane)) {
+      return scan(
+          new Node.Scan(scan.id(), scan.table(), scan.columns(), scan.filters(), join.outputs()),
+          List.of(new NumberSet(join.keys().getFirst().left(), numbers, context)),
+          lane);
+    }
   }
 
   private BatchStream scan(Node.Scan scan, List<Sieve> keyFilters, Lane lane) {

@@ -23,15 +23,25 @@ public final class RowPlace {
   /** The row's number in its file, or in a text its offset. */
   public static final String PLACE = "\0place";
 
+  /** Its place, and above that its {@link FilePiece#number}. A scan gives only one of the two. */
+  public static final String NUMBER = "\0number";
+
+  private static final int PLACE_BITS = 40;
+  public static final int MAX_PIECES = 1 << (Long.SIZE - 1 - PLACE_BITS);
+
   /**
    * The name of a hash of a whole row, where only draws with no seed of their own use it. Any other
    * name of the row will do for those.
    */
   public static final String ANY_NAME = "row hash for any seed";
 
-  private static final Set<String> UNLISTED = Set.of(FILE, URL, PLACE, FileMetadata.NAME);
+  private static final Set<String> UNLISTED = Set.of(FILE, URL, PLACE, NUMBER, FileMetadata.NAME);
 
   private RowPlace() {}
+
+  public static long numberOf(int piece, long place) {
+    return ((long) piece << PLACE_BITS) + place;
+  }
 
   /** Whether a scan's column is one of these, or the {@link FileMetadata}. */
   public static boolean isUnlisted(String column) {

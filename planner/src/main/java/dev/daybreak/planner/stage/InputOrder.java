@@ -59,7 +59,7 @@ final class InputOrder {
   private static final int MOST_TRIED = 16;
 
   /** What a file of a usual split should have at least. */
-  private static final long FILE_ROWS = FileLayout.SMALL_BUCKET_ROWS / 4;
+  static final long FILE_ROWS = FileLayout.SMALL_BUCKET_ROWS / 4;
 
   /** Up to so many splits of a filtered load are joined, as long as a few are left. */
   private static final int MOST_JOINED = 8;
@@ -98,20 +98,28 @@ final class InputOrder {
    * Null unless the query adds rows to a table, and treats each row of one large input by itself.
    */
   static @Nullable InputOrder of(Query query, Estimator estimator) {
-    if (!(query.output() instanceof TableOutput output)
-        || output.removesRows()
-        || (output.edit() instanceof RowEdit edit && edit.keepsRows())
-        || !query.select().order().isEmpty()) {
-      return null;
-    }
-    Node rows = query.select().root();
-    Node source = rows;
-    while (source instanceof Node.Project
-        || source instanceof Node.Filter
-        || source instanceof Node.Unnest) {
-      source = ((Node.Unary) source).input();
-    }
-    if (!(source instanceof Node.Scan scan)) {
+    return onlyAddsRows(query) ? of(query.select().root(), estimator) : null;
+  }
+
+  /** Whether it adds rows to a table, in no order. */
+  static boolean onlyAddsRows(Query query) {
+    return query.output() instanceof TableOutput output
+        && !output.removesRows()
+        && !(output.edit() instanceof RowEdit edit && edit.keepsRows())
+        && query.select().order().isEmpty();
+  }
+
+  /** What lies below the operators that treat each row by itself. */
+  static Node sourceOf(Node rows) {
+    return rows instanceof Node.Project
+            || rows instanceof Node.Filter
+            || rows instanceof Node.Unnest
+        ? sourceOf(((Node.Unary) rows).input())
+        : rows;
+  }
+
+  static @Nullable InputOrder of(Node rows, Estimator estimator) {
+    if (!(sourceOf(rows) instanceof Node.Scan scan)) {
       return null;
     }
     PinnedTable table = estimator.table(scan);
@@ -133,6 +141,14 @@ final class InputOrder {
     return written < LEAST_BYTES
         ? null
         : new InputOrder(rows, scan, files, table.schema().format(), (long) written);
+  }
+
+  boolean isUnbucketedParquet() {
+    return files.stream()
+        .allMatch(
+            file ->
+                FileKind.of(file.url(), format).format() == TableFormat.PARQUET
+                    && file.bucket() == null);
   }
 
   /** Whether it has no filter. A list or a text that is taken apart seldom gives fewer rows. */

@@ -84,13 +84,17 @@ public final class TableStages {
 
   /** A load's files follow its splits, so it must not read rows that other jobs have spread. */
   public static boolean isLoad(Query query, Estimator estimator) {
-    return InputOrder.of(query, estimator) != null;
+    return InputOrder.of(query, estimator) != null || ChosenRows.of(query, estimator) != null;
   }
 
   /** The next step, given what is left of the query. */
   public Step finish(Node rest) {
     if (removals != null) {
       return edit(rest, removals);
+    }
+    if ((ChosenRows.isSearch(rest) || !hasBeenStored(rest))
+        && ChosenRows.of(query, cutter.estimator()) instanceof ChosenRows chosen) {
+      return choose(chosen, rest);
     }
     // The query decides, since what is left of it may have come to look like a load.
     InputOrder load = InputOrder.of(query, cutter.estimator());
@@ -122,6 +126,30 @@ public final class TableStages {
     Sink sink = new Sink.Counted(by, partition);
     return cutter.step(
         cutter.cut(rows, sink, load.splits(cutter.costs().micros(rows, sink)), 1, false));
+  }
+
+  private Step choose(ChosenRows chosen, Node rest) {
+    if (!ChosenRows.isSearch(rest)) {
+      return cutter.step(chosen.search(cutter));
+    }
+    if (!(rest instanceof Node.Read winners)) {
+      Flow flow = new Distributor(cutter).visit(rest);
+      return cutter.step(flow.isWaiting() ? flow.node() : cutter.cut(flow, chosen.sinkOf(rest)));
+    }
+    if (!cutter.isComplete(winners)) {
+      return cutter.step(rest);
+    }
+    if (chosen.hasTies(cutter, winners)) {
+      return add(query.select().root());
+    }
+    Node rows = chosen.rows(cutter, winners);
+    List<Split> splits =
+        chosen.splits(cutter, winners, cutter.costs().micros(rows, sinkOf(List.of())));
+    if (partition.isEmpty() && chosen.fillsFiles(cutter, winners, weight)) {
+      return writeAsRead(rows, splits);
+    }
+    Sink byKeys = counted(keys, bucketsFor(cutter.summary(winners).rows()));
+    return cutter.step(cutter.cut(rows, byKeys, splits, 1, false));
   }
 
   private Step writeAsRead(Node rows, List<Split> splits) {

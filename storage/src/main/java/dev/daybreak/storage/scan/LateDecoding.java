@@ -19,6 +19,7 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.FileMetadata;
+import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.RowPlace;
 import dev.daybreak.storage.source.ConstantColumns;
@@ -58,13 +59,14 @@ final class LateDecoding {
   private final List<Symbol> symbols;
   private final String table;
 
-  /** The position of any {@link RowPlace#PLACE}, or -1. */
+  /** The position of any {@link RowPlace#PLACE} or {@link RowPlace#NUMBER}, or -1. */
   private final int placeColumn;
 
   private final long[] places;
   private final int[] left = new int[Batch.MAX_ROWS];
   private final int[] passed = new int[Batch.MAX_ROWS];
   private @Nullable String folder;
+  private int pieceNumber;
 
   /** The key filters come after the scan's own. */
   LateDecoding(Node.Scan scan, ScanRequest request, List<Sieve> keyFilters, TaskContext task) {
@@ -86,7 +88,8 @@ final class LateDecoding {
     partitionValues = new Column[symbols.size()];
     decoded = new Column[symbols.size()];
     table = request.schema().url();
-    placeColumn = symbols.stream().map(Symbol::name).toList().indexOf(RowPlace.PLACE);
+    List<String> names = symbols.stream().map(Symbol::name).toList();
+    placeColumn = Math.max(names.indexOf(RowPlace.PLACE), names.indexOf(RowPlace.NUMBER));
     places = new long[placeColumn < 0 ? 0 : Batch.MAX_ROWS];
   }
 
@@ -110,8 +113,10 @@ final class LateDecoding {
     steps.forEach(Sieve::release);
   }
 
-  /** The rows to come are from this file. */
-  void enter(PinnedFile file) {
+  /** The rows to come are from this piece. */
+  void enter(FilePiece piece) {
+    PinnedFile file = piece.file();
+    pieceNumber = piece.number();
     String before = folder;
     folder = Partitions.folderOf(file.url());
     for (int i = 0; i < inSource.length; i++) {
@@ -150,7 +155,7 @@ final class LateDecoding {
     Arrays.fill(decoded, null);
     if (placeColumn >= 0) {
       for (int row = 0; row < rows; row++) {
-        places[row] = source.placeOf(row, rows);
+        places[row] = RowPlace.numberOf(pieceNumber, source.placeOf(row, rows));
       }
       decoded[placeColumn] = new LongColumn(places, null);
     }

@@ -83,7 +83,7 @@ final class ScanStream implements BatchStream {
     String url = file.url();
     source = sources.computeIfAbsent(FileKind.in(schema, url).format(), sourceFactory);
     source.open(piece);
-    decoding.enter(file);
+    decoding.enter(piece);
   }
 
   @Override
