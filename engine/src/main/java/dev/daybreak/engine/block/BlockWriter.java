@@ -41,6 +41,9 @@ public final class BlockWriter implements AutoCloseable {
   private static final int LEAST_WANTED_BLOCK_ROWS = 512;
   private static final int MOST_WANTED_BLOCK_ROWS = 1024;
 
+  /** Twice the waiting rows save each a bit of its key, and more if {@link RepeatedKeys keys repeat}. */
+  private static final int WANTED_KEYED_ROWS = 1 << 22;
+
   /** So few buckets stay in the cache even with blocks as long as a batch. */
   private static final int FEW_BUCKETS = 32;
 
@@ -95,7 +98,7 @@ public final class BlockWriter implements AutoCloseable {
   public BlockWriter(
       List<Type> types, int buckets, BlockSink sink, TaskContext task, Shipping shipping) {
     this.shipping = shipping;
-    dense = shipping.isDense() ? new DenseWords(buckets) : null;
+    dense = shipping.isDense() ? new DenseWords(buckets, shipping.key()) : null;
     impliedKeys =
         shipping.isDense() && shipping.impliedKey() >= 0
             ? new ImpliedKeys(shipping.allBuckets())
@@ -129,16 +132,20 @@ public final class BlockWriter implements AutoCloseable {
     fields = new Fields(types.size());
     slicer = new BatchGatherer(types.size());
     chooser = new PackingChooser(types.size(), buckets, shipping.isDense());
-    int wantedRows =
-        buckets <= FEW_BUCKETS
-            ? Batch.MAX_ROWS
-            : Math.clamp(
-                WANTED_ROWS_IN_ALL / buckets, LEAST_WANTED_BLOCK_ROWS, MOST_WANTED_BLOCK_ROWS);
-    maxBlockRows = Math.min(wantedRows, Batch.rowsFor(types.size()));
+    maxBlockRows = Math.min(wantedBlockRows(), Batch.rowsFor(types.size()));
     int firstRows = FIRST_ROWS_IN_ALL / Batch.MAX_ROWS * Batch.rowsFor(types.size());
     int blockRows = Math.clamp(firstRows / buckets, MIN_BLOCK_ROWS, maxBlockRows);
     waiting =
         new WaitingRows(Packing.exact(chooser.overall), buckets, blockRows, task.pool().arrays());
+  }
+
+  private int wantedBlockRows() {
+    if (dense != null && shipping.key() >= 0) {
+      return Math.clamp(WANTED_KEYED_ROWS / buckets, LEAST_WANTED_BLOCK_ROWS, Batch.MAX_ROWS);
+    }
+    return buckets <= FEW_BUCKETS
+        ? Batch.MAX_ROWS
+        : Math.clamp(WANTED_ROWS_IN_ALL / buckets, LEAST_WANTED_BLOCK_ROWS, MOST_WANTED_BLOCK_ROWS);
   }
 
   /** Starts from what the stage's last writer of these columns left: its symbols. */

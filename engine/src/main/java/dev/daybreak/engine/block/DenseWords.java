@@ -1,7 +1,7 @@
 package dev.daybreak.engine.block;
 
 import dev.daybreak.engine.column.Batch;
-import dev.daybreak.engine.column.Bytes;
+import dev.daybreak.engine.pack.Fields;
 import dev.daybreak.engine.pack.Packing;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -12,14 +12,15 @@ import java.util.Map;
  * See journal/dense-blocks.md.
  *
  * <pre>
- * words = digitBits:u8 word*                  one for each word that has bits
- * word  = strays:varint [kept floor] [marks] bits [strayRows strayBits]
+ * words = (digitBits:u8 | KEYED:u8 keyField:varint) word*     one for each word that has bits
+ * word  = strays:varint [kept floor] [marks | keys] bits [strayRows strayBits]
  * </pre>
  *
  * {@code strays} is 0 for a word that keeps all its bits, and otherwise one more than the number of
- * its {@link Trim}'s strays. Unless {@code digitBits} is 0, the rows are sorted by that many of the
- * first word's lowest kept bits, which only {@code marks} then holds: it has a one at each row's
- * number plus its digit, as in Elias and Fano's code. The other parts are {@link BitStrings}.
+ * its {@link Trim}'s strays. Unless {@code digitBits} is 0, the rows are {@linkplain DigitSort
+ * sorted} by that many of the first word's lowest kept bits, which only {@code marks} then holds.
+ * In a keyed block, {@link RepeatedKeys} holds the kept bits of the key's field. The other parts are
+ * {@link BitStrings}.
  */
 final class DenseWords {
   /** Sorting saves a row about two bits less than the logarithm of their number. */
@@ -30,18 +31,27 @@ final class DenseWords {
 
   private static final int MAX_HOT_BUCKETS = 16;
 
+  private static final int KEYED = 0xFF;
+
+  /** How a word of one block is written. */
+  private record Form(long floor, long kept, long dropped, int strays) {}
+
   private final long[] rowsOfBucket;
+  private final int keyField;
   private final Map<Integer, Trims> hotTrims = new HashMap<>();
+  private final DigitSort sort = new DigitSort();
+  private final RepeatedKeys keys = new RepeatedKeys();
   private Trims commonTrims;
   private long[][] words = {};
-  private long[] spare = {};
   private long[] strayRows = {};
-  private int[] places = {};
-  private int[] placeOfRow = {};
-  private long[] marks = {};
+  private long[] strayWords = {};
 
-  DenseWords(int buckets) {
+  /**
+   * @param keyColumn the one column that the rows are routed by, or -1
+   */
+  DenseWords(int buckets, int keyColumn) {
     rowsOfBucket = new long[buckets];
+    keyField = keyColumn < 0 ? -1 : keyColumn * Fields.PER_COLUMN + Fields.VALUE;
     commonTrims = new Trims(buckets);
   }
 
@@ -52,7 +62,7 @@ final class DenseWords {
   }
 
   long retainedBytes() {
-    return Long.BYTES * ((words.length + 3L) * spare.length + rowsOfBucket.length);
+    return Long.BYTES * ((words.length + 3L) * strayRows.length + rowsOfBucket.length) + sort.retainedBytes();
   }
 
   /**
@@ -68,26 +78,54 @@ final class DenseWords {
     Trims trims = trimsOf(bucket, allRows);
     trims.prepare(waiting, bucket);
     waiting.load(bucket, words, 0);
-    long sortable = trims.of(0).kept();
-    int digitBits =
-        maySort && rows >= LEAST_SORTED_ROWS
-            ? Math.min(Long.bitCount(sortable), 31 - Integer.numberOfLeadingZeros(rows - rows / 4))
-            : 0;
+    Form[] forms = new Form[packing.bits(0) == 0 ? 0 : packing.words()];
+    Arrays.setAll(forms, word -> formOf(packing, trims, word, rows));
+    boolean sorts = maySort && rows >= LEAST_SORTED_ROWS && forms.length > 0;
+    if (sorts && keyField >= 0 && tryKeyed(packing, forms, rows, out)) {
+      return;
+    }
+    int digitBits = sorts ? Math.min(Long.bitCount(forms[0].kept), DigitSort.bitsFor(rows)) : 0;
     out.putUnsigned(digitBits, 1);
-    for (int word = 0; word < packing.words() && packing.bits(word) > 0; word++) {
-      writeWord(packing, trims, word, rows, word == 0 ? digitBits : 0, out);
+    for (int word = 0; word < forms.length; word++) {
+      Form form = forms[word];
+      writeHead(packing, word, form, out);
+      long digit = word == 0 ? DigitSort.lowest(form.kept, digitBits) : 0;
+      if (digit != 0) {
+        sort.sort(words, forms.length, 0, rows, form.floor, digit);
+        sort.writeMarks(words[0], rows, form.floor, digit, out);
+      }
+      writeRest(words[word], rows, form, digit, out);
     }
   }
 
+  private boolean tryKeyed(Packing packing, Form[] forms, int rows, BlockOutput out) {
+    int keyWord = packing.wordOf(keyField);
+    long key = forms[keyWord].kept & bitsOf(packing, keyField);
+    if (!keys.gather(words, forms.length, keyWord, rows, forms[keyWord].floor, key, sort)) {
+      return false;
+    }
+    out.putUnsigned(KEYED, 1);
+    out.putVarint(keyField);
+    for (int word = 0; word < forms.length; word++) {
+      writeHead(packing, word, forms[word], out);
+      if (word == keyWord) {
+        keys.write(rows, key, sort, out);
+      }
+      writeRest(words[word], rows, forms[word], word == keyWord ? key : 0, out);
+    }
+    return true;
+  }
+
+  private static long bitsOf(Packing packing, int field) {
+    return BitStrings.lowBits(packing.width(field)) << packing.shift(field);
+  }
+
   private void makeRoom(Packing packing, int blockRows) {
-    if (words.length < packing.words() || spare.length < blockRows) {
-      int rows = Math.max(spare.length, blockRows);
+    if (words.length < packing.words() || strayRows.length < blockRows) {
+      int rows = Math.max(strayRows.length, blockRows);
       words = new long[packing.words()][rows];
-      spare = new long[rows];
       strayRows = new long[rows];
-      places = new int[2 * rows];
-      marks = new long[markWords(rows, 2 * rows) + 1];
-      placeOfRow = new int[rows];
+      strayWords = new long[rows];
     }
   }
 
@@ -99,35 +137,34 @@ final class DenseWords {
     return hot ? hotTrims.computeIfAbsent(bucket, _ -> new Trims(1)) : commonTrims;
   }
 
-  private void writeWord(
-      Packing packing, Trims trims, int word, int rows, int digitBits, BlockOutput out) {
+  private Form formOf(Packing packing, Trims trims, int word, int rows) {
     Trim trim = trims.of(word);
     long all = BitStrings.lowBits(packing.bits(word));
     long dropped = all & ~trim.kept();
     int strays = dropped == 0 ? 0 : countStrays(words[word], rows, trim.floor(), dropped);
     trims.observe(word, strays, rows);
-    int wordBytes = BlockFormat.bytesOf(packing, word);
-    boolean trimmed =
-        2 * Byte.SIZE * wordBytes + strays * Long.bitCount(rowMask(rows))
+    boolean pays =
+        2 * Byte.SIZE * BlockFormat.bytesOf(packing, word) + strays * Long.bitCount(rowMask(rows))
             < (rows - strays) * Long.bitCount(dropped);
-    long floor = trimmed ? trim.floor() : 0;
-    long kept = trimmed ? trim.kept() : all;
-    out.putVarint(trimmed ? strays + 1 : 0);
-    out.putUnsigned(kept, trimmed ? wordBytes : 0);
-    out.putUnsigned(floor, trimmed ? wordBytes : 0);
-    long digit = digitOf(kept, digitBits);
-    if (digitBits > 0) {
-      sort(packing.words(), rows, floor, digit, out);
-    }
-    long[] values = words[word];
-    BitStrings.write(values, rows, floor, kept & ~digit, out);
-    if (trimmed && strays > 0) {
-      listStrays(values, rows, floor, dropped, strayRows);
-      for (int i = 0; i < strays; i++) {
-        spare[i] = values[(int) strayRows[i]];
+    return pays ? new Form(trim.floor(), trim.kept(), dropped, strays) : new Form(0, all, 0, 0);
+  }
+
+  private static void writeHead(Packing packing, int word, Form form, BlockOutput out) {
+    int bytes = form.dropped == 0 ? 0 : BlockFormat.bytesOf(packing, word);
+    out.putVarint(form.dropped == 0 ? 0 : form.strays + 1);
+    out.putUnsigned(form.kept, bytes);
+    out.putUnsigned(form.floor, bytes);
+  }
+
+  private void writeRest(long[] values, int rows, Form form, long written, BlockOutput out) {
+    BitStrings.write(values, rows, form.floor, form.kept & ~written, out);
+    if (form.strays > 0) {
+      listStrays(values, rows, form.floor, form.dropped, strayRows);
+      for (int i = 0; i < form.strays; i++) {
+        strayWords[i] = values[(int) strayRows[i]];
       }
-      BitStrings.write(strayRows, strays, 0, rowMask(rows), out);
-      BitStrings.write(spare, strays, floor, dropped, out);
+      BitStrings.write(strayRows, form.strays, 0, rowMask(rows), out);
+      BitStrings.write(strayWords, form.strays, form.floor, form.dropped, out);
     }
   }
 
@@ -148,117 +185,48 @@ final class DenseWords {
     }
   }
 
-  /** Sorts all words by the first one's digit, and writes the marks. */
-  private void sort(int wordCount, int rows, long floor, long digit, BlockOutput out) {
-    int digits = 1 << Long.bitCount(digit);
-    Arrays.fill(places, 0, digits, 0);
-    count(words[0], rows, floor, digit, places);
-    int markWords = markWords(rows, digits);
-    Arrays.fill(marks, 0, markWords + 1, -1);
-    mark(places, digits, marks);
-    place(words[0], rows, floor, digit, places, placeOfRow, spare);
-    for (int word = 0; word < wordCount; word++) {
-      long[] unsorted = words[word];
-      if (word > 0) {
-        scatter(unsorted, placeOfRow, rows, spare);
-      }
-      words[word] = spare;
-      spare = unsorted;
-    }
-    int at = out.extend(markBytes(rows, digits));
-    Cells.store(marks, 0, markWords, out.bytes(), at, Long.BYTES);
-  }
-
-  private static void count(long[] values, int rows, long floor, long digit, int[] counts) {
-    for (int row = 0; row < rows; row++) {
-      counts[(int) Long.compress(values[row] - floor, digit)]++;
-    }
-  }
-
-  /** Clears the mark that follows each digit's rows, and turns their count into their start. */
-  private static void mark(int[] counts, int digits, long[] marks) {
-    for (int digit = 0, start = 0; digit < digits; digit++) {
-      int count = counts[digit];
-      counts[digit] = start;
-      start += count;
-      marks[(start + digit) >>> 6] ^= 1L << (start + digit);
-    }
-  }
-
-  private static void place(
-      long[] values, int rows, long floor, long mask, int[] next, int[] placeOfRow, long[] sorted) {
-    for (int row = 0; row < rows; row++) {
-      long value = values[row];
-      int place = next[(int) Long.compress(value - floor, mask)]++;
-      placeOfRow[row] = place;
-      sorted[place] = value;
-    }
-  }
-
-  private static void scatter(long[] values, int[] placeOfRow, int rows, long[] target) {
-    for (int row = 0; row < rows; row++) {
-      target[placeOfRow[row]] = values[row];
-    }
-  }
-
-  private static long digitOf(long kept, int digitBits) {
-    return Long.expand(BitStrings.lowBits(digitBits), kept);
-  }
-
   private static long rowMask(int rows) {
     return -1L >>> Long.numberOfLeadingZeros(rows);
   }
 
-  private static int markBytes(int rows, int digits) {
-    return Math.ceilDiv(rows + digits - 1, Byte.SIZE);
-  }
-
-  private static int markWords(int rows, int digits) {
-    return Math.ceilDiv(markBytes(rows, digits), Long.BYTES);
-  }
-
   /** Reads what {@link DenseWords} wrote. */
   static final class Decoder {
+    private final RepeatedKeys keys = new RepeatedKeys();
     private long[] strayRows = {};
     private long[] strayBits = {};
 
     /** Fills the words that are used, and moves the input past them all. */
     void read(BlockInput in, Packing packing, boolean[] used, int rows, long[][] words) {
       int digitBits = in.unsigned(1);
+      int keyField = digitBits == KEYED ? (int) in.varint() : -1;
       for (int word = 0; word < packing.words() && packing.bits(word) > 0; word++) {
         long all = BitStrings.lowBits(packing.bits(word));
         int strays = (int) in.varint() - 1;
         long kept = strays < 0 ? all : in.word(BlockFormat.bytesOf(packing, word)) & all;
         long floor = strays < 0 ? 0 : in.word(BlockFormat.bytesOf(packing, word));
-        long digit = word == 0 ? digitOf(kept, digitBits) : 0;
-        int marksAt = in.take(digit == 0 ? 0 : markBytes(rows, 1 << digitBits));
-        int bitsAt = in.take(BitStrings.bytes(rows, kept & ~digit));
+        long known = 0;
+        if (keyField >= 0 && word == packing.wordOf(keyField)) {
+          known = kept & bitsOf(packing, keyField);
+          keys.read(in, rows, floor, known, used[word], words[word]);
+        } else if (keyField < 0 && word == 0 && digitBits > 0) {
+          known = DigitSort.lowest(kept, digitBits);
+          int marksAt = in.take(DigitSort.markBytes(rows, known));
+          if (used[word]) {
+            DigitSort.readMarks(in.bytes(), marksAt, rows, floor, known, words[word]);
+          }
+        } else if (used[word]) {
+          Arrays.fill(words[word], 0, rows, floor);
+        }
+        int bitsAt = in.take(BitStrings.bytes(rows, kept & ~known));
         strays = Math.max(0, strays);
         int straysAt =
             in.take(
                 BitStrings.bytes(strays, rowMask(rows)) + BitStrings.bytes(strays, all & ~kept));
-        if (!used[word]) {
-          continue;
+        if (used[word]) {
+          BitStrings.addTo(words[word], rows, kept & ~known, in.bytes(), bitsAt);
         }
-        if (digit == 0) {
-          Arrays.fill(words[word], 0, rows, floor);
-        } else {
-          readMarks(in.bytes(), marksAt, rows, floor, digit, words[word]);
-        }
-        BitStrings.addTo(words[word], rows, kept & ~digit, in.bytes(), bitsAt);
-        if (strays > 0) {
+        if (used[word] && strays > 0) {
           addStrays(in.bytes(), straysAt, strays, rowMask(rows), all & ~kept, words[word]);
-        }
-      }
-    }
-
-    private static void readMarks(
-        byte[] bytes, int start, int rows, long floor, long digit, long[] words) {
-      for (int row = 0, bit = 0; row < rows; bit += Long.SIZE) {
-        long ones = Bytes.getLong(bytes, start + (bit >>> 3));
-        for (int end = Math.min(rows, row + Long.bitCount(ones)); row < end; row++) {
-          words[row] = floor + Long.expand(bit + Long.numberOfTrailingZeros(ones) - row, digit);
-          ones &= ones - 1;
         }
       }
     }

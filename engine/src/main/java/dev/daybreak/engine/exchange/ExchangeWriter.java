@@ -190,13 +190,13 @@ public final class ExchangeWriter {
     if (!(sink instanceof Sink.Hash hash)) {
       return Shipping.inOrder(byteNanos);
     }
-    int implied = -1;
-    if (hash.reversible() && hash.keys().size() == 1) {
-      int key = layout.indexOf(hash.keys().getFirst());
-      Type type = layout.get(key).type();
-      implied = type.bytes() || type.wide() || type.nanos() ? -1 : key;
+    int key = -1;
+    if (hash.keys().size() == 1) {
+      Type type = hash.keys().getFirst().type();
+      key = type.bytes() || type.wide() || type.nanos() ? -1 : layout.indexOf(hash.keys().getFirst());
     }
-    return new Shipping(byteNanos, Shipping.Words.SORTED, implied, firstBucket, hash.buckets());
+    return new Shipping(
+        byteNanos, Shipping.Words.SORTED, key, hash.reversible(), firstBucket, hash.buckets());
   }
 
   private static Router router(

@@ -57,6 +57,27 @@ class DenseBlocksTest {
   }
 
   @Test
+  void aKeyThatRepeatsIsWrittenOnceInABlock() {
+    long[] keys = random.longs(1 << 14, 0, 1L << 40).toArray();
+    IntToLongFunction key = _ -> keys[random.nextInt(keys.length)];
+    double bits = bitsPerRow(64, 1 << 17, List.of(key, _ -> random.nextInt(256)));
+    assertTrue(bits < 8 + 1 + 40 / 4.0, bits + " bits");
+  }
+
+  @Test
+  void anyNumbersComeBackBesideKeysThatRepeat() {
+    for (int round = 0; round < 100; round++) {
+      long[] keys = IntStream.range(0, 1 + random.nextInt(3000)).mapToLong(anyColumn()).toArray();
+      List<IntToLongFunction> columns = new ArrayList<>();
+      columns.add(_ -> keys[random.nextInt(1 + random.nextInt(keys.length))]);
+      IntStream.range(0, random.nextInt(4)).forEach(_ -> columns.add(anyColumn()));
+      int keyColumn = random.nextInt(columns.size());
+      Collections.swap(columns, 0, keyColumn);
+      bitsPerRow(1 << random.nextInt(6), 1 + random.nextInt(12_000), columns, keyColumn);
+    }
+  }
+
+  @Test
   void noRowOfAnEarlierWriterComesBackFromItsArrays() {
     for (int bits : new int[] {44, 44, 45, 60, 60, 44}) {
       bitsPerRow(512, 1 << 17, List.of(_ -> random.nextLong(1L << bits)));
@@ -141,8 +162,12 @@ class DenseBlocksTest {
         base + row * drift + (random.nextLong() >> (random.nextInt(rare) == 0 ? outlying : usual));
   }
 
-  /** Routes rows by their first column, and checks what each block gives back. */
   private double bitsPerRow(int buckets, int rows, List<IntToLongFunction> values) {
+    return bitsPerRow(buckets, rows, values, 0);
+  }
+
+  /** Routes rows by one column, and checks what each block gives back. */
+  private double bitsPerRow(int buckets, int rows, List<IntToLongFunction> values, int key) {
     Map<List<Long>, Integer> missing = new HashMap<>();
     BlockDecoder decoder = new BlockDecoder(values.size());
     long[] bytes = {0};
@@ -157,7 +182,7 @@ class DenseBlocksTest {
           }
         };
     List<Type> types = Collections.nCopies(values.size(), Type.BIGINT);
-    KeyHash hash = KeyHash.routing(new int[] {0}, true);
+    KeyHash hash = KeyHash.routing(new int[] {key}, true);
     try (TaskContext task = pool.openTask(folder);
         var writer =
             new BlockWriter(
@@ -165,7 +190,7 @@ class DenseBlocksTest {
                 buckets,
                 sink,
                 task,
-                new Shipping(9, Shipping.Words.SORTED, 0, 0, buckets))) {
+                new Shipping(9, Shipping.Words.SORTED, key, true, 0, buckets))) {
       writer.takeOver(Collections.nCopies(types.size(), anySymbol));
       int[] bucketOfRow = new int[Batch.MAX_ROWS];
       for (int from = 0; from < rows; from += Batch.MAX_ROWS) {
