@@ -31,6 +31,7 @@ import dev.daybreak.planner.rewrite.SharedQueries;
 import dev.daybreak.planner.rewrite.SiblingTotals;
 import dev.daybreak.planner.rewrite.SmallTableOrder;
 import dev.daybreak.planner.rewrite.TopKeys;
+import dev.daybreak.planner.rewrite.TopRanks;
 import dev.daybreak.planner.rewrite.UnreadSides;
 import dev.daybreak.planner.rewrite.UnusedJoins;
 import dev.daybreak.planner.rewrite.WindowJoins;
@@ -80,6 +81,7 @@ public final class Optimizer {
     node = Nodes.rewrite(node, each -> JoinedTotals.rewrite(each, estimator, ids));
     node = Nodes.rewrite(node, each -> OrderedEnds.rewrite(each, estimator, ids));
     node = Nodes.rewrite(node, each -> CountedPeers.rewrite(each, estimator, ids));
+    node = Nodes.rewrite(node, each -> TopRanks.rewrite(each, estimator, ids));
     node = WindowJoins.apply(node, estimator, ids);
     node = Nodes.rewrite(node, each -> EarlyAggregates.rewrite(each, estimator, ids));
     node = Nodes.rewrite(node, each -> IgnoredRepeats.rewrite(each, estimator));

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules that spare a window's rows a sort or a move, and where they must not. */
 class FewerSortsTest extends StagedQueries {
-  private static final int READINGS = 30_000;
+  private static final int READINGS = 60_000;
 
   @BeforeAll
   static void makeReadings() {
@@ -58,6 +58,21 @@ class FewerSortsTest extends StagedQueries {
           1 | 1 | level, median(amount) AS a, median(id) AS b FROM readings GROUP BY 1
           """)
   void quantilesOfFewValuesCountThemFirst(int scans, int moves, String query) {
+    assertCost(query, scans, moves);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          2 | 0 | id, rank() OVER (PARTITION BY site ORDER BY amount // 50 DESC) AS r FROM readings QUALIFY r <= 3
+          2 | 0 | id, dense_rank() OVER w AS r, rank() OVER w AS s FROM readings WINDOW w AS (PARTITION BY word ORDER BY level NULLS FIRST) QUALIFY r < 3
+          2 | 0 | id, rank() OVER (ORDER BY real, visit DESC) AS r FROM readings QUALIFY r = 1
+          1 | 1 | sum(id) AS a FROM (FROM readings QUALIFY rank() OVER (PARTITION BY amount ORDER BY level) = 1)
+          1 | 1 | id, rank() OVER w AS r, cume_dist() OVER w AS c FROM readings WINDOW w AS (PARTITION BY level ORDER BY amount) QUALIFY r < 3
+          """)
+  void onlyTheBestRowsOfFewPartitionsAreRanked(int scans, int moves, String query) {
     assertCost(query, scans, moves);
   }
 

@@ -41,7 +41,10 @@ public final class BlockWriter implements AutoCloseable {
   private static final int LEAST_WANTED_BLOCK_ROWS = 512;
   private static final int MOST_WANTED_BLOCK_ROWS = 1024;
 
-  /** Twice the waiting rows save each a bit of its key, and more if {@link RepeatedKeys keys repeat}. */
+  /**
+   * Twice the waiting rows save each a bit of its key, and more if {@link RepeatedKeys keys
+   * repeat}.
+   */
   private static final int WANTED_KEYED_ROWS = 1 << 22;
 
   /** So few buckets stay in the cache even with blocks as long as a batch. */

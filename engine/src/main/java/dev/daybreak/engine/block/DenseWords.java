@@ -19,8 +19,8 @@ import java.util.Map;
  * {@code strays} is 0 for a word that keeps all its bits, and otherwise one more than the number of
  * its {@link Trim}'s strays. Unless {@code digitBits} is 0, the rows are {@linkplain DigitSort
  * sorted} by that many of the first word's lowest kept bits, which only {@code marks} then holds.
- * In a keyed block, {@link RepeatedKeys} holds the kept bits of the key's field. The other parts are
- * {@link BitStrings}.
+ * In a keyed block, {@link RepeatedKeys} holds the kept bits of the key's field. The other parts
+ * are {@link BitStrings}.
  */
 final class DenseWords {
   /** Sorting saves a row about two bits less than the logarithm of their number. */
@@ -62,7 +62,8 @@ final class DenseWords {
   }
 
   long retainedBytes() {
-    return Long.BYTES * ((words.length + 3L) * strayRows.length + rowsOfBucket.length) + sort.retainedBytes();
+    return Long.BYTES * ((words.length + 3L) * strayRows.length + rowsOfBucket.length)
+        + sort.retainedBytes();
   }
 
   /**

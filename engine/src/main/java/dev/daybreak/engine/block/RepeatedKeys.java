@@ -62,7 +62,9 @@ final class RepeatedKeys {
     BitStrings.write(keys, count, 0, key & ~digit, out);
   }
 
-  /** Moves the input past the keys. If they are wanted, sets each word to the floor plus its key. */
+  /**
+   * Moves the input past the keys. If they are wanted, sets each word to the floor plus its key.
+   */
   void read(BlockInput in, int rows, long floor, long key, boolean wanted, long[] words) {
     int distinct = (int) in.varint();
     long digit = digitOf(key, distinct, in.unsigned(1));
@@ -92,7 +94,8 @@ final class RepeatedKeys {
     return count * (keyBits - DigitSort.bitsFor(count) + 2.0);
   }
 
-  private static int list(long[] words, int rows, long floor, long key, long[] keys, long[] firsts) {
+  private static int list(
+      long[] words, int rows, long floor, long key, long[] keys, long[] firsts) {
     int count = 0;
     long last = ~((words[0] - floor) & key);
     for (int from = 0; from < rows; from += Long.SIZE) {

@@ -193,7 +193,8 @@ public final class ExchangeWriter {
     int key = -1;
     if (hash.keys().size() == 1) {
       Type type = hash.keys().getFirst().type();
-      key = type.bytes() || type.wide() || type.nanos() ? -1 : layout.indexOf(hash.keys().getFirst());
+      key =
+          type.bytes() || type.wide() || type.nanos() ? -1 : layout.indexOf(hash.keys().getFirst());
     }
     return new Shipping(
         byteNanos, Shipping.Words.SORTED, key, hash.reversible(), firstBucket, hash.buckets());

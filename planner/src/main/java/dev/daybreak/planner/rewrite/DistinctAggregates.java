@@ -1,11 +1,13 @@
 package dev.daybreak.planner.rewrite;
 
 import dev.daybreak.plan.AggregateCall;
+import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Ids;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -13,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -27,16 +30,21 @@ public final class DistinctAggregates {
         || aggregate.calls().stream().noneMatch(AggregateCall::distinct)) {
       return node;
     }
+    DistinctFlags flagged = DistinctFlags.of(aggregate, ids);
     List<List<Symbol>> argLists =
-        aggregate.calls().stream()
+        flagged.aggregate().calls().stream()
             .filter(AggregateCall::distinct)
             .map(AggregateCall::args)
             .distinct()
             .toList();
-    return argLists.size() == 1 ? twoLevels(aggregate, ids) : expanded(aggregate, argLists, ids);
+    return argLists.size() == 1
+        ? twoLevels(flagged, lower -> RollUps.ofDistinctValues(lower, ids), ids)
+        : expanded(flagged, argLists, ids);
   }
 
-  private static Node twoLevels(Node.Aggregate node, Ids ids) {
+  private static Node twoLevels(
+      DistinctFlags flagged, Function<Node.Aggregate, Node> improve, Ids ids) {
+    Node.Aggregate node = flagged.aggregate();
     Set<Symbol> lowerKeys = new LinkedHashSet<>(node.keys());
     node.calls().stream()
         .filter(AggregateCall::distinct)
@@ -44,8 +52,19 @@ public final class DistinctAggregates {
         .forEach(lowerKeys::addAll);
     List<AggregateCall> lower = new ArrayList<>();
     List<AggregateCall> upper = new ArrayList<>();
+    Map<Symbol, Expr> between = new LinkedHashMap<>();
     for (AggregateCall call : node.calls()) {
-      if (call.distinct()
+      if (flagged.flags().get(call.output()) instanceof Symbol flag) {
+        // The state of a MAX is its result.
+        Symbol any = ids.symbol(flag.name(), flag.type());
+        lower.add(
+            AggregateSteps.toState(
+                AggregateCall.of(any, AggregateFunction.MAX, List.of(flag), false), any));
+        Symbol value = call.args().getFirst();
+        Symbol kept = ids.symbol(value.name(), value.type());
+        between.put(kept, DistinctFlags.onlyIf(any, value));
+        upper.add(AggregateCall.of(call.output(), call.function(), List.of(kept), false));
+      } else if (call.distinct()
           || (GroupedWindows.ignoresRepeats(call) && lowerKeys.containsAll(call.args()))) {
         upper.add(AggregateCall.of(call.output(), call.function(), call.args(), false));
       } else {
@@ -54,21 +73,21 @@ public final class DistinctAggregates {
         upper.addAll(steps.second());
       }
     }
-    return new Node.Aggregate(
-        new Node.Aggregate(node.input(), List.copyOf(lowerKeys), lower, false),
-        node.keys(),
-        upper,
-        false);
+    Node values =
+        improve.apply(new Node.Aggregate(node.input(), List.copyOf(lowerKeys), lower, false));
+    return new Node.Aggregate(Nodes.extend(values, between), node.keys(), upper, false);
   }
 
   /**
    * Repeats each row once for each list of distinct arguments, with nulls for the others' columns,
    * which aggregates skip. The first copy also feeds the ordinary aggregates.
    */
-  private static Node expanded(Node.Aggregate node, List<List<Symbol>> argLists, Ids ids) {
+  private static Node expanded(DistinctFlags flagged, List<List<Symbol>> argLists, Ids ids) {
+    Node.Aggregate node = flagged.aggregate();
     Copies copies = new Copies(argLists.size(), ids);
     List<Symbol> keys = node.keys().stream().map(copies::inAll).toList();
     List<AggregateCall> calls = new ArrayList<>();
+    Map<Symbol, Symbol> flags = new LinkedHashMap<>();
     for (AggregateCall call : node.calls()) {
       int copy = call.distinct() ? argLists.indexOf(call.args()) : 0;
       List<? extends Expr> args = call.args().isEmpty() ? List.of(Exprs.TRUE) : call.args();
@@ -78,9 +97,12 @@ public final class DistinctAggregates {
               call.function(),
               args.stream().map(arg -> copies.inOne(arg, copy)).toList(),
               call.distinct()));
+      if (flagged.flags().get(call.output()) instanceof Symbol flag) {
+        flags.put(call.output(), copies.inOne(flag, copy));
+      }
     }
-    Node result =
-        twoLevels(new Node.Aggregate(copies.expand(node.input()), keys, calls, false), ids);
+    var repeated = new Node.Aggregate(copies.expand(node.input()), keys, calls, false);
+    Node result = twoLevels(new DistinctFlags(repeated, flags), lower -> lower, ids);
     return new Node.Project(result, node.outputs(), List.copyOf(result.outputs()));
   }
 

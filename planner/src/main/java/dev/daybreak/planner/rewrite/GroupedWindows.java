@@ -46,7 +46,7 @@ public final class GroupedWindows {
     return new Node.Aggregate(partitions, aggregate.keys(), upper, false);
   }
 
-  private static Node withoutPicking(Node node) {
+  static Node withoutPicking(Node node) {
     return node instanceof Node.Project project && project.exprs().equals(project.outputs())
         ? project.input()
         : node;

@@ -28,13 +28,8 @@ public final class RankFilters {
             .allMatch(call -> call.function() == WindowFunction.ROW_NUMBER))) {
       return node;
     }
-    Symbol number = window.calls().getFirst().output();
-    long limit =
-        filter.conjuncts().stream()
-            .mapToLong(conjunct -> limit(conjunct, number))
-            .min()
-            .orElseThrow();
-    if (limit < 1 || limit > MAX_LIMIT) {
+    long limit = limit(filter, window.calls().getFirst().output());
+    if (!isSmall(limit)) {
       return node;
     }
     Node top =
@@ -50,6 +45,18 @@ public final class RankFilters {
             filter.conjuncts(), List.copyOf(ones.keySet()), List.copyOf(ones.values()));
     return Nodes.select(
         Nodes.extend(Nodes.filter(top, Simplifier.conjuncts(rest)), ones), filter.outputs());
+  }
+
+  /** The greatest number that passes the filter, as far as plain comparisons show. */
+  static long limit(Node.Filter filter, Symbol number) {
+    return filter.conjuncts().stream()
+        .mapToLong(conjunct -> limit(conjunct, number))
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  static boolean isSmall(long limit) {
+    return limit >= 1 && limit <= MAX_LIMIT;
   }
 
   private static long limit(Expr conjunct, Symbol number) {

@@ -20,13 +20,11 @@ public final class RollUps {
       return node;
     }
     Grouping grouping = Grouping.of(aggregate);
-    // The rows beside the repeated ones give the empty sets a group when there are no others.
-    List<Node> branches =
-        grouping.source() instanceof Node.Union union ? union.inputs() : List.of(grouping.source());
-    if (!(branches.getFirst() instanceof Node.Expand expand)
-        || !branches.stream().skip(1).allMatch(Node.Values.class::isInstance)) {
+    List<Node> branches = setsAndFillers(grouping.source());
+    if (branches.isEmpty()) {
       return node;
     }
+    var expand = (Node.Expand) branches.getFirst();
     List<Grouping> sets =
         expand.projections().stream().map(values -> grouping.over(expand.input(), values)).toList();
     List<Symbol> finest =
@@ -53,6 +51,38 @@ public final class RollUps {
             ? new Node.Expand(groups, layout, projections)
             : new Node.Union(inputs, layout);
     return new Node.Aggregate(states, aggregate.keys(), steps.second(), false);
+  }
+
+  /**
+   * The same for the lower level of a {@linkplain DistinctAggregates DISTINCT aggregate}, whose
+   * value is a key of every set. Rows then move once, by that value, and all sets are made where
+   * they lie. A filler is grouped apart, so its group, whose value is null, may come twice.
+   */
+  static Node ofDistinctValues(Node.Aggregate lower, Ids ids) {
+    Grouping grouping = Grouping.of(lower);
+    List<Node> branches = setsAndFillers(grouping.source());
+    if (branches.size() < 2) {
+      return rewrite(lower, ids);
+    }
+    List<Node> groups = new ArrayList<>();
+    for (Node branch : branches) {
+      Grouping own = grouping.over(branch, branch.outputs());
+      List<AggregateCall> making = AggregateSteps.of(lower.calls(), ids).first();
+      groups.add(rewrite(own.states(branch, own.keys(), making, ids), ids));
+    }
+    return new Node.Union(groups, lower.outputs());
+  }
+
+  /**
+   * The rows that are repeated for each set, and any that give the empty sets a group when there
+   * are no others. Empty if these are not the rows of grouping sets.
+   */
+  private static List<Node> setsAndFillers(Node rows) {
+    List<Node> branches = rows instanceof Node.Union union ? union.inputs() : List.of(rows);
+    return branches.getFirst() instanceof Node.Expand
+            && branches.stream().skip(1).allMatch(Node.Values.class::isInstance)
+        ? branches
+        : List.of();
   }
 
   private static List<Symbol> outputs(List<AggregateCall> calls) {

@@ -167,10 +167,14 @@ public final class Distributor {
   private Flow aggregate(Node.Aggregate node, List<Symbol> wanted) {
     return grouped(
         node,
-        visit(node.input(), node.keys()),
+        visit(node.input(), LoneKeys.below(node, cutter).orElse(node.keys())),
         node.keys(),
         input -> {
           AggregateSteps steps = AggregateSteps.of(node.calls(), cutter.ids());
+          List<Symbol> spreading = spreadingKeys(node, input, node.keys(), wanted);
+          if (LoneKeys.joinedLater(node, input, spreading, steps, cutter) instanceof Node later) {
+            return later;
+          }
           Node partial = new Node.Aggregate(input.node(), node.keys(), steps.first(), true);
           Node merging = new Node.Aggregate(partial, node.keys(), steps.second(), false);
           return merge(
@@ -178,7 +182,7 @@ public final class Distributor {
               (Node.Unary) merging,
               input.with(partial),
               node.keys(),
-              spreadingKeys(node, input, node.keys(), wanted));
+              spreading);
         });
   }
 
