@@ -33,7 +33,11 @@ class Daybreak:
         size = ["--workers", str(max(1, CORES // 2)), "--slots", "2", "--memory", "4g"]
         self.command("up", *size, *(places or ("--coordinators", "1", "--warehouse", str(home / "warehouse"))))
         cluster = json.loads((self.pool / "cluster.json").read_text())
-        self.url, self.token = cluster["coordinators"][0], cluster["token"]
+        self.token = cluster["token"]
+        for url in cluster["coordinators"]:
+            self.url: str = url
+            if self.call("/healthz")["leading"]:
+                break
         self.pids = [node["pid"] for node in cluster["nodes"]]
 
     def command(self, verb: str, *options: str) -> None:
