@@ -97,19 +97,26 @@ public final class ChunkShelf {
   }
 
   /**
-   * Starts to fetch those of a row group's chunks that are not here, as far as memory allows.
+   * Starts to fetch those chunks of one file's row groups that are not here, as far as memory
+   * allows.
    *
    * @param reserved whether the caller has reserved memory for them
    */
-  void request(GroupPlan plan, boolean reserved) {
-    List<Footer.Chunk> chunks = new ArrayList<>(plan.chunks());
-    chunks.sort(Comparator.comparingLong(Footer.Chunk::offset));
+  void request(List<GroupPlan> plans, boolean reserved) {
+    List<Key> keys =
+        plans.stream()
+            .flatMap(
+                plan ->
+                    plan.chunks().stream()
+                        .map(chunk -> new Key(plan.file(), chunk.offset(), chunk.length())))
+            .sorted(Comparator.comparingLong(Key::offset))
+            .toList();
     if (reserved) {
-      reserve(plan);
+      plans.forEach(this::reserve);
     }
     List<Slot> run = new ArrayList<>();
-    for (Footer.Chunk chunk : chunks) {
-      Slot slot = new Slot(new Key(plan.file(), chunk.offset(), chunk.length()));
+    for (Key chunk : keys) {
+      Slot slot = new Slot(chunk);
       slot.reserved = reserved;
       if (chunk.length() > MAX_FETCH_BYTES || slots.putIfAbsent(slot.key, slot) != null) {
         continue;

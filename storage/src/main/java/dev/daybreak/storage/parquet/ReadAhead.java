@@ -3,6 +3,7 @@ package dev.daybreak.storage.parquet;
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.storage.source.ScanRequest;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -53,7 +54,7 @@ public final class ReadAhead {
   /** Requests a row group's chunks, unless they came with the footer or are too large to hold. */
   void request(Footer footer, GroupPlan plan, boolean reserved) {
     if (fetchesWhole(footer, plan)) {
-      shelf.request(plan, reserved);
+      shelf.request(List.of(plan), reserved);
     }
   }
 
@@ -81,13 +82,15 @@ public final class ReadAhead {
   }
 
   private Footer requestFirst(FilePiece piece, Footer footer) {
+    List<GroupPlan> first = new ArrayList<>();
     long bytes = 0;
     for (GroupPlan plan : GroupPlan.of(piece, footer, footer.groups(), request)) {
       bytes += plan.firstPass().storedBytes();
-      if (bytes <= budgetBytes) {
-        request(footer, plan.firstPass(), false);
+      if (bytes <= budgetBytes && fetchesWhole(footer, plan.firstPass())) {
+        first.add(plan.firstPass());
       }
     }
+    shelf.request(first, false);
     return footer;
   }
 }
