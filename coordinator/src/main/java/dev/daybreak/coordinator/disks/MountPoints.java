@@ -32,8 +32,19 @@ record MountPoints(Map<String, Long> ids) {
 
   private record Spot(long mount, String folder) {}
 
+  private record Parsed(String text, MountPoints mounts) {}
+
+  /** A commit looks dozens of times. */
+  private static volatile Parsed last = new Parsed("", parse(""));
+
   static MountPoints read(Path mountinfo) throws IOException {
-    return parse(new String(Files.readAllBytes(mountinfo), UTF_8));
+    String text = new String(Files.readAllBytes(mountinfo), UTF_8);
+    Parsed known = last;
+    if (!known.text.equals(text)) {
+      known = new Parsed(text, parse(text));
+      last = known;
+    }
+    return known.mounts;
   }
 
   static MountPoints parse(String mountinfo) {
