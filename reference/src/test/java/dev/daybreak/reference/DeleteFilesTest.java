@@ -243,6 +243,31 @@ class DeleteFilesTest {
     assertThat(digests()).hasSize(2).isEqualTo(bytes);
   }
 
+  /** Between the marked files lie some that are untouched, emptied or rewritten. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void oneSplitMarksSeveralFiles(int version) throws IOException {
+    String rows =
+        "SELECT range AS id, range % 60 AS day, 'v' || range % 1000 AS s FROM range(300000)";
+    tables.write(rows, TableWrite.Mode.CREATE, "day");
+    tables.duck.execute("CREATE TABLE t AS " + rows);
+    set("format-version", String.valueOf(version));
+    set("write.delete.mode", "merge-on-read");
+    change("DELETE FROM t WHERE id < 30");
+    long before = tables.table().currentSnapshot().snapshotId();
+    String mixed =
+        "DELETE FROM t WHERE id % 101 = 0 AND day % 7 > 0 OR id % 60 = 22 OR id % 120 = 41";
+    change(mixed);
+    Map<String, HashCode> bytes = digests();
+    assertThat(bytes.keySet()).anyMatch(name -> name.contains("-00003"));
+    tables.table().manageSnapshots().rollbackTo(before).commit();
+    run(
+        mixed,
+        tables.store,
+        TestTable.options().withPool(8, 2, 128 << 20).withSizing(new Sizing(2000)));
+    assertThat(digests()).isEqualTo(bytes);
+  }
+
   private Map<String, HashCode> digests() throws IOException {
     Map<String, HashCode> digests = new TreeMap<>();
     for (DeleteFile file : deletes()) {

@@ -25,9 +25,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.function.LongFunction;
 
-/** Writes one split's delete file, which marks rows of one data file. */
+/** Writes one split's delete files, each of which marks rows of one data file. */
 record DeleteFileWriter(Task task, Sink.Upload sink, TaskContext context, ObjectStore store) {
   /** A bitmap, its serialized form, and the file as a buffer and as an array. */
   private static final int VECTOR_COPIES = 5;
@@ -40,33 +41,44 @@ record DeleteFileWriter(Task task, Sink.Upload sink, TaskContext context, Object
           List.of(),
           List.of());
 
-  /** Takes all the file's deleted positions, since this takes the place of its earlier ones. */
-  StageSummary write(PinnedFile data, BitSet positions) {
+  /** Takes all of each file's deleted positions, since its earlier delete files go. */
+  StageSummary write(SequencedMap<PinnedFile, BitSet> positions) {
     Sink.DataFiles files = requireNonNull(sink.layout().files());
     TableOutput table = files.table();
     DeleteFormat format = requireNonNull(requireNonNull(table.edit()).deletes());
     Sink.Target target = requireNonNull(sink.target(), "The upload is not open");
     LongFunction<String> name = nth -> table.fileName(format.fileName(task.firstSplit(), nth));
     try (var reports = new SplitReports(requireNonNull(files.buckets()).size(), context);
-        var content = new PartContent(context);
         var uploads = new FileUploads(DataFolder.of(target, store), context, name, reports::add);
         Reservation buffers = context.newReservation()) {
-      List<Long> offsets =
-          switch (format) {
-            case POSITIONS -> encodePositions(data.location(), positions, content, buffers);
-            case VECTOR -> encodeVector(data.location(), positions, content, buffers);
-          };
-      uploads.start(
-          new FileReport(
-              name.apply(target.firstFile()),
-              content.bytes(),
-              positions.cardinality(),
-              offsets,
-              table.unknownPartition(),
-              List.of()),
-          content);
+      List<String> marked = new ArrayList<>();
+      positions.forEach(
+          (data, deleted) -> {
+            var content = new PartContent(context);
+            List<Long> offsets;
+            try {
+              offsets =
+                  switch (format) {
+                    case POSITIONS -> encodePositions(data.location(), deleted, content, buffers);
+                    case VECTOR -> encodeVector(data.location(), deleted, content, buffers);
+                  };
+            } catch (RuntimeException e) {
+              content.close();
+              throw e;
+            }
+            uploads.start(
+                new FileReport(
+                    name.apply((long) target.firstFile() + marked.size()),
+                    content.bytes(),
+                    deleted.cardinality(),
+                    offsets,
+                    table.unknownPartition(),
+                    List.of()),
+                content);
+            marked.add(data.location());
+          });
       uploads.finish();
-      return reports.summary(task.firstSplit(), List.of(), data.location());
+      return reports.summary(task.firstSplit(), List.of(), marked);
     }
   }
 

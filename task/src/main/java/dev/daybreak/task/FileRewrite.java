@@ -20,18 +20,20 @@ import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.RowEdit;
-import dev.daybreak.plan.table.SnapshotEntry;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.storage.scan.Scanner;
 import dev.daybreak.storage.store.ObjectStore;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 
 /**
  * A split that takes rows out of a table. It has one piece of a file, and reads the numbers of the
  * rows to remove. It copies the others in their order, so the table stays sorted and bucketed as it
- * was. If the piece is empty, it only marks those rows in a delete file. With no numbers to read,
- * its files go whole.
+ * was. If it has empty pieces instead, it only marks their files' rows in delete files. With no
+ * numbers to read, its files go whole.
  */
 record FileRewrite(
     Task task, Sink.Upload sink, TaskContext context, Scanner scanner, ObjectStore store) {
@@ -48,45 +50,63 @@ record FileRewrite(
     if (task.splits().getFirst().slices().isEmpty()) {
       return replace(urls, removals);
     }
-    SnapshotEntry.Numbers numbers = pieces.getFirst().file().numbers();
-    if (numbers.count() > Integer.MAX_VALUE) {
-      throw new JobException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "Cannot change %s: it has over %,d rows. Compact its table into smaller files."
-              .formatted(urls.getFirst(), Integer.MAX_VALUE));
-    }
+    List<PinnedFile> files = pieces.stream().map(FilePiece::file).toList();
     try (Reservation memory = context.newReservation()) {
-      memory.resize(numbers.count() / Byte.SIZE);
-      BitSet removed = positions(removals, numbers);
+      memory.resize(files.stream().mapToLong(FileRewrite::rowsOf).sum() / Byte.SIZE);
+      SequencedMap<PinnedFile, BitSet> removed = positions(removals, files);
       if (removed.isEmpty()) {
         return new TableFiles(task, sink, context, store).write(removals);
       }
       if (pieces.getFirst().length() == 0) {
-        PinnedFile file = pieces.getFirst().file();
-        scanner.addDeletedPositions(task.job(), rewritten(), file, context, removed);
-        return new DeleteFileWriter(task, sink, context, store).write(file, removed);
+        scanner.addDeletedPositions(task.job(), rewritten(), removed, context);
+        return new DeleteFileWriter(task, sink, context, store).write(removed);
       }
-      try (BatchStream kept = scan(pieces, numbers.first(), removed)) {
+      try (BatchStream kept =
+          scan(pieces, files.getFirst().numbers().first(), removed.sequencedValues().getFirst())) {
         return replace(urls, kept);
       }
     }
+  }
+
+  private static int rowsOf(PinnedFile file) {
+    if (file.numbers().count() > Integer.MAX_VALUE) {
+      throw new JobException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Cannot change %s: it has over %,d rows. Compact its table into smaller files."
+              .formatted(file.url(), Integer.MAX_VALUE));
+    }
+    return (int) file.numbers().count();
   }
 
   private StageSummary replace(List<String> urls, BatchStream rows) {
     return new TableFiles(task, sink, context, store).replace(urls, rows);
   }
 
-  private static BitSet positions(BatchStream removals, SnapshotEntry.Numbers file) {
-    BitSet positions = new BitSet((int) file.count());
+  /** Of those files that lose any row. They come in the order of their numbers. */
+  private static SequencedMap<PinnedFile, BitSet> positions(
+      BatchStream removals, List<PinnedFile> files) {
+    List<PinnedFile> filled = files.stream().filter(file -> rowsOf(file) > 0).toList();
+    long[] firsts = filled.stream().mapToLong(file -> file.numbers().first()).toArray();
+    long[] ends = filled.stream().mapToLong(file -> file.numbers().end()).toArray();
+    BitSet[] positions =
+        filled.stream().map(file -> new BitSet(rowsOf(file))).toArray(BitSet[]::new);
     for (Batch batch; (batch = removals.next()) != null; ) {
       long[] numbers = ((LongColumn) batch.columns()[batch.columns().length - 1]).values();
       for (int row = 0; row < batch.rows(); row++) {
-        if (numbers[row] >= file.first() && numbers[row] < file.end()) {
-          positions.set((int) (numbers[row] - file.first()));
+        int found = Arrays.binarySearch(firsts, numbers[row]);
+        int file = found < 0 ? -found - 2 : found;
+        if (file >= 0 && numbers[row] < ends[file]) {
+          positions[file].set((int) (numbers[row] - firsts[file]));
         }
       }
     }
-    return positions;
+    SequencedMap<PinnedFile, BitSet> touched = new LinkedHashMap<>();
+    for (int file = 0; file < positions.length; file++) {
+      if (!positions[file].isEmpty()) {
+        touched.put(filled.get(file), positions[file]);
+      }
+    }
+    return touched;
   }
 
   private TableSchema rewritten() {

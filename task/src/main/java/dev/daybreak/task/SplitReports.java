@@ -9,7 +9,6 @@ import dev.daybreak.storage.parquet.FileReport;
 import dev.daybreak.storage.parquet.SplitFiles;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The reports of one split's files. A worker sends those of all its splits in one message, and the
@@ -56,7 +55,7 @@ final class SplitReports implements AutoCloseable {
   }
 
   /** Takes the rest of {@link SplitFiles}. */
-  StageSummary summary(int split, List<String> removed, @Nullable String marked) {
+  StageSummary summary(int split, List<String> removed, List<String> marked) {
     long bytes = files.stream().mapToLong(FileReport::bytes).sum();
     var result =
         new StageSummary.Result(

@@ -123,7 +123,7 @@ final class TableFiles {
       writer.finish();
       finishFile();
       uploads.finish();
-      return written.summary(task.firstSplit(), removed, null);
+      return written.summary(task.firstSplit(), removed, List.of());
     } finally {
       content.close();
     }

@@ -66,6 +66,13 @@ final class Removals {
   /** A small file gets no second delete file if the table has one of so many times its rows. */
   private static final int LARGER_FILE_TIMES = 4;
 
+  private static final int LEAST_MARKING_SPLITS = 8;
+  private static final int MOST_MARKED_PER_SPLIT = 64;
+
+  /** A split that marks holds a bit for each row of its files. It takes none beyond so many. */
+  private static final long MARKED_FILES_ROWS = 1 << 25;
+
+  private static final long MICROS_PER_DELETE_FILE = 500;
   private static final int VALUES_PER_MICRO = 25;
   private static final int DROPPED_PER_SPLIT = 1 << 10;
 
@@ -285,15 +292,7 @@ final class Removals {
         }
       }
     }
-    for (int bucket : bucketsThatAre(Fate.MARKED, result)) {
-      List<Slice> removed = List.of(cutter.slice(result, bucket, bucket + 1));
-      long rows = cutter.summary(result).bucketRows()[bucket];
-      for (Candidate each : buckets.get(bucket)) {
-        var parts = partOf(List.of(new FilePiece(each.file, 0, 0)), result);
-        long micros = 1 + (rows + each.file.deletedRows()) / VALUES_PER_MICRO;
-        rewrites.add(new Rewrite(new Split(parts, removed, 1, micros, null), KeyBucket.UNKNOWN));
-      }
-    }
+    marking(result).forEach(split -> rewrites.add(new Rewrite(split, KeyBucket.UNKNOWN)));
     List<FilePiece> dropped =
         Nodes.concat(bucketsThatAre(Fate.EMPTIED, result), bucketsThatAre(Fate.MERGED, result))
             .stream()
@@ -306,6 +305,46 @@ final class Removals {
           new Rewrite(new Split(partOf(some, result), List.of(), 1, 1, null), KeyBucket.UNKNOWN));
     }
     return rewrites;
+  }
+
+  /**
+   * A split asks every holder of the result for its buckets, and most have few rows. So it takes
+   * several files, if no bucket between theirs has rows.
+   */
+  private List<Split> marking(Node.Read result) {
+    int wanted =
+        Math.clamp(
+            bucketsThatAre(Fate.MARKED, result).size() / LEAST_MARKING_SPLITS,
+            1,
+            MOST_MARKED_PER_SPLIT);
+    List<Split> splits = new ArrayList<>();
+    for (int from = 0, to; from < buckets.size(); from = Math.max(to, from + 1)) {
+      List<FilePiece> files = new ArrayList<>();
+      long deleted = 0;
+      long rows = 0;
+      for (to = from;
+          to < buckets.size() && files.size() < wanted && rows < MARKED_FILES_ROWS;
+          to++) {
+        Fate fate = fateOf(to, result);
+        if (fate == Fate.MARKED) {
+          deleted += cutter.summary(result).bucketRows()[to];
+          for (Candidate each : buckets.get(to)) {
+            files.add(new FilePiece(each.file, 0, 0));
+            deleted += each.file.deletedRows();
+            rows += each.file.numbers().count();
+          }
+        } else if (fate != Fate.UNTOUCHED) {
+          break;
+        }
+      }
+      if (!files.isEmpty()) {
+        long micros = MICROS_PER_DELETE_FILE * files.size() + deleted / VALUES_PER_MICRO;
+        splits.add(
+            new Split(
+                partOf(files, result), List.of(cutter.slice(result, from, to)), 1, micros, null));
+      }
+    }
+    return splits;
   }
 
   /** The program has no scan for them, since its sink opens them. */

@@ -32,6 +32,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Opens the scans of one worker. Thread-safe. */
@@ -115,11 +116,15 @@ public final class Scanner {
         : rows;
   }
 
-  /** Adds the positions that the file's vector or position deletes have. */
+  /** Adds to each file's positions those that its vector or position deletes have. */
   public void addDeletedPositions(
-      String job, TableSchema schema, PinnedFile file, TaskContext task, BitSet positions) {
-    try (var deletes = new PositionDeletes(this, List.of(file), job, schema.url(), task)) {
-      positions.or(deletes.of(file));
+      String job,
+      TableSchema schema,
+      SequencedMap<PinnedFile, BitSet> positions,
+      TaskContext task) {
+    try (var deletes =
+        new PositionDeletes(this, List.copyOf(positions.keySet()), job, schema.url(), task)) {
+      positions.forEach((file, own) -> own.or(deletes.of(file)));
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,8 +52,9 @@ record DeleteChanges(List<DeleteFile> added, List<DeleteFile> dropped) {
       Function<String, JobException> conflict) {
     TableOutput output = written.table();
     Map<String, FileReport> marks = new HashMap<>();
-    for (SplitFiles split : written.bySplit().filter(each -> each.marked() != null).toList()) {
-      marks.put(requireNonNull(split.marked()), written.filesOf(split).findFirst().orElseThrow());
+    for (SplitFiles split : written.bySplit().filter(each -> !each.marked().isEmpty()).toList()) {
+      Iterator<FileReport> files = written.filesOf(split).iterator();
+      split.marked().forEach(data -> marks.put(data, files.next()));
     }
     List<DeleteFile> added = new ArrayList<>();
     if (!marks.isEmpty()) {

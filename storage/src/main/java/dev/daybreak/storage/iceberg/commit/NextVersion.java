@@ -560,7 +560,7 @@ public final class NextVersion {
     var metrics = new FileMetrics(table, output);
     PartitionSpec spec = specOfAppend(table).orElse(table.spec());
     return splits
-        .filter(split -> split.marked() == null)
+        .filter(split -> split.marked().isEmpty())
         .flatMap(
             split ->
                 written
