@@ -19,6 +19,7 @@ from inputs import generate
 
 HERE = Path(__file__).resolve().parent
 USUAL_CHECK = "sum(id), sum(amount * 100), sum(ascii(status)), sum(length(email) + length(note) + length(token))"
+SWEPT_WITHIN_S = 0.2
 MODES = "".join(f", 'write.{verb}.mode' = 'merge-on-read'" for verb in ("merge", "update", "delete"))
 
 
@@ -82,6 +83,7 @@ def measure(engine: Daybreak | Spark, home: Path, block: str) -> tuple[str, list
     cpu, start = cpu_seconds(engine.pids), time.monotonic()
     engine.run(timed)
     wall, cpu = time.monotonic() - start, cpu_seconds(engine.pids) - cpu
+    time.sleep(SWEPT_WITHIN_S)
     written = sum(file.stat().st_size for file in set((home / "warehouse").rglob("*")) - before if file.is_file())
     answer = engine.answer(f"SELECT count(*), {title.partition(': ')[2] or USUAL_CHECK} FROM t")
     return f"{wall:.2f}/{cpu:.1f}/{written / 1e6:.0f}", [str(value).split(".")[0] for value in answer]

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.HashCode;
-import dev.daybreak.plan.Node;
-import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.plan.table.DeleteFormat;
@@ -217,12 +215,19 @@ class RowChangesTest {
         .isEqualTo(numbered);
   }
 
-  @Test
-  void aSmallSourceMovesOnlyTheRowsThatItMayMatch() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "f",
+        "(SELECT id FROM f JOIN t USING (id) WHERE day = 1 UNION ALL SELECT -id - 1 FROM f) f"
+      })
+  void aSmallSourceMovesOnlyTheRowsThatItMayMatch(String source) {
     create(600_000);
     Path feed = tables.parquet("SELECT range * 101 AS id FROM range(6000)", "id: 1");
     String merge =
-        "MERGE INTO t USING f ON t.id = f.id WHEN MATCHED THEN UPDATE SET day = 3 WHEN NOT MATCHED THEN INSERT VALUES (f.id, 7, 'new')";
+        "MERGE INTO t USING "
+            + source
+            + " ON t.id = f.id WHEN MATCHED THEN UPDATE SET day = 3 WHEN NOT MATCHED THEN INSERT VALUES (f.id, 7, 'new')";
     List<Stage> stages = new ArrayList<>();
     ReferenceScript.run(
         merge,
@@ -231,8 +236,7 @@ class RowChangesTest {
         tables.store,
         TestTable.options().withOnStage(stages::add));
     expectAfter("CREATE VIEW f AS FROM '" + feed + "'", merge);
-    assertThat(stages)
-        .anyMatch(stage -> !Nodes.find(stage.program().root(), Node.KeyFilter.class).isEmpty());
+    assertThat(stages).anyMatch(stage -> stage.label().contains("key filter, scan rows to change"));
   }
 
   /** What is left of the smaller file is written anew, and the larger is copied. */

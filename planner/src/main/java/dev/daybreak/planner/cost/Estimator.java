@@ -25,6 +25,8 @@ import java.util.Objects;
  * Estimates each operator's output, from the tables' statistics and the sizes of finished stages.
  */
 public final class Estimator {
+  private static final double SCATTERED_RANGE_PER_ROW = 16;
+
   /** An anti join's sides are usually related, so it keeps more than independence predicts. */
   private static final double MIN_ANTI_SHARE = 0.2;
 
@@ -312,25 +314,33 @@ public final class Estimator {
 
   /**
    * How many keys a join's rows are drawn from. The smaller table is taken to hold the key that the
-   * other refers to, unless the other's values are fewer and lie in a narrower range.
+   * other refers to, unless the other's values are fewer and lie in a narrower range. Or the larger
+   * numbers its rows, and the smaller has a scattered few of those numbers, as a night's changes
+   * do.
    */
   public double keyDomain(Node.Join join) {
     Estimate left = of(join.left());
     Estimate right = of(join.right());
     if (left.tableRows(join.leftKeys()) < right.tableRows(join.rightKeys())) {
-      return keyDomain(right, join.rightKeys(), left.domain(join.leftKeys()));
+      return keyDomain(right, join.rightKeys(), left, join.leftKeys());
     }
-    return keyDomain(left, join.leftKeys(), right.domain(join.rightKeys()));
+    return keyDomain(left, join.leftKeys(), right, join.rightKeys());
   }
 
-  private static double keyDomain(Estimate referring, List<Symbol> keys, double referred) {
+  private static double keyDomain(
+      Estimate referring, List<Symbol> keys, Estimate smaller, List<Symbol> ofSmaller) {
     double domain = referring.domain(keys);
     if (keys.size() == 1 && keys.getFirst().type().integral()) {
       Spread key = referring.column(keys.getFirst());
       double range = key.max() - key.min() + 1;
       domain = range > domain ? range : domain;
+      Spread few = smaller.column(ofSmaller.getFirst());
+      if (Math.abs(range - key.tableRows()) < key.tableRows() / 2
+          && few.max() - few.min() > SCATTERED_RANGE_PER_ROW * few.tableRows()) {
+        return domain;
+      }
     }
-    return Math.min(domain, referred);
+    return Math.min(domain, smaller.domain(ofSmaller));
   }
 
   private Estimate join(Node.Join join) {
