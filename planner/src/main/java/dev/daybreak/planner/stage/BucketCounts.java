@@ -31,7 +31,6 @@ public final class BucketCounts {
 
   /** A power of two, for so many rows. */
   public static int of(double rows, PoolShape pool, Sizing sizing) {
-    if (Long.getLong("x.buckets") != null && rows > 1e7) return Integer.getInteger("x.buckets");
     double lanes = rows / (double) sizing.laneRows();
     double fitting =
         (double) pool.slotMemoryBytes() / WORKING_BYTES_PER_ROW / (double) sizing.laneRows();

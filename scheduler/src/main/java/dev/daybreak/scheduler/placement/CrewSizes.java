@@ -45,7 +45,7 @@ public final class CrewSizes {
             case FLOODING -> left / (allMicros + 1);
           };
       double width = Math.min(workers * part, StageWidth.mostFor(job, pool));
-      if (!job.standing.tier.goesAhead() || Boolean.getBoolean("x.short")) {
+      if (!job.standing.tier.goesAhead()) {
         double toEndInTime =
             Tuning.MARGIN * workers * job.estimate.remainingMicros / (allMicros + 1);
         width =
@@ -95,7 +95,7 @@ public final class CrewSizes {
   private static double thriftyWidth(Job job, Pool pool, double workerMemoryBytes) {
     return Math.max(
         Math.max(CHEAP_CREW, StageWidth.mostFor(job, pool) / Tuning.THRIFT),
-        (Boolean.getBoolean("x.stage") ? job.stages.values().stream().filter(s -> !s.satisfied()).mapToDouble(s -> s.plan.outputBytes()).max().orElse(0) : Crowd.largestOutputBytes(job)) / (Long.getLong("x.mem", 20) / 100.0 * workerMemoryBytes));
+        Crowd.largestOutputBytes(job) / (Tuning.SIGNIFICANT * workerMemoryBytes));
   }
 
   private static double remainingIn(Tier tier, List<Job> jobs) {

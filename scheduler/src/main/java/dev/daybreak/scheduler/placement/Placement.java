@@ -118,15 +118,8 @@ public final class Placement {
     }
     Set<Worker> free = state.vacancies.withFreeCore;
     byRank(free, this::hasUnownedWork, job -> fillCrew(job, free));
-    if (Boolean.getBoolean("x.known")) {
-      byRank(free, this::hasUnownedWork, job -> { for (Worker w : List.copyOf(free)) { if (free.contains(w)) tryHandOut(job, w, s -> s.defined.contains(w) && !hasOwners(s) && soonerAway(s)); } });
-    }
     byRank(free, job -> !job.crew.isConfined() && hasUnownedWork(job), this::borrowCores);
     byRank(state.vacancies.idle, job -> fillCrew(job, state.vacancies.idle));
-    if (Boolean.getBoolean("x.known")) {
-      Set<Worker> idle = state.vacancies.idle;
-      byRank(idle, job -> { for (Worker w : List.copyOf(idle)) { while (idle.contains(w) && tryHandOut(job, w, s -> s.defined.contains(w) && soonerAway(s), Opening.IDLE_SLOT)) {} } });
-    }
     byRank(state.vacancies.idle, job -> !job.crew.isConfined(), this::borrow);
     byRank(state.vacancies.idle, job -> job.crew.isConfined(), this::borrow);
     byRank(
@@ -372,7 +365,7 @@ public final class Placement {
   /** Whether an idle slot would be given the splits of a task that is taken back. */
   boolean worthMoving(Attempt attempt) {
     StageState stage = attempt.stage;
-    if (!(Integer.getInteger("x.off", 0) == 2) && stalls.holdsUp(stage)) {
+    if (stalls.holdsUp(stage)) {
       // It has asked the slow store for its input already.
       return false;
     }
@@ -432,19 +425,6 @@ public final class Placement {
       }
       boolean standsIn = opening == Opening.STALLED_SLOT;
       int priority = stage.isRepair() ? Tier.REPAIR_PRIORITY : job.standing.priority;
-      if (!standsIn && Integer.getInteger("x.cap", 0) > 0 && worker.usefulSlots() < worker.slots && (Integer.getInteger("x.cap") > 1 || !stage.inputs.isEmpty())) {
-        long own = worker.attempts.stream().filter(a -> a.stage == stage).mapToLong(a -> stage.splits.cost(a.range)).sum();
-        long n = worker.attempts.stream().filter(a -> a.stage == stage).count();
-        int w = Boolean.getBoolean("x.wide") ? Math.min(state.pool.usable.size(), StageWidth.width(stage, state.pool)) : StageWidth.workers(stage, state.pool);
-        if (n >= worker.usefulSlots() && own >= stage.splits.missingCost() / w / Integer.getInteger("x.div", 1)) continue;
-      }
-      if (!standsIn && Integer.getInteger("x.level", 0) > 0 && worker.active >= worker.usefulSlots() && worker.usefulSlots() < worker.slots
-          && worker.activeMicros > taskSize.readyMicros / state.pool.usable.size() * Integer.getInteger("x.level") / 10 && stage.splits.pendingCost() > 0 && (state.pool.usable.size() > 1)) continue;
-      if (!standsIn && Integer.getInteger("x.crit", 0) > 0 && worker.usefulSlots() < worker.slots && job.standing.tier.compareTo(Tier.BRIEF) >= 0 && job.estimate.remainingMicros > taskSize.ranking.backlogMicros() / Integer.getInteger("x.crit")) {
-        long own = worker.attempts.stream().filter(a -> a.stage == stage).mapToLong(a -> stage.splits.cost(a.range)).sum();
-        long n = worker.attempts.stream().filter(a -> a.stage == stage).count();
-        if (n >= worker.usefulSlots() && own >= stage.splits.missingCost() / Math.min(state.pool.usable.size(), StageWidth.width(stage, state.pool))) continue;
-      }
       if (!standsIn && worker.queue.hasCoresFullFor(priority)) {
         continue;
       }

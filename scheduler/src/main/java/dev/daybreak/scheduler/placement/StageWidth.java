@@ -21,7 +21,6 @@ public final class StageWidth {
     if (stage.defined.contains(worker)) {
       return true;
     }
-    if (Boolean.getBoolean("x.cores") && worker.active >= worker.cores && !stage.job.crew.contains(worker) && !stage.job.crew.hasVacancy() && stage.isUntroubled() && !stage.attempts.isEmpty() && stage.defined.size() > 32) return false;
     int slots = worker.usefulSlots();
     int width = width(stage, worker.slots, slots);
     return hasVacancy(stage, width)

@@ -118,7 +118,7 @@ public final class Stealing {
     double fetchMicros =
         Math.max(
             stage.usualFetchMicros(),
-            moveMicros + (Boolean.getBoolean("x.steal") ? stage.inputs.stream().mapToInt(i -> i.holders.size()).max().orElse(0) : state.pool.usable.size()) * PoolShape.MICROS_PER_PEER);
+            moveMicros + state.pool.usable.size() * PoolShape.MICROS_PER_PEER);
     return attempt.worker.running >= attempt.worker.slots
         && state.now - attempt.sinceMicros >= Tuning.FAR * fetchMicros;
   }

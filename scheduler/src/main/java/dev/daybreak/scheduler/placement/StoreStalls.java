@@ -58,7 +58,7 @@ final class StoreStalls {
   void reported(Attempt attempt) {
     tasks.put(attempt, state.now);
     stages.put(attempt.stage, new Stall(state.now, attempt.stage.splits.coveredCount()));
-    if (!(Integer.getInteger("x.off", 0) == 7) && turns.mustYield(attempt)) {
+    if (turns.mustYield(attempt)) {
       attempts.yieldStore(attempt);
     }
   }
@@ -93,7 +93,7 @@ final class StoreStalls {
     turns.assign(tasks.keySet(), state.pool.usable.size());
     List<Worker> workers = tasks.keySet().stream().map(task -> task.worker).distinct().toList();
     // A few workers may have slow links of their own, which a duplicate would escape.
-    if (!(Integer.getInteger("x.off", 0) == 6) && workers.size() > Math.max(1, Tuning.MINOR * state.pool.usable.size())) {
+    if (workers.size() > Math.max(1, Tuning.MINOR * state.pool.usable.size())) {
       workers.forEach(worker -> worker.queue.stalledWithOthersAt = state.now);
     }
     return workers.stream()
@@ -103,7 +103,7 @@ final class StoreStalls {
 
   /** Whether the stage is unlikely to stall too, or may find that out. */
   boolean mayStandIn(StageState stage) {
-    if ((Integer.getInteger("x.off", 0) == 1) || holdsUp(stage) || !stage.inputs.isEmpty()) {
+    if (holdsUp(stage) || !stage.inputs.isEmpty()) {
       return !holdsUp(stage);
     }
     return doubtful < Math.max(Tuning.SAMPLES, Tuning.MINOR * state.pool.usable.size())

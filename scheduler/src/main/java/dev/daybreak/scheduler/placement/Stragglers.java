@@ -66,7 +66,7 @@ public final class Stragglers {
         waiting.add(attempt.worker);
       }
     }
-    return !stage.inputs.isEmpty() && waiting.size() > Math.max(1, Boolean.getBoolean("x.guard") ? Math.max(all.size() / 2.0, Tuning.MINOR * stage.defined.size()) : all.size() / 2);
+    return !stage.inputs.isEmpty() && waiting.size() > Math.max(1, all.size() / 2);
   }
 
   /** Whether a scan is late on many workers at once. A duplicate would ask the same slow server. */
@@ -134,7 +134,7 @@ public final class Stragglers {
     double lateWhenIdle =
         wide
             ? Tuning.SLIGHTLY_LATE
-            : Boolean.getBoolean("x.backup") && stage.splits.missingCost() <= Tuning.MINOR * stage.splits.totalCost() ? Math.clamp(Tuning.SLIGHTLY_LATE / worker.slowness.factor(), 1, Tuning.SLIGHTLY_LATE) : Math.clamp(Tuning.LATE / worker.slowness.factor(), 1, Tuning.LATE);
+            : Math.clamp(Tuning.LATE / worker.slowness.factor(), 1, Tuning.LATE);
     // With no slot to spare, a duplicate is dear.
     if (Lateness.elapsedMicros(attempt, state.now)
         < Lateness.allowedMicros(attempt) * (spare && trusted ? lateWhenIdle : Tuning.VERY_LATE)) {
@@ -155,7 +155,7 @@ public final class Stragglers {
         && stage.inputsReady()
         && !stage.isRepair()
         && (double) stage.splits.missingCost() <= Tuning.MINOR * (double) stage.splits.totalCost()
-        && elapsed >= (Boolean.getBoolean("x.twin") ? 1 : Tuning.LATE) * (stage.usualFetchMicros() + Tuning.GRACE_MICROS);
+        && elapsed >= Tuning.LATE * (stage.usualFetchMicros() + Tuning.GRACE_MICROS);
   }
 
   /**

@@ -19,8 +19,8 @@ import dev.daybreak.scheduler.sharing.Ranking;
 public final class TaskSize {
 
   private final State state;
-  final Ranking ranking;
-  double readyMicros;
+  private final Ranking ranking;
+  private double readyMicros;
 
   public TaskSize(State state, Ranking ranking) {
     this.state = state;
@@ -100,7 +100,7 @@ public final class TaskSize {
    * however little it holds, and a larger pool has more buckets.
    */
   private static double leastForBlocksMicros(StageState stage) {
-    if ((Integer.getInteger("x.off", 0) == 8) || !stage.repeats.combinable) {
+    if (!stage.repeats.combinable) {
       return 0;
     }
     long cost = stage.splits.totalCost();
@@ -115,7 +115,7 @@ public final class TaskSize {
         stage.isRepair()
             ? stage.micros(stage.splits.missingCost()) / pool.slots()
             : stage.micros(stage.splits.totalCost())
-                / (stage.job.crew.width() * (Boolean.getBoolean("x.useful") ? pool.usefulSlotsPerWorker() : pool.slotsPerWorker()));
+                / (stage.job.crew.width() * pool.slotsPerWorker());
     // Half of what each slot has left to do: tasks shrink as the work runs out, and end together.
     double beforeIdle = readyMicros / pool.slots() / 2;
     double atRisk =
@@ -126,13 +126,8 @@ public final class TaskSize {
                 Tuning.TASK_OF_NIGHT * ranking.nightMicros() / pool.slots()));
 
     double yielding = Math.max(leastYieldingMicros(stage), ranking.latencyBudget.bearableMicros());
-    double usual = Math.min(
+    return Math.min(
         Math.max(Math.min(atRisk, yielding), leastForBlocksMicros(stage)),
         Math.max(Tuning.MIN_TASK_MICROS, Math.min(evenPart, beforeIdle)));
-    int holders = stage.inputs.stream().mapToInt(input -> input.holders.size()).sum();
-    double req = holders * (double) Long.getLong("x.req", 0);
-    if (stage.isRepair()) return usual;
-    if (stage.job.standing.tier.goesAhead() && !Boolean.getBoolean("x.ahead") || Boolean.getBoolean("x.even")) req = Math.min(req, evenPart);
-    return Math.max(usual, Math.min(req, beforeIdle / Long.getLong("x.idle", 1)));
   }
 }

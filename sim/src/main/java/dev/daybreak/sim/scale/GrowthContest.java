@@ -30,25 +30,23 @@ final class GrowthContest {
             .column("Its requests", "%.0f", n -> each(n, (double) n.tally().peerRequests))
             .column("From peers, GB", "%.2f", n -> each(n, (double) n.tally().networkBytes) / 1e9)
             .column("Disk, GB", "%.2f", n -> each(n, n.tally().diskBytes) / 1e9);
-    for (String workload : System.getProperty("x.w", "private,deep").split(",")) {
-    for (int slots : List.of(Integer.getInteger("x.slots", 2))) {
+    for (int slots : List.of(2, 8)) {
       for (int size : sizes) {
         table.row(
-            "%s, %d workers of %d slots".formatted(workload, size, slots),
-            seed -> Night.run(night(workload, seed, size, slots)));
+            "%d workers of %d slots".formatted(size, slots),
+            seed -> Night.run(night(seed, size, slots)));
       }
-    }
     }
   }
 
-  private static Scenario night(String workload, long seed, int workers, int slots) {
+  static Scenario night(long seed, int workers, int slots) {
     Hardware hardware = Hardware.oneCore(Math.ceilDiv(workers, 10));
     int useful = PoolShape.usefulSlots(slots, hardware.cpu().cores());
     var pool = new PoolShape(workers, workers * useful, hardware.poolBytes() / slots);
     List<JobSpec> jobs =
-        new RecordedNight(workload)
+        new RecordedNight("private")
             .jobs(seed).stream()
-                .map(job -> cutFor(pool, job.times(workers / RECORDED_CORES / (workload.equals("deep") ? 2 : 1))))
+                .map(job -> cutFor(pool, job.times(workers / RECORDED_CORES)))
                 .toList();
     return Scenario.of(seed, workers, slots, jobs).on(hardware);
   }
@@ -64,11 +62,9 @@ final class GrowthContest {
       int producers = inputs.stream().mapToInt(input -> stages.get(input.stage()).splits()).sum();
       double slotShare = micros / part.slots();
       double forRequests = Math.min(producers, part.workers()) * PoolShape.MICROS_PER_PEER;
-      int perSlot = PoolShape.splitsPerSlot(slotShare, forRequests);
-      if (Boolean.getBoolean("x.two")) forRequests = Math.min(forRequests, Math.max(200_000, work / part.slots() / 2));
       double splitMicros =
           Math.max(
-              slotShare / (Boolean.getBoolean("x.two") ? Math.max(2, perSlot) : perSlot),
+              slotShare / PoolShape.splitsPerSlot(slotShare, forRequests),
               forRequests * micros / work);
       int splits = (int) Math.ceil(micros / Math.max(20 * MILLI, splitMicros));
       stages.add(stage.splits() == 1 && micros < 200 * MILLI ? stage : cut(stage, splits));
@@ -104,6 +100,6 @@ final class GrowthContest {
             .mapToDouble(job -> (double) night.tally().latency(job) / SECOND)
             .sorted()
             .toArray();
-    return seconds.length == 0 ? 0 : seconds[(int) (quantile * seconds.length)];
+    return seconds[(int) (quantile * seconds.length)];
   }
 }

@@ -156,7 +156,7 @@ final class ModelTransfer {
               diskMicros,
               Math.max(
                   holder.sending.book(hardware.linkMicros(bytes), urgent),
-                  worker.receiving.book(hardware.linkMicros(bytes) * (worker.place % 50 == 7 ? Integer.getInteger("x.link", 1) : 1), urgent)));
+                  worker.receiving.book(hardware.linkMicros(bytes), urgent)));
       await(micros);
       expect(holder, pool.time.now() + micros);
       holder.traffic.send(worker.traffic, isLeg ? 0 : bytes, micros);

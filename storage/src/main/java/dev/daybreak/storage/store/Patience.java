@@ -50,7 +50,7 @@ final class Patience {
     long limitNanos = limit(doublings).toNanos();
     if (tookNanos >= limitNanos / 4) {
       slowAtNanos = System.nanoTime();
-    } else if (doublings > least && ((Integer.getInteger("x.off", 0) == 5) || System.nanoTime() - slowAtNanos > limitNanos)) {
+    } else if (doublings > least && System.nanoTime() - slowAtNanos > limitNanos) {
       var _ = usual.compareAndSet(doublings, doublings - 1);
     }
   }

@@ -101,7 +101,7 @@ final class StalledReads {
 
   /** Call when the rest of a read that was broken off has come, or failed. */
   synchronized void judgeBreak(boolean came, long tookNanos) {
-    if (!(Integer.getInteger("x.off", 0) == 4) && (!came || tookNanos > silenceNanos())) {
+    if (!came || tookNanos > silenceNanos()) {
       credit = -READS_FOR_A_VAIN_BREAK;
     }
   }

@@ -63,7 +63,7 @@ final class Throttles {
 
     synchronized void served(boolean wasRefused) {
       refusingSinceNanos = null;
-      if ((Integer.getInteger("x.off", 0) == 3) || wasRefused) {
+      if (wasRefused) {
         pauseNanos = Math.max(LEAST_PAUSE_NANOS, pauseNanos / SHRINKING);
       }
     }
