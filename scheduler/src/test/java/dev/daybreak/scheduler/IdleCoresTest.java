@@ -49,6 +49,33 @@ class IdleCoresTest {
   }
 
   @Test
+  void theLastSplitsWaitForACoreRatherThanCrowdOne() {
+    Rig rig = new Rig(4, 8);
+    IntStream.range(0, 4).forEach(i -> rig.say("w" + i, new ToLeader.Cores(1)));
+    rig.submit("job", longScan(12));
+
+    assertThat(rig.tasks).hasSizeBetween(8, 11);
+    IntStream.range(0, 4).forEach(i -> assertThat(rig.on("w" + i)).hasSizeBetween(2, 3));
+
+    rig.pass(5 * SECOND);
+    assertThat(rig.tasks).as("though no task has ended").hasSize(12);
+  }
+
+  @Test
+  void aLoneWorkerUsesEverySlot() {
+    Rig rig = new Rig(1, 8);
+    rig.say("w0", new ToLeader.Cores(1));
+    rig.submit("job", longScan(8));
+
+    assertThat(rig.tasks).hasSize(8);
+  }
+
+  private static Stage longScan(int splits) {
+    var split = new Split(List.of(), List.of(), 1, 10 * SECOND, null);
+    return Rig.withSplits(0, Collections.nCopies(splits, split), 1);
+  }
+
+  @Test
   void aShortJobReachesOwnersWhoseQueuesAreFullOfTasksThatWaitForPeers() {
     Rig rig = new Rig(2, 1);
     Stage stored = Rig.scan(0, 8);

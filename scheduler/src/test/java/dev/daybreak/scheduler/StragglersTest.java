@@ -1,5 +1,6 @@
 package dev.daybreak.scheduler;
 
+import dev.daybreak.plan.stage.Stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.plan.Use;
@@ -117,6 +118,26 @@ class StragglersTest {
       rig.finishWhile(task -> !task.equals(last));
       rig.pass(3 * Micros.SECOND);
       assertThat(rig.tasks).hasSize(slowness == 1 ? 1 : 2);
+    }
+  }
+
+  @Test
+  void theLastFewOfManyReadersAreDuplicatedSoonAfterTheOthersHadTheirInput() {
+    for (int waiting : List.of(3, 10)) {
+      Rig rig = new Rig(40, 1);
+      Stage scan = Rig.scan(0, 40);
+      rig.submit("job", scan);
+      rig.finishWhile(_ -> true);
+      rig.tell(Rig.stages("job", Rig.shuffle(1, 40, scan)));
+      List<Rig.Held> readers = List.copyOf(rig.tasks);
+      rig.pass(2 * Micros.SECOND);
+      readers.stream().skip(waiting).forEach(rig::begin);
+      rig.pass(Micros.SECOND);
+      readers.stream().skip(waiting).forEach(rig::finish);
+      assertThat(rig.tasks).hasSize(waiting);
+
+      rig.pass(Micros.SECOND);
+      assertThat(rig.tasks).hasSize(waiting == 3 ? 6 : waiting);
     }
   }
 

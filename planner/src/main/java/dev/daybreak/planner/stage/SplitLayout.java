@@ -20,14 +20,6 @@ final class SplitLayout {
   /** A split that pays for asking more is long enough to be noticed at the end of a night. */
   private static final int HOLDERS_OF_BRIEF_SPLIT = 100;
 
-  /**
-   * Halves the splits of a stage on over 100 workers, unless that would shorten reads from disk. It
-   * may cut the tails of uneven machines. It is off because the model, which has even ones, loses
-   * up to 11% to the added requests. Turn it on where slots stand idle at the ends of wide stages.
-   * See journal/elastic-crews.md.
-   */
-  private static final boolean TWO_SPLITS_A_SLOT = Boolean.getBoolean("daybreak.twoSplitsASlot");
-
   private static final double HOT_SPLITS = 2.5;
 
   private final Cutter cutter;
@@ -92,13 +84,6 @@ final class SplitLayout {
             : slotShare;
     double forRequests = asked * sizing.microsPerHolder();
     int perSlot = PoolShape.splitsPerSlot(slotShare, forRequests);
-    if (TWO_SPLITS_A_SLOT) {
-      double slotWork = work / Math.max(1, part.slots());
-      forRequests =
-          Math.min(
-              forRequests,
-              Math.max(HOLDERS_OF_BRIEF_SPLIT * sizing.microsPerHolder(), slotWork / 2));
-    }
     double splitMicros =
         Math.clamp(
             Math.max(

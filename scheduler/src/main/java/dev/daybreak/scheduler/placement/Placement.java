@@ -51,6 +51,7 @@ public final class Placement {
   private final WideTasks wide;
   private final StoreStalls stalls;
   private final LargeInputs largeInputs;
+  private final SpareSlots spareSlots;
   private final Pacer urgentLooks = new Pacer();
 
   /** In this pass, no worker had room for a task of this priority, and so none has for a later. */
@@ -64,6 +65,7 @@ public final class Placement {
     wide = new WideTasks(state, taskSize);
     stalls = new StoreStalls(state, attempts);
     largeInputs = new LargeInputs(state);
+    spareSlots = new SpareSlots(state, taskSize);
   }
 
   /** Places what it can. Urgent jobs, and those that have just become runnable, pass the queues. */
@@ -373,7 +375,7 @@ public final class Placement {
       return owners.worthMoving(attempt);
     }
     return soonerAway(stage)
-        && state.vacancies.idle.stream().anyMatch(worker -> admits(stage, worker));
+        && state.vacancies.idle.stream().anyMatch(worker -> admits(stage, worker) && !spareSlots.wouldEndLast(worker));
   }
 
   /** Whether a split would end sooner away from its crew's bytes than by waiting for the crew. */
@@ -425,7 +427,7 @@ public final class Placement {
       }
       boolean standsIn = opening == Opening.STALLED_SLOT;
       int priority = stage.isRepair() ? Tier.REPAIR_PRIORITY : job.standing.priority;
-      if (!standsIn && worker.queue.hasCoresFullFor(priority)) {
+      if (!standsIn && spareSlots.declines(worker, stage, priority)) {
         continue;
       }
       if (choose(stage, worker, opening == Opening.IDLE_SLOT)

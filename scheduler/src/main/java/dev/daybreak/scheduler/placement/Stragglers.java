@@ -55,7 +55,7 @@ public final class Stragglers {
 
   /**
    * Whether inputs are late on most of a stage's workers. Their holders are then slow, and a
-   * duplicate would only ask more of them.
+   * duplicate would only ask more of them. The last few of many workers show nothing of the kind.
    */
   private boolean waitsForHolders(StageState stage) {
     Set<Worker> all = new HashSet<>();
@@ -66,7 +66,8 @@ public final class Stragglers {
         waiting.add(attempt.worker);
       }
     }
-    return !stage.inputs.isEmpty() && waiting.size() > Math.max(1, all.size() / 2);
+    return !stage.inputs.isEmpty() && waiting.size() > Math.max(1, all.size() / 2)
+ && waiting.size() > Tuning.MINOR * stage.defined.size();
   }
 
   /** Whether a scan is late on many workers at once. A duplicate would ask the same slow server. */
@@ -155,7 +156,7 @@ public final class Stragglers {
         && stage.inputsReady()
         && !stage.isRepair()
         && (double) stage.splits.missingCost() <= Tuning.MINOR * (double) stage.splits.totalCost()
-        && elapsed >= Tuning.LATE * (stage.usualFetchMicros() + Tuning.GRACE_MICROS);
+        && elapsed >= Tuning.SLIGHTLY_LATE * (stage.usualFetchMicros() + Tuning.GRACE_MICROS);
   }
 
   /**

@@ -42,6 +42,11 @@ public final class TaskSize {
     }
   }
 
+  /** That work, less what has been handed out since. */
+  double readyMicros() {
+    return readyMicros;
+  }
+
   /** The widest aligned range of pending splits round this one that is not too long. */
   Range around(StageState stage, int split, Worker worker) {
     Splits splits = stage.splits;

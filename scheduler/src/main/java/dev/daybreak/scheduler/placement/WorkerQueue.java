@@ -110,19 +110,6 @@ public final class WorkerQueue {
         && (attempt.stage.inputs.isEmpty() || now - attempt.sinceMicros < Tuning.TICK_MICROS / 2);
   }
 
-  /**
-   * Whether its cores have enough tasks that are as urgent. Another would start in a spare slot and
-   * slow them all, where it could have waited for any worker.
-   */
-  boolean hasCoresFullFor(int priority) {
-    return worker.usefulSlots() < worker.slots
-        && Priorities.isUrgent(priority)
-        && worker.attempts.stream()
-                .filter(a -> (a.started || a.queued()) && a.priority <= priority)
-                .count()
-            >= 2L * worker.usefulSlots();
-  }
-
   /** Whether it takes no further task, however urgent. */
   boolean isFull() {
     return worker.active >= 3 * (worker.slots + ahead());

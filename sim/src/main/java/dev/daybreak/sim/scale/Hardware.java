@@ -1,5 +1,9 @@
 package dev.daybreak.sim.scale;
 
+import static java.util.Objects.requireNonNull;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import static dev.daybreak.sim.Timeline.MILLI;
 import static dev.daybreak.sim.Timeline.SECOND;
 import static java.lang.Double.POSITIVE_INFINITY;
@@ -36,6 +40,7 @@ record Hardware(
    * @param peerMicrosPerByte at each end
    * @param requestMicros at each end, for one request to a peer
    * @param niceWeight the share of a core that a long job's task has, beside other work
+   * @param uneven whether some machines are slower than others, as those with other tenants are
    */
   record Cpu(
       int cores,
@@ -44,9 +49,24 @@ record Hardware(
       double peerMicrosPerByte,
       double storeMicrosPerByte,
       double requestMicros,
-      double niceWeight) {
+      double niceWeight,
+      boolean uneven) {
+    /** The share that the host left each of 600 real workers, over the median one's. */
+    private static final NavigableMap<Double, Double> SPEED_BY_QUANTILE =
+        new TreeMap<>(
+            Map.of(0.0, 0.55, 0.01, 0.64, 0.02, 0.7, 0.05, 0.77, 0.1, 0.86, 0.25, 0.96, 0.5, 1.03, 0.75, 1.08));
+
+    private static final double GOLDEN_RATIO = 0.6180339887;
+
     Cpu(int cores, double speed, double runtime, double peer, double store, double request) {
-      this(cores, speed, runtime, peer, store, request, 1);
+      this(cores, speed, runtime, peer, store, request, 1, false);
+    }
+
+    /** Those of the machine at this place in the pool. */
+    Cpu at(int place) {
+      double quantile = (place + 1) * GOLDEN_RATIO % 1;
+      double own = uneven ? requireNonNull(SPEED_BY_QUANTILE.floorEntry(quantile)).getValue() : 1;
+      return new Cpu(cores, own * speed, runtime, peerMicrosPerByte, storeMicrosPerByte, requestMicros, niceWeight, false);
     }
 
     static Cpu plain(int cores) {
@@ -113,7 +133,7 @@ record Hardware(
   /** The same machines with one core each, and outputs that all the stores share. */
   static Hardware oneCore(int stores) {
     return new Hardware(
-            new Cpu(1, 0.84, RUNTIME, 0.003, 0.0038, 300, TEN_STEPS_NICER),
+            new Cpu(1, 0.84, RUNTIME, 0.003, 0.0038, 300, TEN_STEPS_NICER, true),
             125e6,
             Disk.LOCAL,
             new Store(stores, 900e6, 370e6),

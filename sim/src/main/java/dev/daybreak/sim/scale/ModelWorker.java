@@ -117,7 +117,7 @@ final class ModelWorker {
     time = pool.time;
     scenario = pool.scenario;
     hardware = scenario.hardware();
-    cores = new ModelCores(time, hardware.cpu());
+    cores = new ModelCores(time, hardware.cpu().at(place));
     receiving = new ModelQueue(time);
     sending = new ModelQueue(time);
     traffic = new ModelTraffic(time);
