@@ -82,8 +82,28 @@ A crew is recruited without regard to racks, which is the first thing to try.
 and 1.36 after. The clean night took 1.19 times its floor against 1.21, and that with faults 1.40 for 1.40. Without a guard against starving the stage, that was 1.46. The rule is in the
 commit "Try keeping the holders of a large stage even", and the next removes it.
 
-**Two splits a slot** in stages on over 100 workers cost the private night 2% on 220 and 4% on 600, and deep 1% and 11%. The model has no uneven machines, which is what
-it is for. So it is a switch, and off.
+**Two splits a slot** in stages on over 100 workers cost the private night 2% on 220 and 4% on 600, and deep 1% and 11%. It stayed as a switch until the model had uneven machines, where it lost too.
+
+## Requests cannot be held level for much gain
+
+A stage costs its tasks times its holders in requests. With data in proportion a job has 20 times the tasks on 600 workers, so only as few holders as on 30 would keep a worker's cost level.
+Its runs would then fill those workers' memory. These rivals tried to get part of the way. The model's machines now have the speeds that 600 real ones had.
+Each figure is the median of three seeds, with two slots, and the seeds differ by about 2 s.
+
+| Rule | Private night on 220 and 600, s | A worker's requests on 600 | Deep on 220 and 600, s |
+|---|---|--:|---|
+| **As it is** (70.9 s and 2,600 requests on 30) | 78.3, 82.8 | 12,100 | 34.1, 42.2 |
+| A task has 10 ms of work for each holder | 76.8, 83.3 | 11,400 | 34.8, 42.2 |
+| That, but no more than its slot's even part | 76.9, 82.8 | 11,600 | 34.2, 42.2 |
+| A crew is sized by its present stages' bytes, so later ones are narrower | 78.4, 82.4 | 11,300 | 34.0, 42.7 |
+| An idle slot goes first to a stage that its worker already holds | 78.8, 82.6 | 11,900 | 35.0, 42.5 |
+| Only a whole idle core is lent beyond a crew | 78.0, 84.9 | 12,100 | 34.6, 42.3 |
+| Queued tasks are taken back by their stage's holders, not the pool's size | 78.9, 83.5 | 12,300 | 34.6, 43.2 |
+| Two splits a slot | 79.4, 87.3 | 19,900 | 36.4, 45.7 |
+
+On even machines, letting runs fill half of a crew's memory cut the requests on 600 from 11,800 to 9,100. It wrote half as much again to disk, and took 78.6 s for 78.9. Narrow crews for short jobs too took 78.0 s.
+None gains more than the seeds differ, so none was kept. They are in the commit "Try rival rules for crews, task sizes, spare slots and slow stores behind switches".
+[On 220 real workers](pool-of-600.md#on-220-workers-afterwards), 2.2 times the requests came with 4% more CPU in all.
 
 ## Eight slots on one core
 
@@ -109,7 +129,22 @@ So small jobs lose on small pools. These are the parts, on 600 workers with one 
 | **No more than four equally urgent tasks on a core** | 82.9 | 34.7 |
 | No more than two of one stage (not kept: a lone job that waits could not use its slots) | 81.8 | 29.8 |
 
-What is left of the gap to two slots is in tails. A task that has started cannot be taken back, so a stage ends with eight tasks on one core.
+What was left of the gap to two slots was in tails. A task that has started cannot be taken back, so a stage ended with eight tasks on one core. On 600 real workers the night's last tasks held their slots for 27 s, where the median took 4.
+These rules leave a core's further slots empty. The machines are uneven, and two slots take 70.9 s on 30 and 82.8 on 600.
+
+| A worker with two tasks on its core takes no further one | Night on 30 and 600, s | Middling jobs' median on 30, s |
+|---|---|--:|
+| No such rule | 71.7, 91.7 | 28 |
+| Of a reading stage, beyond its part among the crew | 72.4, 89.0 | 30 |
+| Of any stage, beyond its part among the stage's width | 70.7, 86.6 | 67 |
+| That, for the largest jobs only | 71.0, 87.7 | 40 |
+| While it has more than the pool's mean of assigned and ready work | 73.6, 87.9 | 41 |
+| While it has more than its part of the ready work | **77.5**, 84.9 | 31 |
+| That, but urgent tasks pass, and nothing is taken back for such a slot | 70.4, 85.6 | 30 |
+| **That, for at most a second** (`SpareSlots`) | 70.8, 84.6 | 40 (27 to 65) |
+
+One seed of the sixth row took 446 s, at 2.5 times the CPU. We infer that tasks were taken back for idle slots which then declined them, and so fetched again and again.
+The last row was run on a later model, where no rule took 72.1 and 90.0 s. It took deep from 30.8 to 29.1 s on 30 workers, and from 56.0 to 43.7 on 600. **It has not run on a large real pool.**
 
 ## Blocks on 600 workers
 
@@ -117,8 +152,28 @@ The private night there read 2.7 million blocks for each worker, against 0.4 on 
 So a task of 0.12 to 0.17 s of CPU wrote 16,384 blocks of 230 to 310 bytes. The stage that read 186 million of them took 771 s of CPU, where twenty times the pool of 30's is 286.
 From that and the scans' own CPU we take a block to cost about 4 µs, though the slower machines are in that figure too.
 
-Those scans' tasks now have ten times their blocks' cost, which should be four splits there. Pools of 30, with 2,048 buckets, do not change. **The gain has not been measured.**
+Those scans' tasks now have ten times their blocks' cost, which should be four splits there. Pools of 30, with 2,048 buckets, do not change. [Its gain](#what-longer-tasks-and-fewer-buckets-gain) is below.
 The same floor for all stages raised small jobs' slowdown in the contest `small` from 2.4 to 3.9, though the model gives every stage 16,384 buckets.
+
+### What longer tasks and fewer buckets gain
+
+A job's runs and its buckets both grow with its size, so its blocks grow with the square, whatever its crew. Fewer buckets make longer blocks, but also lanes that outgrow a core's cache.
+Two real workers ran the six month-long jobs at scale 0.4, one at a time, with the buckets forced. These are their stages' CPU seconds, the mean of two warm runs on a loaded machine. The runs differ by up to a tenth.
+
+| Buckets | Rows in the largest lanes | Scans | Their readers |
+|--:|--:|--:|--:|
+| 8 | 3,700,000 | 14.6 | 14.7 |
+| 16 | 1,900,000 | 13.5 | 12.1 |
+| 64 | 470,000 | 13.6 | 10.0 |
+| 256 | 120,000 | 12.7 | 7.8 |
+| 2,048 | | 15.0 | 9.6 |
+| 4,096 | | 14.8 | 10.6 |
+| 16,384 | | 16.3 | 11.3 |
+
+On 600 workers those jobs have 16,384 buckets of 540,000 rows. A quarter as many would save 2.2 s in blocks, and cost 2.1 s in lanes, so the count stays.
+Against 2,048 buckets of 220,000 rows on 30 workers, short blocks cost about 3 s of 25 and large lanes 1 to 2. That is what remains of the growth, and it ends at 16,384 buckets, as runs then grow.
+
+LONGER
 
 ## Replicas and admission
 
@@ -164,6 +219,5 @@ Run each against the default, in turns on one pool. The properties are the coord
 | Do stand-ins fill the slots when every job reads the slow store? | `-Ddaybreak.standIns=false` | `store_wait_s`, idle slot time, and the store's bytes |
 | Is a slow scan held by the store, or by its worker's window? | | `store_call_s` against `store_queue_s` |
 | Does deep gain from one gathering, and does the shared night keep its gain from several? | `-Ddaybreak.readersPerReplica=1` | Second runs only |
-| Do more splits cut deep's tails by more than their requests cost? | `-Ddaybreak.twoSplitsASlot=true` | Deep's idle slots |
 | Do jobs start late because they are in line, or because they are pinned slowly? | The commit before "Fetch footers for the earliest pin first" | `admission_s`, `admission_queue_s`, the first task's time |
 | Does a lost rack cost more with narrow crews? | `-Ddaybreak.cheapCrew=1000` | The night with faults |
