@@ -1,9 +1,9 @@
 package dev.daybreak.scheduler;
 
-import dev.daybreak.plan.stage.Stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.plan.Use;
+import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.scheduler.core.Micros;
 import java.util.List;

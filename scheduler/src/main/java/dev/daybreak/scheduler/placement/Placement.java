@@ -375,7 +375,8 @@ public final class Placement {
       return owners.worthMoving(attempt);
     }
     return soonerAway(stage)
-        && state.vacancies.idle.stream().anyMatch(worker -> admits(stage, worker) && !spareSlots.wouldEndLast(worker));
+        && state.vacancies.idle.stream()
+            .anyMatch(worker -> admits(stage, worker) && !spareSlots.wouldEndLast(worker));
   }
 
   /** Whether a split would end sooner away from its crew's bytes than by waiting for the crew. */

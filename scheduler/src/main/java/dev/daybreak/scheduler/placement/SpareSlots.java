@@ -8,8 +8,8 @@ import dev.daybreak.scheduler.membership.Worker;
 
 /**
  * Says when a worker with more than two slots for each core leaves the further ones empty. A task
- * there starts at once, slows the others on its core, and cannot be taken back. So a stage would end
- * with eight tasks on one core, while other cores stood idle. See journal/elastic-crews.md.
+ * there starts at once, slows the others on its core, and cannot be taken back. So a stage would
+ * end with eight tasks on one core, while other cores stood idle. See journal/elastic-crews.md.
  *
  * <p>Invariant: a stage that has been declined everywhere for a second gets a spare slot, so tasks
  * that do not end keep no job from starting.
@@ -34,8 +34,10 @@ final class SpareSlots {
 
   /** Whether the others would have done all the work that is ready before it had done its own. */
   boolean wouldEndLast(Worker worker) {
-    return worker.usefulSlots() < worker.slots && worker.active >= worker.usefulSlots()
-        && (double) worker.activeMicros * (state.pool.usable.size() - 1) > Math.max(0, taskSize.readyMicros());
+    return worker.usefulSlots() < worker.slots
+        && worker.active >= worker.usefulSlots()
+        && (double) worker.activeMicros * (state.pool.usable.size() - 1)
+            > Math.max(0, taskSize.readyMicros());
   }
 
   private static boolean hasEnoughAsUrgent(Worker worker, int priority) {

@@ -66,8 +66,9 @@ public final class Stragglers {
         waiting.add(attempt.worker);
       }
     }
-    return !stage.inputs.isEmpty() && waiting.size() > Math.max(1, all.size() / 2)
- && waiting.size() > Tuning.MINOR * stage.defined.size();
+    return !stage.inputs.isEmpty()
+        && waiting.size() > Math.max(1, all.size() / 2)
+        && waiting.size() > Tuning.MINOR * stage.defined.size();
   }
 
   /** Whether a scan is late on many workers at once. A duplicate would ask the same slow server. */

@@ -120,7 +120,7 @@ public final class TaskSize {
         stage.isRepair()
             ? stage.micros(stage.splits.missingCost()) / pool.slots()
             : stage.micros(stage.splits.totalCost())
-                / (stage.job.crew.width() * pool.slotsPerWorker());
+                / (stage.job.crew.width() * pool.usefulSlotsPerWorker());
     // Half of what each slot has left to do: tasks shrink as the work runs out, and end together.
     double beforeIdle = readyMicros / pool.slots() / 2;
     double atRisk =

@@ -11,14 +11,16 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * The night with private tables, and deep, on pools of several sizes, with data in proportion. A perfect
- * system gives every row the same figures.
+ * The night with private tables, and deep, on pools of several sizes, with data in proportion. A
+ * perfect system gives every row the same figures.
  */
 final class GrowthContest {
   /** So many one-core workers take as long over the recorded night as its own pool did. */
   private static final double RECORDED_CORES = 72;
 
-  /** The recorded deep had twice the rows for each core that pools of one-core workers are given. */
+  /**
+   * The recorded deep had twice the rows for each core that pools of one-core workers are given.
+   */
   private static final double DEEP_CORES = 2 * RECORDED_CORES;
 
   private GrowthContest() {}
@@ -30,31 +32,36 @@ final class GrowthContest {
             .column("Small jobs' p95, s", "%.1f", n -> latency(n, 0, 56, 0.95))
             .column("Middling jobs' median, s", "%.1f", n -> latency(n, 56, 74, 0.5));
     fill(night, "private", RECORDED_CORES, sizes);
-    var deep = new Table<Night>("Deep, with data in proportion", seeds).column("Seconds", "%.1f", Night::seconds);
+    var deep =
+        new Table<Night>("Deep, with data in proportion", seeds)
+            .column("Seconds", "%.1f", Night::seconds);
     fill(deep, "deep", DEEP_CORES, sizes);
   }
 
   private static void fill(Table<Night> table, String workload, double cores, List<Integer> sizes) {
     table
-            .column("A worker's CPU, s", "%.1f", n -> each(n, n.tally().cpuMicros) / SECOND)
-            .column("Its requests", "%.0f", n -> each(n, (double) n.tally().peerRequests))
-            .column("From peers, GB", "%.2f", n -> each(n, (double) n.tally().networkBytes) / 1e9)
-            .column("Disk, GB", "%.2f", n -> each(n, n.tally().diskBytes) / 1e9);
+        .column("A worker's CPU, s", "%.1f", n -> each(n, n.tally().cpuMicros) / SECOND)
+        .column("Its requests", "%.0f", n -> each(n, (double) n.tally().peerRequests))
+        .column("From peers, GB", "%.2f", n -> each(n, (double) n.tally().networkBytes) / 1e9)
+        .column("Disk, GB", "%.2f", n -> each(n, n.tally().diskBytes) / 1e9);
     for (int slots : List.of(2, 8)) {
       for (int size : sizes) {
         table.row(
             "%d workers of %d slots".formatted(size, slots),
-            seed -> Night.run(night(new RecordedNight(workload).jobs(seed), size / cores, seed, size, slots)));
+            seed ->
+                Night.run(
+                    night(
+                        new RecordedNight(workload).jobs(seed), size / cores, seed, size, slots)));
       }
     }
   }
 
-  private static Scenario night(List<JobSpec> recorded, double scale, long seed, int workers, int slots) {
+  private static Scenario night(
+      List<JobSpec> recorded, double scale, long seed, int workers, int slots) {
     Hardware hardware = Hardware.oneCore(Math.ceilDiv(workers, 10));
     int useful = PoolShape.usefulSlots(slots, hardware.cpu().cores());
     var pool = new PoolShape(workers, workers * useful, hardware.poolBytes() / slots);
-    List<JobSpec> jobs =
-        recorded.stream().map(job -> cutFor(pool, job.times(scale))).toList();
+    List<JobSpec> jobs = recorded.stream().map(job -> cutFor(pool, job.times(scale))).toList();
     return Scenario.of(seed, workers, slots, jobs).on(hardware);
   }
 

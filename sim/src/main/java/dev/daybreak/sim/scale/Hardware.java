@@ -1,12 +1,13 @@
 package dev.daybreak.sim.scale;
 
-import static java.util.Objects.requireNonNull;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import static dev.daybreak.sim.Timeline.MILLI;
 import static dev.daybreak.sim.Timeline.SECOND;
 import static java.lang.Double.POSITIVE_INFINITY;
+import static java.util.Objects.requireNonNull;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * What a pool's machines can do. Each rate is in bytes a second.
@@ -54,7 +55,9 @@ record Hardware(
     /** The share that the host left each of 600 real workers, over the median one's. */
     private static final NavigableMap<Double, Double> SPEED_BY_QUANTILE =
         new TreeMap<>(
-            Map.of(0.0, 0.55, 0.01, 0.64, 0.02, 0.7, 0.05, 0.77, 0.1, 0.86, 0.25, 0.96, 0.5, 1.03, 0.75, 1.08));
+            Map.of(
+                0.0, 0.55, 0.01, 0.64, 0.02, 0.7, 0.05, 0.77, 0.1, 0.86, 0.25, 0.96, 0.5, 1.03,
+                0.75, 1.08));
 
     private static final double GOLDEN_RATIO = 0.6180339887;
 
@@ -66,7 +69,15 @@ record Hardware(
     Cpu at(int place) {
       double quantile = (place + 1) * GOLDEN_RATIO % 1;
       double own = uneven ? requireNonNull(SPEED_BY_QUANTILE.floorEntry(quantile)).getValue() : 1;
-      return new Cpu(cores, own * speed, runtime, peerMicrosPerByte, storeMicrosPerByte, requestMicros, niceWeight, false);
+      return new Cpu(
+          cores,
+          own * speed,
+          runtime,
+          peerMicrosPerByte,
+          storeMicrosPerByte,
+          requestMicros,
+          niceWeight,
+          false);
     }
 
     static Cpu plain(int cores) {
