@@ -320,10 +320,31 @@ class PathTablesTest extends TextTableTests {
   }
 
   @Test
+  void optionsShapeTheInferredColumnsOfJson() throws IOException {
+    write("a.json", "{\"n\": 1.10, \"none\": null, \"p\": {\"e\": [], \"ok\": true}}");
+    assertThat(
+            view(
+                "USING json OPTIONS (path '$D', primitivesAsString true, dropFieldIfAllNull true)",
+                "n, typeof(p), length(to_json(struct(*)))"))
+        .isEqualTo("1.10,struct<ok:string>,30");
+  }
+
+  @Test
+  void headersAreCheckedIfTheSchemaIsNotEnforced() throws IOException {
+    write("a.csv", "ID,kg\n1,2\n");
+    String csv = "(id INT, kg INT) USING csv OPTIONS (path '$D', header true, enforceSchema false)";
+    assertThat(view(csv, "*")).isEqualTo("1,2");
+    write("b.csv", "kg,id\n3,4\n");
+    assertThatThrownBy(() -> view(csv, "*")).hasMessageContainingAll("b.csv", "enforceSchema");
+  }
+
+  @Test
   void textHasEachLine() throws IOException {
     write("app.log", "one\r\n\r\n \"two\", 2\rthree");
     assertThat(spark("SELECT length(value) FROM text.`$D`")).isEqualTo("0 3 5 9");
     assertThat(spark("SELECT count(*) FROM text.`$D/app.log`")).isEqualTo("4");
+    assertThat(view("USING text OPTIONS (path '$D', wholetext true)", "length(value)"))
+        .isEqualTo("22");
   }
 
   @ParameterizedTest

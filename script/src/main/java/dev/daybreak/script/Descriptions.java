@@ -1,5 +1,6 @@
 package dev.daybreak.script;
 
+import dev.daybreak.sql.syntax.Source;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Joiner;
@@ -74,6 +75,10 @@ final class Descriptions {
   Subject subject(Name name) {
     if (CatalogNames.isTemporary(name, binding)) {
       return Subject.of(CatalogNames.columnsOf(name, binding));
+    }
+    if (Source.Files.named(name.at(), name) instanceof Source.Files files) {
+      return Subject.of(
+          binding.check(binding.scriptOf(StoredDefinitions.select(List.of(), files))).fields());
     }
     String wanted = binding.tableName(name);
     if (lookup.table(wanted).orElse(null) instanceof TableInfo table) {

@@ -31,11 +31,12 @@ record ExportSettings(
           "mapred.output.compress",
           "mapreduce.output.fileoutputformat.compress");
 
-  /** Those that this class obeys, and those that only a reader uses. */
+  /** Those that this class obeys, that only a reader uses, or that only tune how rows are stored. */
   private static final Pattern NOT_OF_LINES =
       Pattern.compile(
           "(?i)daybreak\\.(ifExists|append|oneFile|anyCase)|compression|codec|maxRecordsPerFile|partitionOverwriteMode|header|encoding|charset|lineSep|allow\\w+"
-              + "|mergeSchema|overwriteSchema|inferSchema|samplingRatio|multiLine|mode|may_be_empty|enforceSchema|columnNameOfCorruptRecord");
+              + "|mergeSchema|overwriteSchema|inferSchema|samplingRatio|multiLine|mode|may_be_empty|enforceSchema|columnNameOfCorruptRecord"
+              + "|parserLib|treatEmptyValuesAsNulls|quoteMode|(parquet|orc)\\.(\\w+\\.size|bloom\\.filter\\..*|enable\\.dictionary|create\\.index|row\\.index\\.stride)");
 
   /** A codec, with what it adds to the name of a file. */
   record Codec(OutputFormat format, String extension) {}

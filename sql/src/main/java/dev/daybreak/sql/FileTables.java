@@ -84,6 +84,11 @@ public final class FileTables {
   private static final String FLAG = "(?i)true|false";
   private static final String OFF = "(?i)false";
   private static final String ANY = "(?s)[^\\x00]*";
+
+  /** These would have the files read by lines for nothing. */
+  private static final String DEFAULTS =
+      "(?i)enforceschema=true|(ignore\\w+whitespace|primitivesasstring|dropfieldifallnull)=false";
+
   private static final String ONE_CHARACTER = "[\\p{ASCII}&&[^\\r\\n\\x00]]";
 
   /**
@@ -113,7 +118,15 @@ public final class FileTables {
     define("compression codec mergeschema partitionoverwritemode maxrecordsperfile", ANY, false);
     define("samplingratio", ANY, false, csv, json);
     define("quoteall escapequotes", FLAG, false, csv);
-    define("enforceschema", "(?i)true", false, csv);
+    define("datetimerebasemode int96rebasemode", "(?i)corrected|exception", false);
+    define("locale", "(?i)en(-US)?", false, csv, json);
+    define("preferdate", "(?i)true", false, csv);
+    define("allownonnumericnumbers", "(?i)true", false, json);
+    define("unescapedquotehandling", "(?i)stop_at_delimiter", false, csv);
+    define("positiveinf", "Inf", false, csv);
+    define("negativeinf", "-Inf", false, csv);
+    // Spark passes over these, which its first reader of CSV had.
+    define("parserlib treatemptyvaluesasnulls quotemode", ANY, false, csv);
 
     define("header inferschema", FLAG, false, csv);
     define("multiline", FLAG, false, csv, json);
@@ -129,6 +142,8 @@ public final class FileTables {
         csv,
         json);
     define("dateformat timestampformat timestampntzformat", ANY, true, csv, json);
+    define("enforceschema", FLAG, true, csv);
+    define("primitivesasstring dropfieldifallnull", FLAG, true, json);
     define("comment", ONE_CHARACTER, true, csv);
     define("ignoreleadingwhitespace ignoretrailingwhitespace", FLAG, true, csv);
     define(
@@ -139,12 +154,12 @@ public final class FileTables {
     define(SparkReader.HIVE_SEPARATORS, ONE_CHARACTER + "{3}", true, csv);
     define(SparkReader.FOR_TYPES, FLAG, true, csv, json);
     define(SparkReader.ANY_CASE, FLAG, false, json);
-    define("wholetext", OFF, false, TableFormat.TEXT);
+    define("wholetext", FLAG, false, TableFormat.TEXT);
     define("maxcharspercolumn maxcolumns", "-?\\d+", false, csv);
     define("nanvalue", "NaN", false, csv);
     define("emptyvalue", "", false, csv);
     define("linesep", "\\r?\\n", false, csv, json);
-    define("primitivesasstring prefersdecimal infertimestamp dropfieldifallnull", OFF, false, json);
+    define("prefersdecimal infertimestamp", OFF, false, json);
   }
 
   private static void define(String names, String values, boolean byLines, TableFormat... formats) {
@@ -363,8 +378,7 @@ public final class FileTables {
       // Any encoding of JSON has Spark spell a nested value anew, if that is read as a string.
       options.remove("encoding", "UTF-8");
     }
-    options.remove("ignoreleadingwhitespace", "false");
-    options.remove("ignoretrailingwhitespace", "false");
+    options.entrySet().removeIf(option -> option.toString().matches(DEFAULTS));
     return options;
   }
 

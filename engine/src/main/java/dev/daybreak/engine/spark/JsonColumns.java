@@ -60,9 +60,20 @@ public final class JsonColumns {
 
   /** Empty if the files at this path have no key. */
   public List<Field> columns(String path) {
-    Type row = JsonSchemas.settled(all);
+    Type row = JsonSchemas.settled(asAsked(all));
     requireNames(row, path);
     return row.children();
+  }
+
+  /** A place that is to be dropped becomes an object with no keys. */
+  private Type asAsked(Type type) {
+    if (type.nested()) {
+      return type.holding(type.children().stream().map(field -> asAsked(field.type())).toList());
+    }
+    if (type.equals(Type.UNTYPED)) {
+      return reader.flag("dropfieldifallnull") ? Type.struct(List.of()) : type;
+    }
+    return reader.flag("primitivesasstring") ? Type.VARCHAR : type;
   }
 
   private static void requireNames(Type type, String path) {

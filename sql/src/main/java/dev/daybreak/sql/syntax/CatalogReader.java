@@ -339,6 +339,15 @@ record CatalogReader(Terminals terminals, QueryReader queries) {
 
   Statement describe(DescribeContext rule) {
     Position at = Position.of(rule);
+    if (rule.path() != null
+        && rule.TABLE() == null
+        && rule.target().getText().matches("(?i)history|detail")) {
+      throw terminals
+          .text()
+          .unsupported(
+              at,
+              "Delta's DESCRIBE HISTORY or DETAIL (an Iceberg table has TABLE.history and TABLE.snapshots)");
+    }
     return rule.query() != null
         ? new CatalogStatement.DescribeQuery(at, queries.query(rule.query()))
         : new CatalogStatement.Describe(

@@ -26,7 +26,7 @@ public sealed interface Source extends Syntax {
       List<String> partitionBy)
       implements Source {
     /** A name such as parquet.`/lake/scans` means files, and any other a table or a view. */
-    static Source named(Position at, Name name) {
+    public static Source named(Position at, Name name) {
       return name.parts().size() == 2
               && name.parts()
                   .getFirst()

@@ -42,7 +42,7 @@ public record CatalogSettings(
   public CatalogSettings {
     if (uri != null && uri.matches("(?is)(thrift|glue|arn:aws:glue):.*")) {
       throw invalid(
-          "A Hive metastore and Glue are not supported. Give a warehouse or an Iceberg REST catalog, and run each table's SHOW CREATE TABLE there: an external table keeps its files where they are.");
+          "A Hive metastore and Glue are not supported. Give a warehouse or an Iceberg REST catalog, and run each table's SHOW CREATE TABLE there, with AS SERDE for one in Hive's format. If that shows no LOCATION, add the one from DESCRIBE EXTENDED. The files stay where they are.");
     }
     if (uri == null || !isPlain(uri) || (oauthUri != null && !isPlain(oauthUri))) {
       throw invalid(

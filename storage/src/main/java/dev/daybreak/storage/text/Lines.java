@@ -1,5 +1,7 @@
 package dev.daybreak.storage.text;
 
+import dev.daybreak.plan.NameCase;
+import dev.daybreak.engine.spark.CsvRows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.daybreak.engine.spark.DocumentOptions;
@@ -35,6 +37,7 @@ final class Lines implements Records {
   private final long end;
   private final TextWindow text;
   private final boolean onlyCounts;
+  private final boolean whole;
   private final boolean keepsBlanks;
   private final int comment;
   private final Charset charset;
@@ -65,6 +68,7 @@ final class Lines implements Records {
         Objects.requireNonNullElse(
             file.options().reader(), new SparkReader(Map.of(), List.of(), false));
     boolean recordsOnly = file.kind().format() != TableFormat.TEXT;
+    whole = isOneValue(file);
     keepsBlanks = !recordsOnly || reader.isHiveText();
     comment = reader.option("comment") instanceof String mark ? mark.charAt(0) : CsvDialect.NONE;
     charset = Charset.forName(Objects.requireNonNullElse(reader.option("encoding"), "UTF-8"));
@@ -85,6 +89,10 @@ final class Lines implements Records {
     this.end = start == 0 ? Math.max(end, text.offset() + 1) : end;
   }
 
+  static boolean isOneValue(TextFile file) {
+    return file.options().reader() instanceof SparkReader reader && reader.flag("wholetext");
+  }
+
   /** Whether a line break within quotes ends no record. */
   static boolean followsQuotes(TextFile file) {
     return file.options().reader() instanceof SparkReader reader
@@ -100,7 +108,7 @@ final class Lines implements Records {
       byte[] bytes = text.bytes();
       int at =
           quotes == null ? text.position() : quotes.endOf(bytes, text.position(), text.limit());
-      at = EightBytes.lineBreak(bytes, at, text.limit());
+      at = whole ? text.limit() : EightBytes.lineBreak(bytes, at, text.limit());
       int after =
           at < text.limit()
               ? CsvTokenizer.afterLineEnd(text, at)
@@ -135,7 +143,9 @@ final class Lines implements Records {
           firstBreak = after - lineEnd;
         }
         if (keepsBlanks || isRecord(start, length)) {
-          if (!awaitsHeader && !takesObjects(start, length)) {
+          if (awaitsHeader) {
+            checkHeader(new String(text.bytes(), start, length, charset));
+          } else if (!takesObjects(start, length)) {
             store(cells, rows++, text.bytes(), start, length, text.offset());
           }
           awaitsHeader = false;
@@ -150,6 +160,18 @@ final class Lines implements Records {
     }
     cells.bytes = values.bytes();
     return rows;
+  }
+
+  private void checkHeader(String line) {
+    if (!options.given().containsKey("enforceschema")) {
+      return;
+    }
+    List<String> names = CsvRows.fieldsOf(line, options.given());
+    List<String> columns = file.declared().columns();
+    MalformedException.require(
+        names.stream().map(NameCase::fold).toList().equals(columns.stream().map(NameCase::fold).toList()),
+        "its header is not the table's columns, %s, and the option enforceSchema is false"
+            .formatted(columns));
   }
 
   private boolean isRecord(int start, int length) {

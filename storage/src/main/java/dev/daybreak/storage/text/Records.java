@@ -84,7 +84,7 @@ sealed interface Records permits CsvRecords, JsonRecords, Lines, Records.None {
   static Records open(TextFile file, FilePiece piece, TextWindow window, Columns columns) {
     long end = piece.offset() + piece.length();
     long last = end >= file.file().size() ? Long.MAX_VALUE : end;
-    if (JsonDocument.isRead(file) || Lines.followsQuotes(file)) {
+    if (JsonDocument.isRead(file) || Lines.followsQuotes(file) || Lines.isOneValue(file)) {
       // No record can be found from the middle, so the first piece has them all.
       if (piece.offset() > 0) {
         return new None();

@@ -55,7 +55,9 @@ final class SparkRecords implements RowSource {
   private static final Pattern OF_FILES =
       Pattern.compile(
           "daybreak.fortypes|mode|multiline|encoding|comment|linesep|inferschema|samplingratio|enforceschema|mergeschema|compression|codec"
-              + "|basepath|pathglobfilter|recursivefilelookup|may_be_empty|modified.*|ignore(corrupt|missing)files|maxcharspercolumn|maxcolumns");
+              + "|basepath|pathglobfilter|recursivefilelookup|may_be_empty|modified.*|ignore(corrupt|missing)files|maxcharspercolumn|maxcolumns"
+              + "|\\w+rebasemode|locale|preferdate|allownonnumericnumbers|unescapedquotehandling|\\w+inf|nanvalue|emptyvalue|quoteall|escapequotes"
+              + "|parserlib|treatemptyvaluesasnulls|quotemode|primitivesasstring|dropfieldifallnull|prefersdecimal|infertimestamp");
 
   private final TextSource lines;
   private final SparkReader.Mode mode;
