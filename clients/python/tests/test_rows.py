@@ -73,12 +73,6 @@ def test_arrow_gets_any_duration_at_any_depth_in_order(cluster: Cluster) -> None
     ]
 
 
-def test_arrow_finds_the_job_of_a_key_that_an_older_client_used(cluster: Cluster) -> None:
-    sql = "SELECT INTERVAL 90 SECOND AS d"
-    cluster.client.submit(sql, output="rows:parquet", key="old")
-    assert cluster.client.query_arrow(sql, key="old").to_pylist() == [{"d": timedelta(seconds=90)}]
-
-
 def test_pages_go_on_under_the_next_leader(cluster: Cluster) -> None:
     count = 60_000
     sql = "SELECT n, CASE WHEN n = 30000 THEN repeat($text, 100000) ELSE $text END FROM numbers ORDER BY n DESC"

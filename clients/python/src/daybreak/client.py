@@ -148,18 +148,11 @@ class Client:
     def _run(self, sql: str, output: str, options: Mapping[str, Any]) -> Job:
         key = NewKey(uuid.uuid4()) if options.get("key") is None else options["key"]
         try:
-            job = self._submit_for_rows(sql, output, {**options, "key": key})
+            job = self.submit(sql, output=output, **{**options, "key": key})
             return self.wait(job.id).check()
         except KeyboardInterrupt:
             self._cancel_key(key, options.get("team"))
             raise
-
-    def _submit_for_rows(self, sql: str, output: str, options: Mapping[str, Any]) -> Job:
-        if output == ARROW_ROWS:
-            with suppress(Refused):  # The pool, or the client that first used the key, may be 0.4.0.
-                return self.submit(sql, output=output, **options)
-            output = PARQUET_ROWS
-        return self.submit(sql, output=output, **options)
 
     def _has_rows(self, job: Job) -> bool:
         """A script keeps the output that it was given, and a query gets its result's place."""

@@ -1,6 +1,5 @@
 package dev.daybreak.script;
 
-import dev.daybreak.sql.syntax.Source;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Joiner;
@@ -12,6 +11,7 @@ import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.sql.syntax.CatalogStatement;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Query;
+import dev.daybreak.sql.syntax.Source;
 import dev.daybreak.storage.iceberg.CatalogLookup;
 import dev.daybreak.storage.iceberg.StoredSql;
 import dev.daybreak.storage.iceberg.TableInfo;

@@ -31,7 +31,9 @@ record ExportSettings(
           "mapred.output.compress",
           "mapreduce.output.fileoutputformat.compress");
 
-  /** Those that this class obeys, that only a reader uses, or that only tune how rows are stored. */
+  /**
+   * Those that this class obeys, that only a reader uses, or that only tune how rows are stored.
+   */
   private static final Pattern NOT_OF_LINES =
       Pattern.compile(
           "(?i)daybreak\\.(ifExists|append|oneFile|anyCase)|compression|codec|maxRecordsPerFile|partitionOverwriteMode|header|encoding|charset|lineSep|allow\\w+"

@@ -10,7 +10,6 @@ import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Symbol;
-import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableOutput;
@@ -91,11 +90,6 @@ public final class Reading {
     return this;
   }
 
-  public Reading asOfFirstVersion() {
-    table = table.with(table.schema().asOfFirstVersion());
-    return this;
-  }
-
   /** As if another version had found these columns in the files. */
   public Reading pinnedWith(Field... columns) {
     table = table.with(new TableSchema(List.of(columns), 0).withOrigin(table.schema().origin()));
@@ -143,18 +137,14 @@ public final class Reading {
   }
 
   public byte[] encode(OutputFormat format, List<FilePiece> pieces) {
-    return encode(format, pieces, Sink.Layout.VERSION);
+    return encode(OutputEncoder.of(format, fields()), pieces);
   }
 
-  public byte[] encode(OutputFormat format, List<FilePiece> pieces, int version) {
-    return encode(OutputEncoder.of(format, fields(), version), pieces);
-  }
-
-  public byte[] encodeForTable(int version) {
+  public byte[] encodeForTable() {
     var table =
         new TableOutput(
             TableWrite.Mode.APPEND, null, TableOutput.numbered(fields()), List.of(), List.of());
-    return encode(OutputEncoder.of(table, version), pieces());
+    return encode(OutputEncoder.of(table), pieces());
   }
 
   private List<Field> fields() {

@@ -92,7 +92,7 @@ record DeleteFileWriter(Task task, Sink.Upload sink, TaskContext context, Object
 
   private List<Long> encodePositions(
       String location, BitSet positions, PartContent content, Reservation buffers) {
-    var encoder = OutputEncoder.of(POSITIONS_SCHEMA, requireNonNull(sink.layout().version()));
+    var encoder = OutputEncoder.of(POSITIONS_SCHEMA);
     content.add(encoder.header());
     List<Long> offsets = new ArrayList<>();
     List<byte[]> metadata = new ArrayList<>();

@@ -77,9 +77,7 @@ final class FolderFiles {
     Sink.Target target = requireNonNull(sink.target(), "The upload is not open");
     job = target.uploadId();
     width = layout.columns().size() - output.partitions().size();
-    encoder =
-        OutputEncoder.of(
-            layout.format(), layout.fields().subList(0, width), requireNonNull(layout.version()));
+    encoder = OutputEncoder.of(layout.format(), layout.fields().subList(0, width));
     url = target.url();
     staging = new DataFolder(store, FolderOutput.stagingOf(url, job));
     uploads = FileUploads.renaming(staging, context, this::stage, this::note);

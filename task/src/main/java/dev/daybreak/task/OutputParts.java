@@ -180,8 +180,7 @@ final class OutputParts {
   }
 
   private static OutputEncoder encoder(Sink.Layout layout) {
-    return OutputEncoder.of(
-        layout.format(), layout.fields(), Objects.requireNonNullElse(layout.version(), 1));
+    return OutputEncoder.of(layout.format(), layout.fields());
   }
 
   private static StageSummary summary(long[] rows, long[] bytes, StageSummary.Result result) {

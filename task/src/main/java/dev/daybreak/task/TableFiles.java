@@ -70,7 +70,7 @@ final class TableFiles {
     bucket = layout.files().bucketOf(task.firstSplit());
     Sink.Target target = requireNonNull(sink.target(), "The upload is not open");
     firstFile = target.firstFile();
-    encoder = OutputEncoder.of(table, requireNonNull(layout.version()));
+    encoder = OutputEncoder.of(table);
     List<KeyBucket> buckets = layout.files().buckets();
     written = new SplitReports(buckets == null ? 1 : buckets.size(), context);
     uploads =

@@ -117,7 +117,7 @@ final class SparkCalls implements Args {
   }
 
   private JobException failure(RuntimeException cause) {
-    String name = SparkKernels.plainName(row.text(0).toString());
+    String name = row.text(0).toString();
     if (name.startsWith("cast")) {
       return row.badCast(1);
     }

@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The kernels of {@link dev.daybreak.plan.Function#SPARK}, by the names that stored plans have. */
 public final class SparkKernels {
-  /** Plans of 0.4.0 may have this before a kernel's name. */
-  private static final String OLD_PREFIX = "without -0.0: ";
-
   private static final SparkKernels ALL = new SparkKernels();
 
   private final Map<String, Supplier<Body>> bodies = new HashMap<>();
@@ -75,26 +72,22 @@ public final class SparkKernels {
 
   /** A body for one thread. */
   public static Body named(String name) {
-    return Objects.requireNonNull(ALL.bodies.get(plainName(name)), name).get();
+    return Objects.requireNonNull(ALL.bodies.get(name), name).get();
   }
 
   /** A body for one thread that may decline a row, if the call has one. */
   public static @Nullable Body shortcutAt(String name, Shortcut.Site site) {
     try {
-      return ALL.shortcuts.get(plainName(name)) instanceof Shortcut known ? known.at(site) : null;
+      return ALL.shortcuts.get(name) instanceof Shortcut known ? known.at(site) : null;
     } catch (IllegalArgumentException | DateTimeException | JobException _) {
       // A bad constant fails only the rows that reach it.
       return null;
     }
   }
 
-  public static String plainName(String name) {
-    return name.replace(OLD_PREFIX, "");
-  }
-
   /** Whether the body also runs for a row in which an argument is null. */
   public static boolean takesNulls(String name) {
-    return ALL.takingNulls.contains(plainName(name));
+    return ALL.takingNulls.contains(name);
   }
 
   void define(String name, Body body) {

@@ -245,8 +245,7 @@ public sealed interface Sink {
   /**
    * The output's format and columns.
    *
-   * @param version of the encoding, or null for the first. A job keeps it through an upgrade, since
-   *     the logged layout of its parts has the sizes of chunks that may have to be made again
+   * @param version of the encoding, or null for the first. No worker is given an earlier one
    * @param files null unless it is a table
    * @param folder null unless it is a folder
    */

@@ -26,8 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param units what the columns count that were written as durations or periods
  * @param fieldIds null if files' columns are matched by name
  * @param inSessionZone the TIMESTAMP columns that stand for instants in the session's time zone
- * @param ofFirstVersion whether 0.1.0 pinned it, which had no type for nanoseconds and took \N for
- *     text. Scans then refuse neither
+ * @param ofFirstVersion only stored plans have it, and none of those is run
  */
 public record TableSchema(
     List<Field> columns,
@@ -151,31 +150,26 @@ public record TableSchema(
   }
 
   public TableSchema withOrigin(Origin other) {
-    return with(columns, other, unusable, text, ofFirstVersion);
+    return with(columns, other, unusable, text);
   }
 
   public TableSchema withText(TextSchema other) {
-    return with(columns, origin, unusable, other, ofFirstVersion);
-  }
-
-  public TableSchema asOfFirstVersion() {
-    return with(columns, origin, unusable, text, true);
+    return with(columns, origin, unusable, other);
   }
 
   public TableSchema withUnusable(Map<String, Unusable> other) {
-    return with(columns, origin, other, text, ofFirstVersion);
+    return with(columns, origin, other, text);
   }
 
   public TableSchema withColumns(List<Field> others) {
-    return with(others, origin, unusable, text, ofFirstVersion);
+    return with(others, origin, unusable, text);
   }
 
   private TableSchema with(
       List<Field> otherColumns,
       Origin other,
       Map<String, Unusable> otherUnusable,
-      TextSchema otherText,
-      boolean first) {
+      TextSchema otherText) {
     return new TableSchema(
         otherColumns,
         partitionColumnCount,
@@ -190,7 +184,7 @@ public record TableSchema(
         otherText,
         fieldIds,
         inSessionZone,
-        first);
+        ofFirstVersion);
   }
 
   public void requireUsable(String column) {

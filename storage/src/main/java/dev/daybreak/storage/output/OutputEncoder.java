@@ -2,7 +2,6 @@ package dev.daybreak.storage.output;
 
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.OutputFormat;
-import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.table.TableOutput;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -22,16 +21,11 @@ public sealed interface OutputEncoder
   int CHUNK_ROWS = 1 << 16;
 
   static OutputEncoder of(OutputFormat format, List<Field> fields) {
-    return of(format, fields, Sink.Layout.VERSION);
-  }
-
-  /** As it was in a {@linkplain Sink.Layout#VERSION version} of the encoding. */
-  static OutputEncoder of(OutputFormat format, List<Field> fields, int version) {
     return switch (format) {
-      case PARQUET -> new ParquetEncoder(fields, version);
-      case SNAPPY_PARQUET -> ParquetEncoder.with(SnappyEncoder::new, fields, version);
-      case GZIP_PARQUET -> ParquetEncoder.with(GzipEncoder::new, fields, version);
-      case PLAIN_PARQUET -> ParquetEncoder.with(PageCodec.None::new, fields, version);
+      case PARQUET -> new ParquetEncoder(fields);
+      case SNAPPY_PARQUET -> ParquetEncoder.with(SnappyEncoder::new, fields);
+      case GZIP_PARQUET -> ParquetEncoder.with(GzipEncoder::new, fields);
+      case PLAIN_PARQUET -> ParquetEncoder.with(PageCodec.None::new, fields);
       case ZSTD_ORC, SNAPPY_ORC, ZLIB_ORC, PLAIN_ORC -> new OrcEncoder(fields.getFirst(), format);
       case GZIP_LINES -> lines(fields, new GzipEncoder()::compress);
       case ZSTD_LINES -> lines(fields, new ZstdEncoder()::compress);
@@ -45,8 +39,8 @@ public sealed interface OutputEncoder
   }
 
   /** Of a data file of a table, whose columns have field ids. */
-  static OutputEncoder of(TableOutput table, int version) {
-    return new ParquetEncoder(table, version);
+  static OutputEncoder of(TableOutput table) {
+    return new ParquetEncoder(table);
   }
 
   private static OutputEncoder lines(List<Field> fields, BiConsumer<ByteSink, ByteSink> codec) {

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.storage.parquet.page.Levels;
 import dev.daybreak.storage.parquet.page.Thrift;
@@ -37,39 +38,35 @@ final class ParquetEncoder implements OutputEncoder {
   private final List<TableOutput.Column> columns;
   private final List<SchemaElement> elements;
 
-  /**
-   * Version 1 has snappy and plain strings. Version 2 has zstd and the delta encodings for them.
-   * Version 3 differs only for tables, whose numbers get dictionaries, text larger ones, and wide
-   * rows longer row groups.
-   */
-  private final int version;
+  /** The footer names it. The third version has changed only the files of tables. */
+  private static final int VERSION_OF_OBJECTS = 2;
+
+  /** Whether numbers get dictionaries, text larger ones, and wide rows longer row groups. */
+  private final boolean ofTable;
 
   /** A table's files have no delta encodings, which Iceberg's reader in Spark long refused. */
   private final boolean deltas;
 
   private final Supplier<PageCodec> codecs;
 
-  ParquetEncoder(List<Field> fields, int version) {
-    this(TableOutput.numbered(fields), version, false, null);
+  ParquetEncoder(List<Field> fields) {
+    this(TableOutput.numbered(fields), false, null);
   }
 
-  ParquetEncoder(TableOutput table, int version) {
-    this(table.columns(), version, true, null);
+  ParquetEncoder(TableOutput table) {
+    this(table.columns(), true, null);
   }
 
   /** For older readers, which also lack the delta encodings. */
-  static ParquetEncoder with(Supplier<PageCodec> codecs, List<Field> fields, int version) {
-    return new ParquetEncoder(TableOutput.numbered(fields), version, false, codecs);
+  static ParquetEncoder with(Supplier<PageCodec> codecs, List<Field> fields) {
+    return new ParquetEncoder(TableOutput.numbered(fields), false, codecs);
   }
 
   private ParquetEncoder(
-      List<TableOutput.Column> columns,
-      int version,
-      boolean ofTable,
-      @Nullable Supplier<PageCodec> asked) {
+      List<TableOutput.Column> columns, boolean ofTable, @Nullable Supplier<PageCodec> asked) {
     this.columns = columns;
-    this.version = ofTable ? version : Math.min(version, 2);
-    codecs = asked != null ? asked : version == 1 ? SnappyEncoder::new : ZstdEncoder::new;
+    this.ofTable = ofTable;
+    codecs = asked != null ? asked : ZstdEncoder::new;
     deltas = !ofTable && asked == null;
     fields = columns.stream().map(column -> new Field(column.name(), column.type())).toList();
     elements =
@@ -94,7 +91,9 @@ final class ParquetEncoder implements OutputEncoder {
     ColumnOrder order = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
     FileMetaData file =
         new FileMetaData(1, schema, 0, List.of())
-            .setCreated_by(String.format(Locale.ROOT, CREATED_BY, version))
+            .setCreated_by(
+                String.format(
+                    Locale.ROOT, CREATED_BY, ofTable ? Sink.Layout.VERSION : VERSION_OF_OBJECTS))
             .setColumn_orders(Collections.nCopies(leaves, order));
     FooterWriter.write(file, chunkMetadata, header(), blocks);
   }
@@ -103,7 +102,7 @@ final class ParquetEncoder implements OutputEncoder {
     if (deltas) {
       return NumberBuffer.Form.DELTAS;
     }
-    return version > 2 ? NumberBuffer.Form.DICTIONARY : NumberBuffer.Form.PLAIN;
+    return ofTable ? NumberBuffer.Form.DICTIONARY : NumberBuffer.Form.PLAIN;
   }
 
   /** Takes some rows of one column. */
@@ -138,7 +137,7 @@ final class ParquetEncoder implements OutputEncoder {
 
     @Override
     public NestedLevels levelsUpTo(Levels highest) {
-      return new NestedLevels(highest, version > 2);
+      return new NestedLevels(highest, ofTable);
     }
 
     @Override
@@ -153,7 +152,7 @@ final class ParquetEncoder implements OutputEncoder {
     private ValueBuffer bufferOf(Field field, SchemaElement element) {
       Type type = field.type();
       if (type.bytes()) {
-        return new TextBuffer(deltas && version > 1, version > 2);
+        return new TextBuffer(deltas, ofTable);
       }
       if (type.wide()) {
         return type.nanos() ? new NanosBuffer(field) : new WideBuffer();
@@ -177,7 +176,7 @@ final class ParquetEncoder implements OutputEncoder {
     @Override
     public long sparedBytes(int rows) {
       long spared = 0;
-      for (int i = 0; version > 2 && i < flatValues.size(); i++) {
+      for (int i = 0; ofTable && i < flatValues.size(); i++) {
         spared += Math.max(0, (long) Long.BYTES * rows - flatValues.get(i).heldBytes());
       }
       return Math.min(spared, (Long.BYTES - Character.BYTES) * (long) rows * flatValues.size());

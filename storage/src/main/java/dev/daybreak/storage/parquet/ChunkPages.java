@@ -12,7 +12,6 @@ import dev.daybreak.storage.parquet.page.Levels;
 import dev.daybreak.storage.parquet.page.LoadedChunk;
 import dev.daybreak.storage.parquet.page.PageReader;
 import dev.daybreak.storage.parquet.page.Pages;
-import dev.daybreak.storage.parquet.page.Storage;
 import dev.daybreak.storage.parquet.page.Windows;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -41,9 +40,8 @@ final class ChunkPages {
   Pages open(FileColumn column, Levels levels, Footer.Chunk chunk, Footer footer, GroupPlan plan) {
     finishChunk();
     Bytes file = footer.wholeFile();
-    // Another job may read it as text or as exact times, and would trust its dictionary's checks.
-    boolean unchecked =
-        column.type().equals(Type.BINARY) || column.storage() == Storage.ROUNDED_NANOS64;
+    // Another job may read it as text, and would trust its dictionary's checks.
+    boolean unchecked = column.type().equals(Type.BINARY);
     Function<Bytes, LoadedChunk> loader =
         unchecked ? null : bytes -> load(column, levels, chunk, bytes);
     if (file != null) {

@@ -39,19 +39,14 @@ final class Conversion {
     cast =
         misfit != null || from.equals(to)
             ? null
-            : Evaluator.of(Widening.cast(raw, to, scan.dropsNanos()), List.of(raw));
+            : Evaluator.of(Widening.cast(raw, to), List.of(raw));
   }
 
   /** How a chunk is decoded on its way to this type. */
-  static FileColumn decodedAs(FileColumn stored, Footer.Chunk chunk, Type to, ScanContext scan) {
+  static FileColumn decodedAs(FileColumn stored, Footer.Chunk chunk, Type to) {
     FileColumn column = (to.zoned() ? stored.inUtc() : stored).withInfinities(chunk.infinities());
     // Text and bytes are stored alike, and differ only in whether they must be UTF-8.
-    if (column.storage() == Storage.STRING && to.string()) {
-      return column.withType(to);
-    }
-    return scan.dropsNanos() && column.storage() == Storage.NANOS64 && !column.type().nanos()
-        ? column.withStorage(Storage.ROUNDED_NANOS64)
-        : column;
+    return column.storage() == Storage.STRING && to.string() ? column.withType(to) : column;
   }
 
   static String cannotBecome(Type from, Type to) {

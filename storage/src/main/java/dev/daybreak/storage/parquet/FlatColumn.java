@@ -66,7 +66,7 @@ final class FlatColumn implements ScannedColumn {
     if (stored) {
       Footer.Chunk chunk = plan.group().chunks().get(position);
       FileColumn column =
-          Conversion.decodedAs(footer.columns().get(position), chunk, symbol.type(), scan);
+          Conversion.decodedAs(footer.columns().get(position), chunk, symbol.type());
       if (column.storage() == Storage.UNREADABLE) {
         throw new MalformedException(
             ErrorCode.NOT_SUPPORTED, "it is of a type that cannot be read");

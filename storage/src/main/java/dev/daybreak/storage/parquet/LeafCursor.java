@@ -48,7 +48,7 @@ final class LeafCursor {
   }
 
   void start(FileField.Leaf leaf, Footer.Chunk chunk, Footer footer, GroupPlan plan) {
-    FileColumn column = Conversion.decodedAs(leaf.column(), chunk, type, scan);
+    FileColumn column = Conversion.decodedAs(leaf.column(), chunk, type);
     if (reader == null || !reader.column().equals(column)) {
       reader = new LeafReader(column, scan.batchRows());
       conversion = new Conversion(column.type(), type, scan);

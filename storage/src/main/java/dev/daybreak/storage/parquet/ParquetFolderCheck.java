@@ -68,14 +68,7 @@ record ParquetFolderCheck(List<Symbol> columns, ChunkShelf shelf, TaskContext ta
           new FlatColumn(
               stored,
               new ScanContext(
-                  TableSchema.Origin.DECLARED,
-                  false,
-                  false,
-                  shelf,
-                  task,
-                  buffers,
-                  windows,
-                  BATCH_ROWS));
+                  TableSchema.Origin.DECLARED, false, shelf, task, buffers, windows, BATCH_ROWS));
       column.start(footer, new GroupPlan(plan.file(), plan.group(), chunk, false, null));
       for (long left = plan.group().rows(); left > 0; ) {
         task.checkCancelled();

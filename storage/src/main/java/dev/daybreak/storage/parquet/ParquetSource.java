@@ -68,7 +68,6 @@ public final class ParquetSource implements PlacedRows {
     scan =
         new ScanContext(
             schema.origin(),
-            schema.ofFirstVersion(),
             !request.inferred()
                 && schema.fieldIds() == null
                 && schema.text().options().reader() != null,

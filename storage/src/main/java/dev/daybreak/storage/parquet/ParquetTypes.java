@@ -81,7 +81,7 @@ final class ParquetTypes {
     return switch (storage) {
       case INT32, UINT8, UINT16, UINT32, MILLIS32 ->
           element.getType() == org.apache.parquet.format.Type.INT32;
-      case INT64, UINT64, MILLIS64, NANOS64, ROUNDED_NANOS64 ->
+      case INT64, UINT64, MILLIS64, NANOS64 ->
           element.getType() == org.apache.parquet.format.Type.INT64;
       case INTERVAL -> width == 12;
       case FLOAT16 -> width == 2;

@@ -8,13 +8,11 @@ import dev.daybreak.storage.parquet.page.Windows;
 /**
  * What the columns of one scan share.
  *
- * @param dropsNanos whether nanoseconds are rounded down, as for a job of 0.1.0
  * @param strict whether a statement has declared the types, which Spark's reader only widens
  * @param batchRows the most values that a column decodes at once
  */
 record ScanContext(
     TableSchema.Origin origin,
-    boolean dropsNanos,
     boolean strict,
     ChunkShelf shelf,
     TaskContext task,

@@ -169,16 +169,12 @@ public final class Widening {
 
   /** A file's value as the table's type. It fails rather than lose nanoseconds. */
   public static Expr cast(Expr value, Type to) {
-    return cast(value, to, false);
-  }
-
-  public static Expr cast(Expr value, Type to, boolean dropsNanos) {
     Type from = value.type();
     boolean narrows = from.nanos() && !to.nanos() && !to.bytes() && !to.equals(Type.DATE);
     return Call.of(
         Function.CAST,
         to,
-        narrows && !dropsNanos ? Call.of(Function.WHOLE_MICROS, from.inMicros(), value) : value);
+        narrows ? Call.of(Function.WHOLE_MICROS, from.inMicros(), value) : value);
   }
 
   private static boolean isNumber(Type type) {

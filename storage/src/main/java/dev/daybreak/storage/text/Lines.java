@@ -1,12 +1,12 @@
 package dev.daybreak.storage.text;
 
-import dev.daybreak.plan.NameCase;
-import dev.daybreak.engine.spark.CsvRows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.daybreak.engine.spark.CsvRows;
 import dev.daybreak.engine.spark.DocumentOptions;
 import dev.daybreak.engine.spark.JsonSchemas;
 import dev.daybreak.engine.text.TextWriter;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.SparkReader;
 import dev.daybreak.plan.table.TableFormat;
@@ -169,7 +169,10 @@ final class Lines implements Records {
     List<String> names = CsvRows.fieldsOf(line, options.given());
     List<String> columns = file.declared().columns();
     MalformedException.require(
-        names.stream().map(NameCase::fold).toList().equals(columns.stream().map(NameCase::fold).toList()),
+        names.stream()
+            .map(NameCase::fold)
+            .toList()
+            .equals(columns.stream().map(NameCase::fold).toList()),
         "its header is not the table's columns, %s, and the option enforceSchema is false"
             .formatted(columns));
   }

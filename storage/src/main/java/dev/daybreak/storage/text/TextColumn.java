@@ -94,7 +94,6 @@ final class TextColumn {
     Doubt doubt = text.doubts().get(symbol.name());
     refusesDumpedNull =
         inferred
-            && !request.schema().ofFirstVersion()
             && options.nullText().isEmpty()
             && (doubt == null || doubt.extent().compareTo(Doubt.Extent.VALUES) < 0);
     refusesVersions = !",".equals(decimalMark) && text.versionLike().contains(symbol.name());

@@ -5,7 +5,6 @@ import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.engine.parse.JsonIndex;
 import dev.daybreak.engine.text.TextWriter;
-import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.table.Assumptions;
@@ -31,7 +30,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of CSV and JSON Lines pieces, which must be opened in the order given here. */
@@ -56,9 +54,6 @@ public final class TextSource implements RowSource {
   private final List<TextColumn> columns = new ArrayList<>();
   private final Map<String, Integer> columnByKey = new HashMap<>();
   private final Set<String> knownKeys = new HashSet<>();
-
-  /** Those of the known keys that stand for a name with a byte-order mark. */
-  private final Set<String> unmarkedKeys = new HashSet<>();
 
   /** Each column's place among the cells. */
   private final int[] cellsOf;
@@ -113,41 +108,9 @@ public final class TextSource implements RowSource {
     for (int i = 0; i < request.checked().size(); i++) {
       columnByKey.put(ScanRequest.keyOf(request.checked().get(i).name()), columns.size() + i);
     }
-    admitMarkedNames();
     encodesAtOnce =
         request.filters().isEmpty()
             && IntStream.range(0, cellsOf.length).allMatch(column -> cellsOf[column] == column);
-  }
-
-  /** A job that 0.2.0 pinned may name a column with a mark, which files' names no longer have. */
-  private void admitMarkedNames() {
-    List<Field> all = request.schema().columns();
-    for (int position = 0; position < all.size(); position++) {
-      String name = all.get(position).name();
-      Integer column = columnByKey.get(ScanRequest.keyOf(name));
-      for (String key : unmarkedKeysOf(name, position)) {
-        unmarkedKeys.add(key);
-        if (column != null
-            && column < columns.size()
-            && columnByKey.putIfAbsent(key, cellsOf[column]) instanceof Integer twin
-            && twin < columns.size()) {
-          cellsOf[column] = twin;
-        }
-      }
-    }
-    knownKeys.addAll(unmarkedKeys);
-  }
-
-  /** In a CSV header, the mark may also have hidden spaces, quotes or the lack of a name. */
-  private static List<String> unmarkedKeysOf(String name, int position) {
-    String bare = Records.nameOf(name);
-    if (bare.equals(name)) {
-      return List.of();
-    }
-    String inCsv = bare.replaceFirst("^\"(.*)\"$", "$1").strip();
-    return Stream.of(inCsv.isEmpty() ? CsvHeader.unnamed(position) : inCsv, bare)
-        .map(ScanRequest::keyOf)
-        .toList();
   }
 
   @Override
@@ -173,9 +136,7 @@ public final class TextSource implements RowSource {
 
     @Override
     public int columnOf(String name) {
-      if (!unmarkedKeys.contains(ScanRequest.keyOf(name))) {
-        request.checkKnown(name, url);
-      }
+      request.checkKnown(name, url);
       int column = columnByKey.getOrDefault(ScanRequest.keyOf(name), -1);
       if (column >= 0
           && column < columns.size()

@@ -31,7 +31,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class OutputEncoderTest {
   private static final int ROWS = OutputEncoder.CHUNK_ROWS + 1001;
@@ -73,13 +72,10 @@ class OutputEncoderTest {
   }
 
   /** Users compare digests across releases. Other bytes need a new version in the file's footer. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, Sink.Layout.VERSION})
-  void theSavedOutputIsStillWrittenByteForByte(int version) {
+  @Test
+  void theSavedOutputIsStillWrittenByteForByte() {
     Reading rows = Reading.of(saved(1));
-    // The third version has changed only the files of tables.
-    assertThat(saved(Math.min(version, 2)))
-        .hasBinaryContent(rows.encode(OutputFormat.PARQUET, rows.pieces(), version));
+    assertThat(saved(2)).hasBinaryContent(rows.encode(OutputFormat.PARQUET, rows.pieces()));
   }
 
   @Test
@@ -87,17 +83,16 @@ class OutputEncoderTest {
     Path sample = Path.of("src/test/resources/output-v2-nested.parquet");
     Reading rows = Reading.of(sample);
     files.assertSame(rows.csv(), "FROM " + quote(sample));
-    assertThat(sample).hasBinaryContent(rows.encode(OutputFormat.PARQUET, rows.pieces(), 2));
+    assertThat(sample).hasBinaryContent(rows.encode(OutputFormat.PARQUET, rows.pieces()));
   }
 
   /** The second version is of a table that 0.5.0 wrote. */
-  @ParameterizedTest
-  @ValueSource(ints = {2, Sink.Layout.VERSION})
-  void soIsTheFileOfATable(int version) {
-    Path sample = Path.of("src/test/resources/table-v" + version + ".parquet");
+  @Test
+  void soIsTheFileOfATable() {
+    Path sample = Path.of("src/test/resources/table-v" + Sink.Layout.VERSION + ".parquet");
     Reading rows = Reading.of(Path.of("src/test/resources/table-v2.parquet"));
     files.assertSame(rows.csv(), "FROM " + quote(sample));
-    assertThat(sample).hasBinaryContent(rows.encodeForTable(version));
+    assertThat(sample).hasBinaryContent(rows.encodeForTable());
   }
 
   private static Path saved(int version) {
@@ -158,8 +153,7 @@ class OutputEncoderTest {
     Reading rows =
         Reading.of(
             files.write("numbers.parquet", query, "FORMAT parquet, DICTIONARY_SIZE_LIMIT 1"));
-    Path output =
-        Files.write(folder.resolve("table.parquet"), rows.encodeForTable(Sink.Layout.VERSION));
+    Path output = Files.write(folder.resolve("table.parquet"), rows.encodeForTable());
     assertThat(files.db.rows("SELECT encodings FROM parquet_metadata(" + quote(output) + ")"))
         .singleElement()
         .matches(row -> row.getFirst().contains("RLE_DICTIONARY") == coded);
@@ -183,12 +177,11 @@ class OutputEncoderTest {
             .collect(Collectors.joining(", "));
     String query = "SELECT " + columns + " FROM range(45000) t(i)";
     byte[] written =
-        Reading.of(files.write("coded.parquet", query, "FORMAT parquet"))
-            .encodeForTable(Sink.Layout.VERSION);
+        Reading.of(files.write("coded.parquet", query, "FORMAT parquet")).encodeForTable();
     Reading plain =
         Reading.of(
             files.write("cut.parquet", query, "ROW_GROUP_SIZE 5000, DICTIONARY_SIZE_LIMIT 0"));
-    assertThat(Arrays.mismatch(written, plain.encodeForTable(Sink.Layout.VERSION))).isEqualTo(-1);
+    assertThat(Arrays.mismatch(written, plain.encodeForTable())).isEqualTo(-1);
     Path output = Files.write(folder.resolve("long.parquet"), written);
     assertThat(files.db.difference(query, "FROM " + quote(output))).isEmpty();
     long unextended = ChunkWriter.CHUNK_BYTES / (160 * Long.BYTES);
@@ -263,16 +256,11 @@ class OutputEncoderTest {
     assertThat(files.db.difference(query, "FROM " + quote(output))).isEmpty();
   }
 
-  /** Workers of two versions may write parts of one output, so the bytes must not drift. */
-  @ParameterizedTest
-  @CsvSource({
-    "1, 7f12ff834d4bba2783f9b86a2c6a240335622288b670cb2775436725bddfb4c9",
-    "2, a7c096c0cea79160879f87c8d2c73f7276a96d81d82df995045ebb748122c266"
-  })
-  void theEncodingIsPinned(int version, String digest) throws Exception {
+  @Test
+  void theEncodingIsPinned() throws Exception {
     Reading reading = Reading.of(input);
-    byte[] bytes = reading.encode(OutputFormat.PARQUET, reading.pieces(), version);
+    byte[] bytes = reading.encode(OutputFormat.PARQUET, reading.pieces());
     assertThat(HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes)))
-        .isEqualTo(digest);
+        .isEqualTo("a7c096c0cea79160879f87c8d2c73f7276a96d81d82df995045ebb748122c266");
   }
 }

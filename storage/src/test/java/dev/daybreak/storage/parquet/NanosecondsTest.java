@@ -3,7 +3,6 @@ package dev.daybreak.storage.parquet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.daybreak.plan.Field;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TextOptions;
@@ -71,13 +70,6 @@ class NanosecondsTest {
         9999-12-31 23:59:59.999999999
         """;
     assertThat(Reading.of(file).csv()).isEqualTo("v\n" + rows.repeat(copies));
-  }
-
-  @Test
-  void aJobOfTheFirstVersionRoundsThemDownAsItDidThen() throws IOException {
-    Path file = write("optional int64 v (TIMESTAMP(NANOS,false))", Map.of(), 1, 1_999L, -1L);
-    assertThat(Reading.of(file, new Field("v", Type.TIMESTAMP)).asOfFirstVersion().csv())
-        .isEqualTo("v\n1970-01-01 00:00:00.000001\n1969-12-31 23:59:59.999999\n");
   }
 
   @Test
@@ -155,14 +147,6 @@ class NanosecondsTest {
             1,
             new NanoTime((int) (wrapped / MICROS_PER_DAY), wrapped % MICROS_PER_DAY * 1000));
     assertThat(Reading.of(file).csv()).isEqualTo("v\n290000-12-30 23:00:00+00\n");
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 100})
-  void aJobOfTheFirstVersionRoundsATimeOfDayDown(int copies) throws IOException {
-    Path file = write("optional int64 v (TIME(NANOS,false))", Map.of(), copies, 1000L, 2999L);
-    assertThat(Reading.of(file, new Field("v", Type.TIME)).asOfFirstVersion().csv())
-        .isEqualTo("v\n" + "00:00:00.000001\n00:00:00.000002\n".repeat(copies));
   }
 
   @Test

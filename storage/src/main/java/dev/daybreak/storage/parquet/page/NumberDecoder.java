@@ -112,8 +112,7 @@ final class NumberDecoder implements PlainDecoder {
       case BOOLEAN -> readBits(first, positions, count);
       case INT32, UINT8, UINT16, UINT32, MILLIS32, FLOAT ->
           readInts(bytes, start, positions, count);
-      case INT64, MILLIS64, NANOS64, ROUNDED_NANOS64, DOUBLE ->
-          readLongs(bytes, start, positions, count);
+      case INT64, MILLIS64, NANOS64, DOUBLE -> readLongs(bytes, start, positions, count);
       default -> {
         for (int i = 0; i < count; i++) {
           out[i] = unusual(bytes, start + (positions == null ? i : positions[i]) * width);
@@ -257,11 +256,6 @@ final class NumberDecoder implements PlainDecoder {
       case MILLIS32, MILLIS64 -> {
         for (int i = 0; i < count; i++) {
           values[i] = micros(values[i], 1000, 0);
-        }
-      }
-      case ROUNDED_NANOS64 -> {
-        for (int i = 0; i < count; i++) {
-          values[i] = Math.floorDiv(values[i], Nanos.PER_MICRO);
         }
       }
       case NANOS64 -> {

@@ -13,8 +13,6 @@ public enum Storage {
   MILLIS32,
   MILLIS64,
   NANOS64,
-  /** The same for a job of 0.1.0, which rounded them down to microseconds. */
-  ROUNDED_NANOS64,
   /** Nanoseconds of the day, then a Julian day. */
   INT96,
   /** Months, days and milliseconds. */
