@@ -66,6 +66,18 @@ Beside `55aba27`, in three alternating pairs with seed 8814, commit `96890d9` to
 Losing three of eight workers makes Daybreak's night 1.16 times as long, and Comet's 1.24. In the clean
 nights, Daybreak's workers sent each other 10.3, 10.7 and 10.5 GB, and Comet shuffled 16.1 GB.
 
+### Beside Comet, and into tables
+
+These are of `9e9013f`, which came before 0.2.0, on seed 40927. The night was not timed with losses here.
+
+| What | Makespan, s | CPU, s | Small jobs' p95, s |
+|---|---|---|---|
+| The night on Spark with Comet | 75.9, 68.5, 72.2 | 1,079 | 54, 48, 50 |
+| **The night on Daybreak** | 13.0, 13.4, 14.5 | 199 | 2.8, 2.8, 3.3 |
+| That, with each output a table | 14.8, 14.7, 16.2 | 220 | 3.4, 4.3, 4.6 |
+
+The clean night is **5.4 times as fast as on Comet**. Daybreak's workers sent each other 8.2 GB, and Comet shuffled 16.0.
+
 ### TPC-H, and jobs alone
 
 For jobs that run alone, the times are of all of them, one after another.
