@@ -53,17 +53,39 @@ and a file beside partition folders. The first two now follow Spark. The third i
 
 ## Speed
 
-`python3 bench/compare_formats.py --rows 10000000 --cores 8`, at d291ede0, on local files that Spark 4.1.4 wrote. Four such runs shared the formats and a quiet 32-core AMD EPYC, each on its own cores.
-Each cell has Spark's seconds and then Daybreak's, as the median of three warm runs. The answers agreed.
+`python3 bench/compare_formats.py --rows 10000000 --cores 8`, at c4d6341f, on local files that Spark 4.1.4 wrote. Four such runs shared the formats and a quiet 32-core AMD EPYC, each on its own cores, for three rounds.
+Each cell has Spark's seconds and then Daybreak's, as the median of the rounds' medians of three warm runs. The answers agreed. Only Daybreak's time includes defining the view.
 
 | Format | All flat columns | Two columns | A narrow range | Nested |
 |---|---|---|---|---|
-| Parquet | 1.85, 0.54 | 0.46, 0.29 | 0.19, 0.20 | 0.93, 0.79 |
-| ORC | 1.96, 0.55 | 0.43, 0.32 | 0.17, 0.20 | 0.81, 0.62 |
-| Avro | 2.40, 1.19 | 1.62, 0.99 | 0.88, 0.94 | 1.95, 1.14 |
-| Delta | 1.49, 0.36 | 0.45, 0.19 | 0.23, 0.17 | 0.80, 0.70 |
-| CSV | 6.08, 1.74 | 2.49, 0.77 | 1.78, 0.76 | |
-| JSON | 6.07, 2.61 | 3.11, 1.53 | 1.59, 1.37 | 3.44, 1.61 |
-| Text | 0.70, 0.35 | | | |
+| Parquet | 1.66, 0.50 | 0.47, 0.23 | 0.19, 0.16 | 0.87, 0.75 |
+| ORC | 1.68, 0.62 | 0.43, 0.29 | 0.17, 0.16 | 0.82, 0.67 |
+| Avro | 2.51, 1.02 | 1.61, 0.82 | 1.15, 0.75 | 1.92, 1.19 |
+| Delta | 1.73, 0.35 | 0.51, 0.17 | 0.28, 0.15 | 0.90, 0.64 |
+| CSV | 5.94, 1.72 | 2.75, 0.72 | 2.00, 0.71 | |
+| JSON | 6.52, 2.92 | 3.26, 1.74 | 1.84, 1.43 | 4.02, 1.74 |
+| Text | 0.68, 0.32 | | | |
 
-Daybreak took less CPU time in all 24, but was 10 to 60 ms slower in three narrow ranges.
+Daybreak was faster in 71 of the rounds' 72 pairs, and took less CPU time in all. It lost ORC's narrow range once, by 0.20 s to 0.17. A query that short is mostly the logging of its job.
+
+At d291ede0 it had been 10 to 60 ms slower in the narrow ranges of Parquet, ORC and Avro. Two things changed.
+
+- The benchmark made a new client for each query, which spent 35 ms on loading certificates, while Spark kept its session. That was a fault of the measurement.
+- Avro's values are decoded in place (`AvroBlock`). A first try, which still took numbers a byte at a time, gained a tenth: their mixed lengths defeat the prediction of branches. Taking eight bytes at once cut the narrow range's CPU time from 4.5 s to 3.2, on a busy machine.
+
+## The advice for what is refused
+
+Spark 4.1.2 made eleven tables in a Hive metastore, and the output of `SHOW CREATE TABLE` was run on a pool. The first advice, to do just that, failed for four. For a managed table it has no `LOCATION`, so an empty table was made. For Hive's text it says `USING text`, unless it is asked `AS SERDE`.
+With both mended, all eleven give Spark's rows. So does a Derby table that Spark exported over JDBC, and a Delta table that was copied and then changed. Glue itself was not tried.
+
+## Statements in other shapes
+
+82 steps, as pipelines write them, were put to both engines: vendors' CSV, nested events in partition folders, external tables, exports and Delta. None gave other rows. At first 40 differed, all by a refusal, and now 27 do.
+The options that were added are `enforceSchema`, `wholetext`, `primitivesAsString`, `dropFieldIfAllNull`, those that only tune a writer, and defaults that are spelt out.
+
+| Still refused | Why |
+|---|---|
+| `ignoreCorruptFiles` | Spark keeps the rows that it had read of such a file, so its answer depends on its batches |
+| Of an external table: several inserts in one statement, `IF NOT EXISTS` in one, dropping a partition that has files, `SET LOCATION`, `LIKE`, `CHAR`, `DEFAULT` | Not built. A drop would need a list of hidden partitions |
+| Writing Avro, Delta, another encoding, a `LOCAL` directory or a view of files; `binaryFile`, `row_index`, `WITH (…)` after a path, and five rare options or settings | Not built |
+| `""` within quotes, while the escape is a backslash | Spark keeps the quotes as text. It is a bad record unless a mode is given |

@@ -51,7 +51,7 @@ public final class FakeTable {
   }
 
   static String write(ObjectStore store, Sink.Target target) {
-    OutputEncoder encoder = OutputEncoder.of(output(TableWrite.Mode.APPEND), Sink.Layout.VERSION);
+    OutputEncoder encoder = OutputEncoder.of(output(TableWrite.Mode.APPEND, null));
     List<Chunk> chunks = new ArrayList<>();
     ChunkWriter writer = encoder.writer(chunks::add);
     writer.append(
