@@ -52,6 +52,14 @@ class WideTasksTest {
     assertThat(rig.commands(Command.StageComplete.class)).hasSize(1);
   }
 
+  @Test
+  void soItDoesIfItsRowsAreNarrow() {
+    rig.submit("j", totals());
+    finishNarrowTasks(FEW_KEYS, 1_500_000);
+
+    assertThat(rig.tasks).hasSize(WORKERS).allMatch(task -> task.order().kind() == TaskKind.WIDE);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "1000000000, 10000000, they do not repeat",

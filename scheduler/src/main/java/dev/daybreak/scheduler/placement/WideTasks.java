@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * even part of what is left, so work that comes back late is spread thin.
  */
 public final class WideTasks {
+  /** It is served and fetched, and in a full night also written to a disk and read back. */
+  private static final int MOVES_OF_A_BYTE = 4;
 
   record Grant(Range range, TaskKind kind) {}
 
@@ -92,9 +94,9 @@ public final class WideTasks {
   private boolean pays(StageState stage, long cost, Worker worker) {
     double apart = stage.repeats.bytesApart(cost);
     double combined = stage.repeats.bytesCombined(cost);
-    // A byte is both served and fetched.
     return apart >= Tuning.LEAST_COMBINING * combined
-        && 2 * state.tuning.moveMicros(apart - combined) >= Tuning.SIGNIFICANT * (double) cost
+        && MOVES_OF_A_BYTE * state.tuning.moveMicros(apart - combined)
+            >= Tuning.SIGNIFICANT * (double) cost
         && combined <= Tuning.COMBINED_OF_MEMORY * (double) worker.memoryBytes;
   }
 
