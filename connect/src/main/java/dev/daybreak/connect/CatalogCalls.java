@@ -190,7 +190,10 @@ record CatalogCalls(Statements statements, String operation) {
         && schemas("").stream().noneMatch(NameCase.sameAs(schema))) {
       return Optional.empty();
     }
-    return tables(schema.isEmpty() ? "" : Sql.word(schema), "").stream()
+    return tables(
+            schema.isEmpty() ? "" : Sql.word(schema),
+            parts.getLast().matches("\\w+") ? parts.getLast() : "")
+        .stream()
         .filter(
             row ->
                 NameCase.same(String.valueOf(row.getFirst()), parts.getLast())

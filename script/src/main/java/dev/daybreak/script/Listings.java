@@ -65,7 +65,7 @@ final class Listings {
               column(
                   "function",
                   Stream.concat(
-                      contents(show.in()).functionNames().filter(name -> wanted.test(last(name))),
+                      contents(show.in(), wanted).functionNames(),
                       temporary(SessionState.Kind.FUNCTION).filter(wanted)));
           case COLUMNS ->
               column(
@@ -149,14 +149,14 @@ final class Listings {
   }
 
   /** A session starts in {@code default}, which a REST catalog need not have. */
-  private CatalogLookup.Contents contents(@Nullable Name schema) {
+  private CatalogLookup.Contents contents(@Nullable Name schema, Predicate<String> wanted) {
     String name = schema == null ? binding.session().namespace() : TableNames.schema(schema);
     boolean none =
         name.equals(SessionState.INITIAL.namespace())
             && (!binding.resources().catalog().exists() || lookup.schema(name).isEmpty());
     return none
         ? CatalogLookup.Contents.NONE
-        : lookup.contents(CatalogNames.schema(schema, binding).name(), true);
+        : lookup.contents(CatalogNames.schema(schema, binding).name(), true, wanted);
   }
 
   private Stream<String> temporary(SessionState.Kind kind) {
@@ -167,7 +167,7 @@ final class Listings {
   }
 
   private TextRows names(@Nullable Name schema, Predicate<String> wanted, boolean withTables) {
-    CatalogLookup.Contents held = contents(schema);
+    CatalogLookup.Contents held = contents(schema, wanted);
     Stream<String> stored =
         Stream.concat(
             withTables
@@ -225,7 +225,7 @@ final class Listings {
 
   /** dbt searches the last column for what it needs, so no comment or query is in it. */
   private TextRows extended(String schema, Predicate<String> wanted) {
-    CatalogLookup.Contents held = lookup.contents(schema, true);
+    CatalogLookup.Contents held = lookup.contents(schema, true, wanted);
     Map<String, String> information = new TreeMap<>();
     for (TableInfo table : held.tables()) {
       information.put(
@@ -247,7 +247,6 @@ final class Listings {
                 new Field("tableName", Type.VARCHAR),
                 new Field("isTemporary", Type.BOOLEAN),
                 new Field("information", Type.VARCHAR)));
-    information.keySet().removeIf(wanted.negate());
     // Spark's metastore has names in lower case, and dbt stops at any other spelling.
     Map<String, Long> twins =
         information.keySet().stream()

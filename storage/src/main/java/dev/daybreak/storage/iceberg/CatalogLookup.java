@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.view.ViewMetadata;
@@ -252,8 +253,14 @@ public final class CatalogLookup {
    *     damaged, instead of failing
    */
   public Contents contents(String schema, boolean hide) {
+    return contents(schema, hide, _ -> true);
+  }
+
+  /** The same for some last names. The others cost no request. */
+  public Contents contents(String schema, boolean hide, Predicate<String> wanted) {
     List<String> names =
         catalog.directory(schema + ".any").names(schema).stream()
+            .filter(wanted)
             .sorted()
             .map(last -> schema + "." + last)
             .toList();
