@@ -252,6 +252,7 @@ public final class Worker implements AutoCloseable {
 
   private void execute(Command command) {
     switch (command) {
+      case Command.Send(_, ToLeader.Awaiting _) when peers.waitsForOwnDisk() -> {}
       case Command.Send send -> {
         leader.send(send);
         if (send.message() instanceof ToLeader.Heartbeat) {

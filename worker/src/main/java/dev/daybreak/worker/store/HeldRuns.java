@@ -72,6 +72,11 @@ public final class HeldRuns implements AutoCloseable {
       return backing instanceof DiskBacking;
     }
 
+    /** Whether a read would say nothing of the disk's speed. */
+    public boolean isCached() {
+      return !(backing instanceof DiskBacking disk) || store.pageCache().has(disk.path);
+    }
+
     @Override
     public void read(long offset, ByteBuffer into) throws IOException {
       switch (backing) {

@@ -111,6 +111,11 @@ final class PageCache {
     };
   }
 
+  /** Without a limit, it is not known what the kernel has kept. */
+  synchronized boolean has(Path path) {
+    return limitBytes < Long.MAX_VALUE && cached.containsKey(path);
+  }
+
   synchronized void forget(Path path) {
     if (cached.remove(path) instanceof Entry entry) {
       cachedBytes -= entry.bytes;

@@ -214,7 +214,16 @@ final class Outgoing {
     }
     int length = into.remaining();
     long startNanos = System.nanoTime();
-    extent.group.read(extent.offset, into);
+    if (extent.group.isCached()) {
+      extent.group.read(extent.offset, into);
+    } else {
+      store.ledger().peers.diskReadBegan();
+      try {
+        extent.group.read(extent.offset, into);
+      } finally {
+        store.ledger().peers.diskReadEnded(wanted.stage(), length);
+      }
+    }
     store.noteRead(wanted.stage(), length, System.nanoTime() - startNanos);
   }
 

@@ -154,6 +154,11 @@ public final class PeerClient implements AutoCloseable {
     onClientsThread(() -> PeerProbes.ask(order, forProbes, events));
   }
 
+  /** Whether replies are waiting for this worker's own disk, so that no peer is to blame. */
+  public boolean waitsForOwnDisk() {
+    return !disk.longestCall().isZero();
+  }
+
   public void disconnect(String peer) {
     onClientsThread(
         () -> {

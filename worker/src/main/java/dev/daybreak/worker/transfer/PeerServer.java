@@ -1,7 +1,5 @@
 package dev.daybreak.worker.transfer;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.RunId;
@@ -107,7 +105,7 @@ public final class PeerServer extends ByteToMessageDecoder {
               || answering instanceof Request.Probe
               || (outgoing != null && outgoing.readsDisk())) {
             var _ = flush();
-            sendFromDisk(requireNonNull(answering).stage(), step);
+            sendFromDisk(step);
             return;
           }
           queue(step.get());
@@ -233,9 +231,8 @@ public final class PeerServer extends ByteToMessageDecoder {
     return written;
   }
 
-  private void sendFromDisk(StageId stage, Supplier<List<ByteBuf>> step) {
+  private void sendFromDisk(Supplier<List<ByteBuf>> step) {
     atDisk = true;
-    store.ledger().peers.diskReadBegan();
     int[] pings = {0};
     Runnable ping =
         () -> {
@@ -250,12 +247,6 @@ public final class PeerServer extends ByteToMessageDecoder {
         (buffers, failure) -> {
           atDisk = false;
           pinging.cancel(false);
-          store
-              .ledger()
-              .peers
-              .diskReadEnded(
-                  stage,
-                  failure == null ? buffers.stream().mapToLong(ByteBuf::readableBytes).sum() : 0);
           if (failure != null) {
             Transport.closeAfter(channel, failure);
           } else {
