@@ -67,8 +67,29 @@ Since other changes to the order of jobs and to the model, the short night with 
 
 One term of 30 s for a holder that cannot be reached, in place of ten times the wait, would have removed a rule. But `CutWorkersTest.noneWaitsOutTheLongTermOfAnother` then fails, so it was not kept.
 
-## Left as it was
+## A probe in place of a term
 
-A fetch that *fails* still has its own rules (`MissingInputs`), which know about pools where no worker reaches another. They share the action, and a holder's first term is now ten times the wait.
-Giving the reader as long a term made the short night 0.97 to 1.02, but named the holder only after 40 s more, and then kept both sides out of a long night.
-A worker returns when its term ends, untested. A copy of one of its runs would be a test, but the page cache would pass it.
+A worker used to return when its term ended, well or not, and each return cost the pool another wait. A failed fetch had rules of its own, for pools where no worker reaches another: a survivor that prevails, terms that end together, and a term of ten times the wait.
+
+| Option | Why not, or why |
+|---|---|
+| A peer copies one of its runs | The page cache would pass it, and it may have none |
+| Probe before blaming anyone for a failed fetch | It doubles the 4 s that a cut takes to show |
+| The holder stands aside once three readers have accused it | The 30 workers of a rack that is cut off would put out the other 570 |
+| **The one in more failures stands aside, until 4 MiB get through from a file written for the purpose (kept)** | None returns to undo a survivor's work, so those three rules went |
+
+One case got worse. If a whole pool is cut apart, and then all heal but the one that was left working, the others stay out until it is restarted or drained.
+
+A false alarm now costs 2 s where it cost 30, so strong evidence acts sooner. These are of the short night in the model, over the ideal: the mean of four or five seeds.
+
+| Each row has those above | Crawling disk | Thin link | One-way cut |
+|---|--:|--:|--:|
+| 210bd811 | 1.35 | 1.24 | 1.36 |
+| Probes, and the rule for cuts | 1.33 | 1.26 | 1.08 |
+| A disk that has timed its own reads is believed at once | 1.16 | 1.30 | 1.08 |
+| A holder that trickles is believed after two periods; a holder's first stall is waited out | 1.15 | 1.21 | 0.99 |
+
+The last two rows first applied to any holder under the limit of 40 MB/s. On 600 modelled workers that put out 16 sound ones in four nights. They now need a quarter of that limit.
+
+On real workers with slow disks, every night named a sound worker, before these changes too. Reads from the page cache had counted as the disk's, so a worker whose reads all missed it looked slow beside the others.
+And a reader that waited for room on its own disk reported that it waited for its peer. Neither is counted now.

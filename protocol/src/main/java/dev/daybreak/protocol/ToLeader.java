@@ -9,7 +9,6 @@ import dev.daybreak.plan.stage.Samples;
 import dev.daybreak.plan.stage.StageSummary;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** What a worker tells the leader, in the sessions that {@link ToWorker} describes. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -205,23 +204,12 @@ public sealed interface ToLeader {
    * Follows a {@link Heartbeat}, if anything has passed between the worker and its peers in the
    * last {@code micros}.
    *
-   * @param diskBytes the part of what was sent that its disk had to read
+   * @param diskBytes the part of what was sent that its disk had to read, past the page cache
    * @param diskMicros for how long any such read was under way
-   * @param diskStage the stage of which the disk read most
    */
   record Transferred(
-      long micros,
-      long sentBytes,
-      long receivedBytes,
-      long diskBytes,
-      long diskMicros,
-      @Nullable StageId diskStage)
-      implements ToLeader {
-    public Transferred(
-        long micros, long sentBytes, long receivedBytes, long diskBytes, long diskMicros) {
-      this(micros, sentBytes, receivedBytes, diskBytes, diskMicros, null);
-    }
-  }
+      long micros, long sentBytes, long receivedBytes, long diskBytes, long diskMicros)
+      implements ToLeader {}
 
   /**
    * Follows a {@link Heartbeat}, if its machine has kept the process from running for so long since

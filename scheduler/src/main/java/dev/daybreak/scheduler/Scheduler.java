@@ -44,7 +44,6 @@ import dev.daybreak.scheduler.placement.Placement;
 import dev.daybreak.scheduler.placement.Stealing;
 import dev.daybreak.scheduler.placement.Stragglers;
 import dev.daybreak.scheduler.placement.TaskSize;
-import dev.daybreak.scheduler.replication.HotDisks;
 import dev.daybreak.scheduler.replication.ReplicationPolicy;
 import dev.daybreak.scheduler.replication.Replicator;
 import dev.daybreak.scheduler.reporting.Accounts;
@@ -86,7 +85,6 @@ public final class Scheduler {
   private final Crashes crashes;
   private final LoneLeases loneLeases;
   private final AbandonedRuns abandonedRuns;
-  private final HotDisks hotDisks;
   private final Probes probes;
   private final Partitions partitions;
   private final MissingInputs missingInputs;
@@ -134,7 +132,6 @@ public final class Scheduler {
     partitions = new Partitions(state, quarantine, abandonedRuns, probes);
     missingInputs = new MissingInputs(state, runs, attempts, partitions, abandonedRuns);
     greyFailures = new GreyFailures(state, quarantine, abandonedRuns, probes);
-    hotDisks = new HotDisks(state, runs, greyFailures.peerWaits::hasSlowDisk);
     ranking = new Ranking(state);
     hogging = new Hogging(state, attempts, ranking);
     placement = new Placement(state, attempts, new TaskSize(state, ranking));
@@ -402,10 +399,7 @@ public final class Scheduler {
       case ToLeader.Awaiting sample -> greyFailures.peerWaits.sampled(worker, sample);
       case ToLeader.Stopped report -> greyFailures.reported(worker, report);
       case ToLeader.Probed answer -> probes.answered(answer);
-      case ToLeader.Transferred report -> {
-        worker.peerSpeed.record(report);
-        hotDisks.reported(worker, report);
-      }
+      case ToLeader.Transferred report -> worker.peerSpeed.record(report);
       case ToLeader.Crossing() -> worker.heardAtPing = state.ping;
       case ToLeader.Metered measured -> {
         accounts.poolTime.metered(worker, measured);
@@ -512,7 +506,6 @@ public final class Scheduler {
     abandonedRuns.review();
     probes.forgetThoseGone();
     partitions.review();
-    hotDisks.review();
     greyFailures.review();
     if (!adoption.waiting()) {
       introductions.advance();

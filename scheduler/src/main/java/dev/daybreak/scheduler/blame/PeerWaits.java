@@ -158,15 +158,14 @@ public final class PeerWaits {
         .getKey();
   }
 
-  public boolean hasSlowDisk(Worker worker) {
-    return worker.peerSpeed.disk < leastSpeedBeside(worker);
-  }
-
   /**
-   * A stall moves nothing. A disk times its own reads, which need only other disks' beside them.
+   * A stall moves nothing, and load is not this slow. A disk times its own reads, which need only
+   * other disks' beside them.
    */
   private int strikes(Cause cause) {
-    if (!cause.isHolder() || cause.speed() == 0) {
+    if (!cause.isHolder()
+        || cause.speed() == 0
+        || Tuning.FAR * cause.speed() > leastSpeedBeside(cause.worker)) {
       return 1;
     }
     double usual = PeerSpeed.usualDisk(state.pool.live.stream().map(worker -> worker.peerSpeed));

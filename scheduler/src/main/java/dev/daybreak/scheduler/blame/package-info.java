@@ -9,7 +9,9 @@
  *       job's evidence.
  *   <li>{@code GreyFailures}: which worker is up but far too slow. {@code PeerWaits} and {@code
  *       SlowTasks} find its symptoms.
- *   <li>{@code Quarantine}: how long a faulty worker gets no work.
+ *   <li>{@code Partitions}: which of two workers that cannot reach each other stands aside.
+ *   <li>{@code Quarantine}: how long a faulty worker gets no work. {@code Probes} try its disk and
+ *       link.
  * </ul>
  */
 @NullMarked

@@ -56,11 +56,6 @@ public final class DiskAccess {
     this.job = job;
   }
 
-  /** See {@link MemoryWindow}. */
-  public boolean outrunsDisks() {
-    return leastWorkers > 0;
-  }
-
   public boolean admits(Worker worker, long now) {
     return (fullUntil.isEmpty() || fullUntil.getOrDefault(worker, now) <= now)
         && !(narrowed.get(worker) instanceof Narrowed limit && tasksOn(worker) >= limit.mostTasks);

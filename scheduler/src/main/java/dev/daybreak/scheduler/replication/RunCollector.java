@@ -21,8 +21,7 @@ import java.util.Set;
  * them.
  *
  * <p>A job that holds over a quarter of the disks leaves room for repairs and its next checkpoint.
- * It keeps nothing behind the last, nor a later stage that it could cheaply make again. Nor does a
- * job that outruns the disks, for which writing a stage would cost more than making it.
+ * It keeps nothing behind the last, nor a later stage that it could cheaply make again.
  */
 final class RunCollector {
   private final State state;
@@ -72,9 +71,7 @@ final class RunCollector {
       int own = live ? 0 : shields.getOrDefault(stage, Tuning.KEPT_CHECKPOINTS);
       stage.copies.superseded |= own > 0;
       if (own >= (overBudget ? 1 : Tuning.KEPT_CHECKPOINTS)
-          || ((overBudget || job.disk.outrunsDisks())
-              && !inUse.contains(stage)
-              && isCheapToRemake(stage))) {
+          || (overBudget && !inUse.contains(stage) && isCheapToRemake(stage))) {
         collect(stage);
       } else if (stage.copies.isLastCheckpoint()
           && stage.attempts.isEmpty()
@@ -104,8 +101,7 @@ final class RunCollector {
     }
     double micros = StageCopies.exposed(stage).stream().mapToDouble(StageState::totalMicros).sum();
     double lossesPerMicro = stage.holders.keySet().stream().mapToDouble(rates::perMicro).sum();
-    return (stage.job.disk.outrunsDisks()
-            || micros <= Tuning.SIGNIFICANT * Tuning.MARGIN * stage.job.sizeMicros())
+    return micros <= Tuning.SIGNIFICANT * Tuning.MARGIN * stage.job.sizeMicros()
         && lossesPerMicro * micros / state.pool.slots() <= Tuning.NEGLIGIBLE;
   }
 

@@ -47,9 +47,6 @@ public final class StageCopies {
   /** Its own slot time, and that of the uncopied stages behind it. */
   double summedUpMicros;
 
-  /** Of the runs that {@link HotDisks} has had made again. */
-  double givenUpBytes;
-
   /** When its runs may next be searched for those that lack a copy. */
   long nextSearchMicros = Long.MIN_VALUE;
 

@@ -208,7 +208,7 @@ final class ModelDisk {
     double micros = micros(bytes, places);
     double shared = Math.min(micros, writeBacklog());
     double crawling = bytes / holding.worker.health.diskReads.rate() * SECOND;
-    traffic.readDisk(holding.stage, bytes, Math.max(crawling, micros + shared));
+    traffic.readDisk(bytes, Math.max(crawling, micros + shared));
     writtenAt += shared;
     return reads.book(micros + shared, urgent);
   }

@@ -1,13 +1,9 @@
 package dev.daybreak.sim.scale;
 
-import dev.daybreak.protocol.StageId;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.scheduler.Tuning;
 import dev.daybreak.sim.Timeline;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** One worker's meter of bytes to and from its peers. Bytes count when they will have arrived. */
 final class ModelTraffic {
@@ -17,7 +13,6 @@ final class ModelTraffic {
   private final Timeline time;
   private final double[] sent = new double[PERIODS];
   private final double[] received = new double[PERIODS];
-  private final Map<StageId, Double> diskBytesByStage = new LinkedHashMap<>();
   private double diskBytes;
   private double diskMicros;
   private long firstUntold;
@@ -32,10 +27,7 @@ final class ModelTraffic {
     to.received[to.period(afterMicros)] += bytes;
   }
 
-  void readDisk(@Nullable StageId stage, double bytes, double micros) {
-    if (stage != null) {
-      diskBytesByStage.merge(stage, bytes, Double::sum);
-    }
+  void readDisk(double bytes, double micros) {
     diskBytes += bytes;
     diskMicros += micros;
   }
@@ -71,13 +63,7 @@ final class ModelTraffic {
             (long) sentBytes,
             (long) receivedBytes,
             (long) (worked * diskBytes),
-            (long) (worked * diskMicros),
-            diskBytesByStage.entrySet().stream()
-                .max(Map.Entry.comparingByValue())
-                .map(Map.Entry::getKey)
-                .orElse(null));
-    diskBytesByStage.replaceAll((_, bytes) -> bytes * (1 - worked));
-    diskBytesByStage.values().removeIf(bytes -> bytes < 1);
+            (long) (worked * diskMicros));
     diskBytes *= 1 - worked;
     diskMicros *= 1 - worked;
     return sentBytes + receivedBytes + passed.diskMicros() > 0

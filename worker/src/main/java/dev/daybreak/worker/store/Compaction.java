@@ -15,7 +15,8 @@ import java.util.concurrent.Executor;
  * only a sliver of a file. Thread-safe.
  *
  * <p>That reads and writes every byte once more, so it pays only where reads are very short, really
- * wait for the disk, and have mostly yet to come.
+ * wait for the disk, and have mostly yet to come. All reads since the last merge count, since after
+ * a loss every reader comes back at once for a sliver.
  */
 final class Compaction {
   private static final int READS_JUDGED = 256;
@@ -53,17 +54,14 @@ final class Compaction {
     tally.bytes += bytes;
     tally.bytesEver += bytes;
     tally.nanos += nanos;
-    if (++tally.reads < READS_JUDGED) {
-      return;
-    }
-    if (!tally.merging
-        && tally.bytes < READS_JUDGED * (long) SHORT_READ_BYTES
-        && tally.nanos > READS_JUDGED * (long) SLOW_READ_NANOS) {
+    if (++tally.reads % READS_JUDGED == 0
+        && !tally.merging
+        && tally.bytes < tally.reads * SHORT_READ_BYTES
+        && tally.nanos > tally.reads * SLOW_READ_NANOS) {
       tally.merging = true;
       long servedBytes = tally.bytesEver;
       background.execute(() -> merge(stage, servedBytes, tally));
     }
-    tally.reads = tally.bytes = tally.nanos = 0;
   }
 
   private void merge(StageId stage, long servedBytes, Tally tally) {

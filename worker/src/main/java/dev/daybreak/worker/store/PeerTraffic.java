@@ -1,16 +1,12 @@
 package dev.daybreak.worker.store;
 
-import dev.daybreak.protocol.StageId;
 import dev.daybreak.protocol.ToLeader;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Optional;
 
 /**
  * Counts bytes to and from peers as they pass, so that a long reply shows its speed. Thread-safe.
  */
 public final class PeerTraffic {
-  private final Map<StageId, Long> diskBytesByStage = new HashMap<>();
   private long takenNanos = System.nanoTime();
   private long sentBytes;
   private long receivedBytes;
@@ -32,8 +28,7 @@ public final class PeerTraffic {
     diskReads++;
   }
 
-  public synchronized void diskReadEnded(StageId stage, long bytes) {
-    diskBytesByStage.merge(stage, bytes, Long::sum);
+  public synchronized void diskReadEnded(long bytes) {
     countDiskTime();
     diskReads--;
     diskBytes += bytes;
@@ -54,17 +49,12 @@ public final class PeerTraffic {
             sentBytes,
             receivedBytes,
             diskBytes,
-            diskNanos / 1000,
-            diskBytesByStage.entrySet().stream()
-                .max(Map.Entry.comparingByValue())
-                .map(Map.Entry::getKey)
-                .orElse(null));
+            diskNanos / 1000);
     boolean any = sentBytes + receivedBytes + diskNanos > 0;
     takenNanos = diskCountedNanos;
     sentBytes = 0;
     receivedBytes = 0;
     diskBytes = 0;
-    diskBytesByStage.clear();
     diskNanos = 0;
     return any ? Optional.of(passed) : Optional.empty();
   }

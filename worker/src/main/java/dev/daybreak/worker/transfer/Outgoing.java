@@ -221,7 +221,7 @@ final class Outgoing {
       try {
         extent.group.read(extent.offset, into);
       } finally {
-        store.ledger().peers.diskReadEnded(wanted.stage(), length);
+        store.ledger().peers.diskReadEnded(length);
       }
     }
     store.noteRead(wanted.stage(), length, System.nanoTime() - startNanos);

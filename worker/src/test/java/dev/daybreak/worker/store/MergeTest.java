@@ -124,6 +124,20 @@ class MergeTest {
   }
 
   @Test
+  void aBurstOfShortReadsAfterLongOnesMergesNothing() {
+    List<Runnable> merges = new ArrayList<>();
+    try (FileStore store = new FileStore(dir, "cluster", 0)) {
+      var compaction = new Compaction(store, 128 * MIB, merges::add);
+      IntStream.range(0, 256)
+          .forEach(_ -> compaction.noteRead(Orders.PRODUCER, 512 << 10, 1_000_000));
+      IntStream.range(0, 512)
+          .forEach(_ -> compaction.noteRead(Orders.PRODUCER, 4 << 10, 1_000_000));
+    }
+
+    assertThat(merges).isEmpty();
+  }
+
+  @Test
   void runsThatHaveBeenReadLeaveMemoryBeforeOlderOnesThatHaveNot() {
     try (FileStore store = new FileStore(dir, "cluster", 16 * MIB)) {
       IntStream.range(0, 20).forEach(run -> write(store, run));
