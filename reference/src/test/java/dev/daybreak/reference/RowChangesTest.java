@@ -243,8 +243,20 @@ class RowChangesTest {
   @ParameterizedTest
   @ValueSource(ints = {30_000, 300_000})
   void filesOfAnEarlierPartitioningAndWithDeletesAreRewrittenRightly(int rows) {
-    create(rows);
+    create(0);
     Table table = tables.table();
+    // One file, in which a row's position is its id.
+    Path data = tables.parquet(ROWS.formatted(rows), "id: 1, day: 2, s: 3");
+    table
+        .newAppend()
+        .appendFile(
+            DataFiles.builder(table.spec())
+                .withPath(data.toString())
+                .withFileSizeInBytes(data.toFile().length())
+                .withRecordCount(rows)
+                .build())
+        .commit();
+    expectAfter("INSERT INTO t " + ROWS.formatted(rows));
     Path keys = tables.parquet("SELECT range * 3 AS id FROM range(3000)", "id: 1");
     Path positions =
         tables.parquet(

@@ -134,7 +134,10 @@ class LostPlansTest {
     world.submit(JOB, withLargePlan(true), null);
     world.runUntil(() -> world.logged(JOB).query() != null);
     world.workerIsUp(true);
+    world.hangs = call -> call instanceof BlockingCall.ListFiles && call.job().equals(JOB);
     world.runUntil(() -> FakeTable.jobsIn(store, job(JOB, true).output()).contains("other"));
+    assertThat(world.logged(JOB).upload().committing()).isFalse();
+    world.hangs = _ -> false;
     losePlans(world);
     KnownIssue.shows(
         "lost-state-loses-plans",
