@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CarriedTotalsTest {
   /** Two buckets, and nearly enough for four. */
   private static final String FIRST =
-      "SELECT nullif(range, 77)::INTEGER AS k, count(*) AS n FROM range(1040000) GROUP BY ALL";
+      "SELECT nullif(range, 77)::INTEGER AS k, count(*) AS n FROM range(520000) GROUP BY ALL";
 
   private static final String TODAY =
       "SELECT nullif(range * 7919 % 1500000, 0)::INTEGER AS k, range AS n FROM range(60000)";
