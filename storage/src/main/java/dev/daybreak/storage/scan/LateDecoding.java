@@ -154,8 +154,9 @@ final class LateDecoding {
   @Nullable Batch read(RowSource source, int rows) {
     Arrays.fill(decoded, null);
     if (placeColumn >= 0) {
+      source.places(places, rows);
       for (int row = 0; row < rows; row++) {
-        places[row] = RowPlace.numberOf(pieceNumber, source.placeOf(row, rows));
+        places[row] = RowPlace.numberOf(pieceNumber, places[row]);
       }
       decoded[placeColumn] = new LongColumn(places, null);
     }

@@ -102,8 +102,10 @@ final class UndeletedRows implements RowSource {
   }
 
   @Override
-  public long placeOf(int row, int rows) {
-    return firstInBatch + (thinned ? kept[row] : row);
+  public void places(long[] places, int rows) {
+    for (int row = 0; row < rows; row++) {
+      places[row] = firstInBatch + (thinned ? kept[row] : row);
+    }
   }
 
   @Override

@@ -6,7 +6,10 @@ public interface PlacedRows extends RowSource {
   long endPosition();
 
   @Override
-  default long placeOf(int row, int rows) {
-    return endPosition() - rows + row;
+  default void places(long[] places, int rows) {
+    long first = endPosition() - rows;
+    for (int row = 0; row < rows; row++) {
+      places[row] = first + row;
+    }
   }
 }

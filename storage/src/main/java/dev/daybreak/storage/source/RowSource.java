@@ -24,8 +24,8 @@ public interface RowSource extends AutoCloseable {
    */
   Column read(int column, int @Nullable [] rows, int count);
 
-  /** The {@link RowPlace#PLACE} of one of the current rows, which are so many. */
-  long placeOf(int row, int rows);
+  /** The {@link RowPlace#PLACE} of each of the current rows, which are so many. */
+  void places(long[] places, int rows);
 
   @Override
   void close();

@@ -208,8 +208,11 @@ final class SparkRecords implements RowSource {
   }
 
   @Override
-  public long placeOf(int row, int rows) {
-    return lines.placeOf(hasDropped ? kept[row] : row, rows);
+  public void places(long[] places, int rows) {
+    lines.places(places, hasDropped ? kept[rows - 1] + 1 : rows);
+    for (int row = 0; hasDropped && row < rows; row++) {
+      places[row] = places[kept[row]];
+    }
   }
 
   @Override

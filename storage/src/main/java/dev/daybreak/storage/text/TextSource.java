@@ -253,8 +253,8 @@ public final class TextSource implements RowSource {
   }
 
   @Override
-  public long placeOf(int row, int rows) {
-    return cells.offsets[row];
+  public void places(long[] places, int rows) {
+    System.arraycopy(cells.offsets, 0, places, 0, rows);
   }
 
   @Override
