@@ -96,6 +96,9 @@ final class SparkCalls implements Args {
     effort.spend(64);
     try {
       Object value = shortcut == null ? Shortcut.DECLINED : shortcut.apply(this);
+      if (value == Shortcut.REJECTED) {
+        value = call.function() == Function.SPARK ? Shortcut.DECLINED : null;
+      }
       if (value == Shortcut.DECLINED) {
         if (written != null) {
           written.truncate(writtenFrom);

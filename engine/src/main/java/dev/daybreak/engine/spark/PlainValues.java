@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PlainValues {
   private static final int MAX_DIGITS = 18;
+  private static final int YEAR_DIGITS = 4;
 
   private final Type.Kind kind;
   private final boolean integral;
@@ -50,8 +51,33 @@ final class PlainValues {
     }
     return args -> {
       Span text = args.span(0);
-      return values.read(text.bytes(), text.from(), text.to()) ? values.boxed() : Shortcut.DECLINED;
+      if (values.read(text.bytes(), text.from(), text.to())) {
+        return values.boxed();
+      }
+      return values.isWord(text) ? Shortcut.REJECTED : Shortcut.DECLINED;
     };
+  }
+
+  /** Whether it is surely no value of the type, as with '', 'n/a' or a date as 31/12/2026. */
+  private boolean isWord(Span text) {
+    boolean moment = kind == Type.Kind.DATE || kind == Type.Kind.TIMESTAMP;
+    int judged = Math.min(text.length(), moment ? YEAR_DIGITS : text.length());
+    for (int i = 0; i < judged; i++) {
+      int next = text.at(i);
+      if (moment && (next == ':' || next == 'T')) {
+        return false;
+      }
+      if (next == '/' || (next > '9' && next < 0x7F && !mayBeInNumber(next))) {
+        return true;
+      }
+    }
+    return text.length() == 0;
+  }
+
+  /** Java's reals may be NaN, infinite or hexadecimal. */
+  private boolean mayBeInNumber(int letter) {
+    String letters = floating ? "abcdefinptxy" : kind == Type.Kind.DECIMAL ? "e" : "";
+    return letters.indexOf(letter | 0x20) >= 0;
   }
 
   boolean read(byte[] bytes, int from, int to) {

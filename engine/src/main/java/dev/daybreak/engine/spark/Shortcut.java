@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public interface Shortcut {
   Object DECLINED = new Object();
 
+  /** The kernel's own body would throw. Where that only means null, it need not be asked. */
+  Object REJECTED = new Object();
+
   /** What is known of a call before its first row. */
   interface Site {
     int size();

@@ -5,11 +5,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.regex.Matcher;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.BitSet;
+import java.util.HexFormat;
+import dev.daybreak.engine.text.TextWriter;
 import org.jspecify.annotations.Nullable;
 
 /** Spark's functions of the text of URLs. */
 final class Urls {
+  private static final HexFormat HEX = HexFormat.of().withUpperCase();
+
+  /** The bytes that are encoded as one. */
+  private static final BitSet KEPT =
+      IntStream.range(0, 0x80)
+          .filter(each -> URLEncoder.encode(Character.toString(each), UTF_8).length() == 1)
+          .collect(BitSet::new, BitSet::set, BitSet::or);
+
   private record Key(@Nullable Span word, JavaPattern pattern) {
     static Key of(String key) {
       return new Key(
@@ -22,6 +34,7 @@ final class Urls {
 
   static void define(SparkKernels kernels) {
     kernels.define("url_encode", args -> URLEncoder.encode(args.text(0), UTF_8));
+    kernels.shortcut("url_encode", _ -> Urls::encoded);
     kernels.define("url_decode", args -> URLDecoder.decode(args.text(0), UTF_8));
     kernels.define(
         "parse_url",
@@ -33,6 +46,22 @@ final class Urls {
                   ? parameter(query, args)
                   : null;
         });
+  }
+
+  private static Object encoded(Args args) {
+    Span text = args.span(0);
+    TextWriter out = args.beginResult();
+    for (int i = 0; i < text.length(); i++) {
+      int next = text.at(i);
+      if (KEPT.get(next)) {
+        out.append((byte) (next == ' ' ? '+' : next));
+      } else {
+        out.append((byte) '%');
+        out.append((byte) HEX.toHighHexDigit(next));
+        out.append((byte) HEX.toLowHexDigit(next));
+      }
+    }
+    return out;
   }
 
   private static UrlParts.Part partNamed(String name) {

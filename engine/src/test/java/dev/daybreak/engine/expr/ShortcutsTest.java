@@ -296,6 +296,7 @@ class ShortcutsTest {
       Literal part = Literal.of(odd.pick("¦a¦aa¦ab¦é¦ "));
       Literal count = whole(odd.random.nextInt(-3, 9));
       compare(spark("initcap", TEXT, X), texts);
+      compare(spark("url_encode", TEXT, X), texts(() -> odd.searched() + (char) odd.random.nextInt(300)));
       compare(spark("substring_index", TEXT, X, part, count), texts);
       compare(spark("locate", Type.INTEGER, part, X, count), texts);
     }
@@ -327,6 +328,13 @@ class ShortcutsTest {
       compare(
           spark("cast from text", type, X, truth(), zone()),
           texts(() -> odd.damaged(text.get(), "¦ ¦-¦+¦.¦0¦:¦T¦_¦é")));
+      Supplier<String> word = () -> odd.pick("¦n/a¦NaN¦-Infinity¦inf¦0x1p3¦1e3¦1D¦T1¦1:2¦1/2/2026");
+      compare(
+          new Call(Function.TRY_SPARK, spark("cast from text", type, X, truth(), zone()).args(), type),
+          texts(
+              () ->
+                  odd.damaged(
+                      (odd.random.nextBoolean() ? text : word).get(), "¦ ¦/¦e¦E¦f¦Z¦:¦T¦_¦x¦é")));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.daybreak.sql.scalar.spark;
 
 import static dev.daybreak.sql.scalar.spark.SparkCall.ZERO;
 
+import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.engine.text.Civil;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
@@ -9,6 +10,7 @@ import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Lambdas;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Arithmetic;
@@ -30,6 +32,8 @@ final class Sequences {
       throw new JobException(
           ErrorCode.TYPE_MISMATCH, "sequence takes integers, or times and an interval.");
     }
+    boolean inDays =
+        type.equals(Type.DATE) && (c.size() == 2 || isWholeDays(c.get(2)));
     return Lambdas.let(
         ends.get(0),
         ends.get(1),
@@ -50,7 +54,9 @@ final class Sequences {
                         span,
                         Call.of(Function.INTEGER_DIVIDE, Type.BIGINT, span, stride));
                 Expr values =
-                    type.moment()
+                    inDays
+                        ? days(c, start, stride, steps)
+                        : type.moment()
                         ? times(c, start, stop, step, steps)
                         : NestedExprs.transform(
                             positions(steps),
@@ -61,6 +67,21 @@ final class Sequences {
                     values);
               });
         });
+  }
+
+  private static boolean isWholeDays(Expr step) {
+    return step.type().equals(Type.DAY_INTERVAL)
+        && Constants.fold(Intervals.monthsOf(step)) instanceof Literal.Exact months
+        && months.value().signum() == 0;
+  }
+
+  private static Expr days(SparkCall c, Expr start, Expr stride, Expr steps) {
+    return Lambdas.let(
+        Call.of(Function.INTEGER_DIVIDE, Type.BIGINT, stride, Build.bigint(Civil.MICROS_PER_DAY)),
+        days ->
+            NestedExprs.transform(
+                positions(steps),
+                i -> c.call("date_add", start, c.to(Type.INTEGER, Arithmetic.multiply(days, i)))));
   }
 
   /** Months and a zone's days differ in length, so more times are made than may be in range. */
