@@ -27,9 +27,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table that lies by a key is joined and grouped on it in place. DuckDB has the same rows. */
 class CarriedTotalsTest {
-  /** Two buckets, and nearly enough for four. */
+  /** Four buckets, and nearly enough for eight. */
   private static final String FIRST =
-      "SELECT nullif(range, 77)::INTEGER AS k, count(*) AS n FROM range(520000) GROUP BY ALL";
+      "SELECT nullif(range, 77)::INTEGER AS k, count(*) AS n FROM range(1040000) GROUP BY ALL";
 
   private static final String TODAY =
       "SELECT nullif(range * 7919 % 1500000, 0)::INTEGER AS k, range AS n FROM range(60000)";
@@ -101,11 +101,11 @@ class CarriedTotalsTest {
   @ParameterizedTest
   @ValueSource(strings = {BY_UNION, BY_JOIN})
   void onlyTodaysRowsMoveAsTheBucketsGrow(String sql) {
-    assertThat(tables.liveFiles()).hasSize(2);
+    assertThat(tables.liveFiles()).hasSize(4);
     for (int night = 0; night < 2; night++) {
       replaceBy(sql);
       assertTableStayedInPlace();
-      assertThat(tables.liveFiles()).hasSize(4);
+      assertThat(tables.liveFiles()).hasSize(8);
     }
   }
 
