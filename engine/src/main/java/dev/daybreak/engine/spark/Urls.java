@@ -2,14 +2,14 @@ package dev.daybreak.engine.spark;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.daybreak.engine.text.TextWriter;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.util.BitSet;
+import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.BitSet;
-import java.util.HexFormat;
-import dev.daybreak.engine.text.TextWriter;
 import org.jspecify.annotations.Nullable;
 
 /** Spark's functions of the text of URLs. */

@@ -296,7 +296,9 @@ class ShortcutsTest {
       Literal part = Literal.of(odd.pick("¦a¦aa¦ab¦é¦ "));
       Literal count = whole(odd.random.nextInt(-3, 9));
       compare(spark("initcap", TEXT, X), texts);
-      compare(spark("url_encode", TEXT, X), texts(() -> odd.searched() + (char) odd.random.nextInt(300)));
+      compare(
+          spark("url_encode", TEXT, X),
+          texts(() -> odd.searched() + (char) odd.random.nextInt(300)));
       compare(spark("substring_index", TEXT, X, part, count), texts);
       compare(spark("locate", Type.INTEGER, part, X, count), texts);
     }
@@ -330,7 +332,8 @@ class ShortcutsTest {
           texts(() -> odd.damaged(text.get(), "¦ ¦-¦+¦.¦0¦:¦T¦_¦é")));
       Supplier<String> word = () -> odd.pick("¦n/a¦NaN¦-Infinity¦inf¦0x1p3¦1e3¦1D¦T1¦1:2¦1/2/2026");
       compare(
-          new Call(Function.TRY_SPARK, spark("cast from text", type, X, truth(), zone()).args(), type),
+          new Call(
+              Function.TRY_SPARK, spark("cast from text", type, X, truth(), zone()).args(), type),
           texts(
               () ->
                   odd.damaged(

@@ -32,8 +32,7 @@ final class Sequences {
       throw new JobException(
           ErrorCode.TYPE_MISMATCH, "sequence takes integers, or times and an interval.");
     }
-    boolean inDays =
-        type.equals(Type.DATE) && (c.size() == 2 || isWholeDays(c.get(2)));
+    boolean inDays = type.equals(Type.DATE) && (c.size() == 2 || isWholeDays(c.get(2)));
     return Lambdas.let(
         ends.get(0),
         ends.get(1),
@@ -46,8 +45,11 @@ final class Sequences {
               (stride, span) -> {
                 Expr valid =
                     Build.or(
-                        c.call("=", span, ZERO),
-                        c.call("=", c.call("sign", span), c.call("sign", stride)));
+                        type.equals(Type.DATE)
+                            ? Build.and(c.call("=", span, ZERO), c.call("!=", stride, ZERO))
+                            : c.call("=", span, ZERO),
+                        c.call(
+                            ">", c.call("*", c.call("sign", span), c.call("sign", stride)), ZERO));
                 Expr steps =
                     Build.ifElse(
                         c.call("=", stride, ZERO),
@@ -57,10 +59,13 @@ final class Sequences {
                     inDays
                         ? days(c, start, stride, steps)
                         : type.moment()
-                        ? times(c, start, stop, step, steps)
-                        : NestedExprs.transform(
-                            positions(steps),
-                            i -> c.to(type, Arithmetic.add(start, Arithmetic.multiply(stride, i))));
+                            ? times(c, start, stop, step, steps)
+                            : NestedExprs.transform(
+                                positions(steps),
+                                i ->
+                                    c.to(
+                                        type,
+                                        Arithmetic.add(start, Arithmetic.multiply(stride, i))));
                 return Build.unless(
                     Build.not(valid),
                     "A sequence that falls needs a negative step, and one that rises a positive one.",
