@@ -151,6 +151,33 @@ def test_a_large_partition_makes_late_whatever_will_read_it(night: Night, tab: T
     assert "daily" not in night.pool.api(f"/v1/outlook?since={night.pool.api('/v1/pool')['now']}")["team_slot_s"]
 
 
+def test_a_filter_beside_a_table_that_is_yet_to_be_made_is_measured_or_unknown(night: Night) -> None:
+    days = night.pool.folder / str(uuid.uuid4())
+    [file] = table(night, [1500]).iterdir()
+    for day, files in {"usual": 1, "large": 16}.items():
+        (days / f"day={day}").mkdir(parents=True)
+        for number in range(files):
+            shutil.copy(file, days / f"day={day}" / f"{number}.parquet")
+    costly = COSTLY.removesuffix("t") + "t, other"
+    queries = {
+        "plain": f"{costly} WHERE t.day = $day AND other.id = 0",
+        "nested": f"{costly.replace(' t,', ' (FROM t) AS t,')} WHERE t.day = $day AND other.id = 0",
+    }
+
+    def run(name: str, day: str, other: Path, **options: Any) -> str:
+        given: dict[str, Any] = {"tables": {"t": days, "other": other}, "parameters": {"day": day}, "name": name}
+        return night.client.submit(queries[name], output=days.parent / f"{uuid.uuid4()}.csv", **given, **options).id
+
+    for name in queries:
+        night.client.wait(run(name, "usual", file)).check()
+    later: dict[str, Any] = {"after": [night.submit("held", ENDLESS)], "deadline": soon(hours=1)}
+    missing = days.parent / "missing.parquet"
+    nested, large, usual = (run(*job, missing, **later) for job in [("nested", "usual"), ("plain", "large"), ("plain", "usual")])
+
+    until(lambda: all(ends := [night.job(job)["forecast"] for job in (usual, large)]) and ends[0] < ends[1])
+    assert night.job(nested)["forecast"] is None
+
+
 def test_a_job_that_will_run_for_days_is_a_warning_without_a_deadline(night: Night, tab: Tab) -> None:
     night.submit("cross join", ENDLESS)
     assert tab.verdict("Will not end within 12 hours: 1 job.") == AMBER

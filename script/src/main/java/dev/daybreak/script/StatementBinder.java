@@ -102,6 +102,14 @@ public final class StatementBinder {
     return bindWith(written, session, environment, resources, format, StatementBinder::fillOrBind);
   }
 
+  /** For a statement that cannot be bound yet. See {@link FilteredScans}. */
+  public static List<dev.daybreak.plan.Query> filteredScans(
+      StatementText written, SessionState session, Environment environment, Resources resources) {
+    return bindWith(
+        written, session, environment, resources, OutputFormat.PARQUET,
+        (statement, binding) -> new FilteredScans(binding).of(statement));
+  }
+
   private static Bound fillOrBind(Statement statement, Binding binding) {
     Optional<Bound> fill = CachedRows.dueBefore(statement, binding);
     return fill.isPresent() ? fill.get() : bind(statement, binding);

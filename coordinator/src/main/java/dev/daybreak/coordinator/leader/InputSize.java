@@ -34,6 +34,9 @@ public record InputSize(Map<String, Long> whole, Map<String, Long> read) {
   /** A run with so many times the input of another is too unlike it to be forecast from it. */
   static final double UNLIKE = 100;
 
+  /** A file's footer is in no row group, so even a whole table reads as a little less. */
+  private static final double PRUNED = 0.8;
+
   /** It takes time in proportion to the tables' files, so the leader's loop must not call it. */
   static InputSize of(Query query) {
     Map<String, Long> whole = new TreeMap<>();
@@ -77,6 +80,19 @@ public record InputSize(Map<String, Long> whole, Map<String, Long> read) {
 
   private long bytesOf(String table) {
     return requireNonNull(read.getOrDefault(table, whole.get(table)));
+  }
+
+  /** Whether its filters are known to leave out a good part of the table. */
+  boolean isPruned(String table) {
+    return read.get(table) instanceof Long part
+        && whole.get(table) instanceof Long all
+        && (double) part < PRUNED * (double) all;
+  }
+
+  /** Whether it cannot tell what it reads of a table of which an earlier run read only a part. */
+  boolean isBlindBeside(InputSize then) {
+    return whole.keySet().stream()
+        .anyMatch(table -> !read.containsKey(table) && then.isPruned(table));
   }
 
   /** Of two queries of one statement. */

@@ -41,8 +41,9 @@ final class InputSizes {
    *
    * @param sizes by statement; null until one has succeeded
    * @param progress how far the job had got. It is measured again once that changes
-   */
-  private record Measure(@Nullable Map<Integer, InputSize> sizes, long progress, long atMicros) {}
+   * @param blind see {@link InputSize#isBlindBeside}
+ */
+ private record Measure(@Nullable Map<Integer, InputSize> sizes, boolean blind, long progress, long atMicros) {}
 
   private final JobLog log;
   private final Map<String, JobRun> runs;
@@ -78,12 +79,21 @@ final class InputSizes {
         : Map.of();
   }
 
-  /** Whether a deadline rests on sizes that nobody has looked at yet. */
+  /** Whether a deadline rests on sizes that nobody has looked at yet, or that nobody can tell. */
   boolean isUnmeasured(JobRun run) {
     String measured = requireNonNullElse(run.logged().parent(), run.id());
     return run.deadline() != null
         && run.staging() == null
-        && !(measures.get(measured) instanceof Measure last && last.sizes() != null);
+        && !(measures.get(measured) instanceof Measure last && last.sizes() != null && !last.blind());
+  }
+
+  private boolean isBlind(LoggedJob job, Map<Integer, InputSize> sizes) {
+    Map<Integer, InputSize> then =
+        lastRuns.ofScript(job) instanceof LastScript script
+            ? script.inputs()
+            : lastRuns.of(job) instanceof LastRun query ? Map.of(0, query.input()) : Map.of();
+    return sizes.entrySet().stream()
+        .anyMatch(size -> size.getValue().isBlindBeside(then.getOrDefault(size.getKey(), InputSize.NONE)));
   }
 
   /** The calls to make now. Jobs that were never measured come first. */
@@ -145,7 +155,7 @@ final class InputSizes {
     LoggedJob job = run.logged();
     Map<Integer, InputSize> known =
         measures.get(job.id()) instanceof Measure last ? last.sizes() : null;
-    underWay.put(job.id(), new Measure(known, progressOf(job), now.micros()));
+    underWay.put(job.id(), new Measure(known, false, progressOf(job), now.micros()));
     Change.Submitted.Script start = job.submitted().script();
     Cursor cursor = job.cursor();
     return new BlockingCall.Size(
@@ -171,7 +181,7 @@ final class InputSizes {
     lookMicros = Math.min(lookMicros, now.micros() + runs.size());
     if (log.find(job) instanceof LoggedJob logged && logged.ending() == null) {
       var sizes = result instanceof BlockingCall.Sized(var found) ? found : begun.sizes();
-      measures.put(job, new Measure(sizes, begun.progress(), now.micros()));
+      measures.put(job, new Measure(sizes, sizes != null && isBlind(logged, sizes), begun.progress(), now.micros()));
     }
   }
 

@@ -1,4 +1,9 @@
 package dev.daybreak.coordinator.leader;
+import dev.daybreak.sql.syntax.Names;
+import com.google.common.collect.Maps;
+import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
+import java.util.Optional;
 
 import static java.util.Objects.requireNonNull;
 
@@ -35,6 +40,9 @@ final class Lookahead {
 
   private final Set<InputSize> fills = new HashSet<>();
 
+  /** The variables that earlier statements are to set by queries. */
+  private final Set<String> unset = new HashSet<>();
+
   Lookahead(BlockingCall.Size call) {
     this.call = call;
     submission = Seeds.seeded(call.submitted().submission(), call.job());
@@ -46,11 +54,13 @@ final class Lookahead {
     return submission;
   }
 
-  BlockingCall.Sized ofQuery(Supplier<Query> plan, Planning planning) {
+  BlockingCall.Sized ofQuery(Supplier<Query> plan, Planning planning, @Nullable ScriptPlanning scripts) {
+  var job = new ScriptPlanning.Job(submission, call.now(), call.tables(), call.grants());
     InputSize size =
         orWholeTables(
             () -> sizeOf(plan.get()),
-            () -> planning.tableBytes(team, submission.tables(), call.grants()));
+            () -> planning.tableBytes(team, submission.tables(), call.grants()),
+ () -> scripts == null ? List.of() : scripts.filteredScans(job, scripts.statements(job).getLast(), SessionState.INITIAL));
     return new BlockingCall.Sized(Map.of(0, size));
   }
 
@@ -75,22 +85,59 @@ final class Lookahead {
                   var _ = ScriptCalls.pack(next);
                   session[0] = next;
                 }
-                return sizeOf(Discarded.rowsOf(bound, session[0]));
+                InputSize size = withoutGuesses(sizeOf(Discarded.rowsOf(bound, session[0])), statement);
+  if (bound instanceof Bound.Assignment assignment) {
+    unset.add(assignment.variable());
+  }
+  return size;
               },
-              () -> planning.tableBytes(job, lastRead)));
+              () -> planning.tableBytes(job, lastRead), () -> planning.filteredScans(job, statement, session[0])));
     }
     return new BlockingCall.Sized(sizes);
   }
 
-  /** A query has no plan while a table is missing that earlier work is to make. */
-  private InputSize orWholeTables(Supplier<InputSize> planned, Supplier<Map<String, Long>> whole) {
+  /**
+   * A query has no plan while a table is missing that earlier work is to make. Its other tables are
+   * then measured one by one.
+   */
+  private InputSize orWholeTables(
+      Supplier<InputSize> planned, Supplier<Map<String, Long>> whole, Supplier<List<Query>> scans) {
+    return unlessRefused(planned)
+        .orElseGet(() -> new InputSize(whole.get(), unlessRefused(() -> partsOf(scans.get())).orElse(Map.of())));
+  }
+
+  /** What a filter leaves says nothing while it may await a variable, also through a view. */
+  private InputSize withoutGuesses(InputSize size, StatementText statement) {
+    boolean named = unset.stream().map(Names::fold).anyMatch(Names.fold(statement.sql())::contains);
+    return unset.isEmpty()
+        ? size
+        : new InputSize(
+            size.whole(),
+            new TreeMap<>(Maps.filterEntries(
+                size.read(), read -> read.getValue() > 0 && !(named && size.isPruned(read.getKey())))));
+  }
+
+  /** A scan that prunes nothing tells nothing, since the whole query may prune by other means. */
+  private Map<String, Long> partsOf(List<Query> scans) {
+    Map<String, Long> read = new TreeMap<>();
+    Set<String> unpruned = new HashSet<>();
+    for (Query scan : scans) {
+      InputSize size = sizeOf(scan);
+      size.read().forEach((table, bytes) -> read.merge(table, bytes, Math::max));
+      size.tables().stream().filter(table -> !size.isPruned(table)).forEach(unpruned::add);
+    }
+    read.keySet().removeAll(unpruned);
+    return read;
+  }
+
+  private <T> Optional<T> unlessRefused(Supplier<T> step) {
     try {
-      return HeapBudget.OF_PROCESS.keeping(team, planned);
+      return Optional.of(HeapBudget.OF_PROCESS.keeping(team, step));
     } catch (JobException e) {
       if (e.codeAtLeader().fault() == ErrorCode.Fault.ENVIRONMENT) {
         throw e;
       }
-      return new InputSize(whole.get(), Map.of());
+      return Optional.empty();
     }
   }
 

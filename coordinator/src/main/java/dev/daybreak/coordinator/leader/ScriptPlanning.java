@@ -104,6 +104,11 @@ public interface ScriptPlanning {
     return session;
   }
 
+  /** As {@link dev.daybreak.script.StatementBinder#filteredScans}. */
+  default List<Query> filteredScans(Job job, StatementText statement, SessionState session) {
+    return List.of();
+  }
+
   /** The sizes of those of the tables with these names that could be pinned now. */
   default Map<String, Long> tableBytes(Job job, Set<String> names) {
     return Map.of();

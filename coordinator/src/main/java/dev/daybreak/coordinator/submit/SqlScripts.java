@@ -91,6 +91,12 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
   }
 
   @Override
+  public List<Query> filteredScans(Job job, StatementText statement, SessionState session) {
+    return StatementBinder.filteredScans(
+        statement, session, environmentOf(job), resourcesOf(job, statement.sql()));
+  }
+
+  @Override
   public Map<String, Long> tableBytes(Job job, Set<String> names) {
     Map<String, TableDefinition> given =
         Requests.visible(job.submission().tables(), job.namedTables(), job.grants());

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.daybreak.coordinator.forecast.Demand;
-import dev.daybreak.testkit.KnownIssue;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -67,13 +66,9 @@ class LastScriptTest {
   @Test
   void withNoPlanAFilterThatMovesToALargerOldPartitionIsNotTakenForTheUsual() {
     var unplanned = new InputSize(Map.of("t", 28 * DAY), Map.of());
-    KnownIssue.shows(
-        "moved-filter-stays-green",
-        "forecast as usual",
-        () ->
-            assertThat(from(0, 0, Map.of(5, unplanned)))
-                .as("forecast as usual")
-                .isNotEqualTo(from(0, 0, Map.of(5, days(1)))));
+    assertThat(unplanned.isBlindBeside(days(1))).isTrue();
+    assertThat(days(4).isBlindBeside(days(1))).as("its filter could be planned").isFalse();
+    assertThat(unplanned.isBlindBeside(unplanned)).as("it has no filter").isFalse();
   }
 
   @Test
