@@ -17,7 +17,8 @@ from contextlib import suppress
 from daybreak import Client, Unreachable
 
 EVERY_S = 1
-# It grows at once, and shrinks only to the most that any of this many readings asked for.
+# It grows at once, and shrinks only to the most that any of this many readings asked for. Until then a spare worker
+# still does work that is due later. Once no job is left it could only stand idle, so all go at once.
 READINGS = 5
 
 
@@ -28,6 +29,8 @@ def follow(most: int, command: list[str], added: list[subprocess.Popen[bytes]]) 
     while True:
         with suppress(Unreachable):
             asked.append(client.pool().workers_needed)
+        if asked and not asked[-1]:
+            asked.clear()
         wanted = min(most, max([permanent, *asked]) - permanent)
         added[:] = [worker for worker in added if worker.poll() is None]
         while len(added) < wanted:
