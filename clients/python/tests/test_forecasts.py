@@ -172,7 +172,9 @@ def test_a_filter_beside_a_table_that_is_yet_to_be_made_is_measured_or_unknown(n
         night.client.wait(run(name, "usual", file)).check()
     later: dict[str, Any] = {"after": [night.submit("held", ENDLESS)], "deadline": soon(hours=1)}
     missing = days.parent / "missing.parquet"
-    nested, large, usual = (run(*job, missing, **later) for job in [("nested", "usual"), ("plain", "large"), ("plain", "usual")])
+    nested, large, usual = (
+        run(*job, missing, **later) for job in [("nested", "usual"), ("plain", "large"), ("plain", "usual")]
+    )
 
     until(lambda: all(ends := [night.job(job)["forecast"] for job in (usual, large)]) and ends[0] < ends[1])
     assert night.job(nested)["forecast"] is None

@@ -1,4 +1,5 @@
 package dev.daybreak.planner;
+import dev.daybreak.planner.rewrite.StackedWindows;
 
 import dev.daybreak.plan.ColumnPruning;
 import dev.daybreak.plan.Ids;
@@ -67,7 +68,8 @@ public final class Optimizer {
     node = Nodes.rewrite(node, each -> PlacedDraws.rewrite(each, tables, ids));
     node = Pushdown.apply(node);
     node = Nodes.rewrite(node, RankFilters::rewrite);
-    node = Nodes.rewrite(node, WindowMerging::rewrite);
+    node = Nodes.rewrite(node, each -> StackedWindows.rewrite(each, ids));
+node = Nodes.rewrite(node, WindowMerging::rewrite);
     node = ColumnPruning.apply(node, needed);
     node = Nodes.rewrite(node, LateValues::rewrite);
     node = Nodes.rewrite(node, each -> GroupedWindows.rewrite(each, ids));

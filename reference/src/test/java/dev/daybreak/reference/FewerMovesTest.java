@@ -174,6 +174,30 @@ class FewerMovesTest extends StagedQueries {
     assertThat(run.labelled("gather").getFirst().buckets()).isEqualTo(buckets);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "lead(v) | tag | id | 1",
+        "sum(twice) | tag | id | 1",
+        "sum(before) | tag | id | 2",
+        "lead(v) | tag | id DESC | 2",
+        "lead(v) | twice | id | 2"
+      })
+  void stackedWindowsWithTheSameKeysAreOne(String call, String partition, String order, int windows) {
+    List<Stage> stages =
+        run(
+            """
+            SELECT id, before, %s OVER (PARTITION BY %s ORDER BY %s) AS later
+            FROM (SELECT id, tag, v, 2 * v AS twice, lag(v) OVER (PARTITION BY tag ORDER BY id) + 1 AS before
+                  FROM facts WHERE id < 200)"""
+                .formatted(call, partition, order),
+            Sizing.DEFAULT);
+
+    assertThat(stages.stream().flatMap(stage -> Nodes.find(stage.program().root(), Node.Window.class).stream()))
+        .hasSize(windows);
+  }
+
   private static boolean finishesGroups(List<Stage> stages) {
     return stages.stream()
         .flatMap(stage -> Nodes.find(stage.program().root(), Node.Aggregate.class).stream())

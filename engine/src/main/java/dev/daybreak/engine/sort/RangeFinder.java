@@ -112,17 +112,20 @@ public final class RangeFinder {
     boolean exact = wordIsKey && keys[0] instanceof LongColumn && keys[0].nulls() == null;
     for (int row = 0; !exact && row < rows; row++) {
       if (ranges[row] > 0 && boundWords[ranges[row] - 1] == words[row]) {
-        ranges[row] = settleTie(keys, row, words[row], ranges[row]);
+        ranges[row] = settleTie(keys, row, words[row], ranges[row], row == 0 ? 0 : ranges[row - 1]);
       }
     }
   }
 
-  /** Searches the bounds before {@code end}, the last of which abbreviates as the row does. */
-  private int settleTie(Column[] keys, int row, long word, int end) {
+  /**
+   * Searches the bounds before {@code end}, the last of which abbreviates as the row does. Like rows
+   * come together, so it first tries the two bounds of the last row's range.
+   */
+  private int settleTie(Column[] keys, int row, long word, int end, int last) {
     int from = 0;
     int to = end;
-    while (from < to) {
-      int middle = (from + to) >>> 1;
+    for (int guess = last - 1; from < to; guess++) {
+      int middle = guess <= last && guess >= from && guess < to ? guess : (from + to) >>> 1;
       if (boundWords[middle] < word || order.compare(bounds, middle, keys, row) <= 0) {
         from = middle + 1;
       } else {

@@ -1,4 +1,6 @@
 package dev.daybreak.sql.scalar.spark;
+import dev.daybreak.sql.scalar.Comparisons;
+import java.time.LocalDate;
 
 import dev.daybreak.engine.text.Civil;
 import dev.daybreak.plan.Call;
@@ -100,16 +102,23 @@ record SparkCasts(Mode mode, SparkDialect session) {
         || (from.heldAsDecimal() && from.scale() <= 6 && from.wholeDigits() > 0)) {
       return Call.of(Function.CAST, Type.VARCHAR, value);
     }
-    return SparkTypes.holds(
-            from,
-            type ->
-                type.equals(Type.TIME)
+    if (from.equals(Type.DATE)) {
+      return Lambdas.let(value, day -> Build.ifElse(hasFourDigitYear(day), Call.of(Function.CAST, Type.VARCHAR, day), printed(day)));
+    }
+    return SparkTypes.holds( from, type -> type.equals(Type.TIME)
                     || VariantFunctions.isOne(type)
                     || (type.interval() && IntervalFields.of(type).isEmpty()))
-        ? null
-        : SparkCall.kernel(
-            false,
-            "cast to text",
+        ? null : printed(value);
+  }
+
+  private static Expr hasFourDigitYear(Expr day) {
+    return Build.and(
+        Comparisons.compare(Function.GREATER, day, Literal.of(Type.DATE, LocalDate.of(999, 12, 31).toEpochDay())),
+        Comparisons.compare(Function.LESS, day, Literal.of(Type.DATE, LocalDate.of(10_000, 1, 1).toEpochDay())));
+  }
+
+  private Expr printed(Expr value) {
+    return SparkCall.kernel( false, "cast to text",
             Type.VARCHAR,
             SparkCall.packed(List.of(value)),
             Literal.of(mode != Mode.LEGACY),
