@@ -158,10 +158,10 @@ def test_a_filter_beside_a_table_that_is_yet_to_be_made_is_measured_or_unknown(n
         (days / f"day={day}").mkdir(parents=True)
         for number in range(files):
             shutil.copy(file, days / f"day={day}" / f"{number}.parquet")
-    costly = COSTLY.removesuffix("t") + "t, other"
+    costly = f"{COSTLY}, (SELECT id AS own FROM other) AS o"
     queries = {
-        "plain": f"{costly} WHERE t.day = $day AND other.id = 0",
-        "nested": f"{costly.replace(' t,', ' (FROM t) AS t,')} WHERE t.day = $day AND other.id = 0",
+        "plain": f"{costly} WHERE t.day = $day AND own = 0",
+        "nested": f"{costly.replace(' t,', ' (FROM t) AS t,')} WHERE t.day = $day AND own = 0",
     }
 
     def run(name: str, day: str, other: Path, **options: Any) -> str:
