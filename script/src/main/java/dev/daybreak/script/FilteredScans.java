@@ -16,8 +16,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans what can be planned of a statement that lacks a table: each of its other tables alone, under
- * the conditions that need no other. The statement will read no more of them than these plans do.
+ * Plans what can be planned of a statement that lacks a table: each of its other tables alone,
+ * under the conditions that need no other. The statement will read no more of them than these plans
+ * do.
  */
 record FilteredScans(Binding binding) {
   private static final int MAX_TABLES = 50;
@@ -39,6 +40,9 @@ record FilteredScans(Binding binding) {
   }
 
   private static void collect(@Nullable Source from, List<Expression> above, List<Use> uses) {
+    if (from == null) {
+      return;
+    }
     switch (from) {
       case Source.Join join -> {
         List<Expression> both = Nodes.concat(above, termsOf(join.on()));
@@ -47,9 +51,12 @@ record FilteredScans(Binding binding) {
         collect(join.left(), type.matches("LEFT|FULL|ANTI") ? above : both, uses);
         collect(join.right(), type.matches("RIGHT|FULL") ? above : both, uses);
       }
-      case Source.Named _, Source.Files _, Source.Renamed(_, Source.Named _, _, _), Source.Renamed(_, Source.Files _, _, _) ->
+      case Source.Named _,
+          Source.Files _,
+          Source.Renamed(_, Source.Named _, _, _),
+          Source.Renamed(_, Source.Files _, _, _) ->
           uses.add(new Use(from, above));
-      case null, default -> {}
+      default -> {}
     }
   }
 

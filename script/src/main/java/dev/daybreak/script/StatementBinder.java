@@ -106,7 +106,11 @@ public final class StatementBinder {
   public static List<dev.daybreak.plan.Query> filteredScans(
       StatementText written, SessionState session, Environment environment, Resources resources) {
     return bindWith(
-        written, session, environment, resources, OutputFormat.PARQUET,
+        written,
+        session,
+        environment,
+        resources,
+        OutputFormat.PARQUET,
         (statement, binding) -> new FilteredScans(binding).of(statement));
   }
 
