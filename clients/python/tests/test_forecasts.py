@@ -154,7 +154,7 @@ def test_a_large_partition_makes_late_whatever_will_read_it(night: Night, tab: T
 def test_a_filter_beside_a_table_that_is_yet_to_be_made_is_measured_or_unknown(night: Night) -> None:
     days = night.pool.folder / str(uuid.uuid4())
     [file] = table(night, [1500]).iterdir()
-    for day, files in {"usual": 1, "large": 16}.items():
+    for day, files in {"old": 20, "usual": 1, "large": 16}.items():
         (days / f"day={day}").mkdir(parents=True)
         for number in range(files):
             shutil.copy(file, days / f"day={day}" / f"{number}.parquet")
@@ -166,7 +166,9 @@ def test_a_filter_beside_a_table_that_is_yet_to_be_made_is_measured_or_unknown(n
 
     def run(name: str, day: str, other: Path, **options: Any) -> str:
         given: dict[str, Any] = {"tables": {"t": days, "other": other}, "parameters": {"day": day}, "name": name}
-        return night.client.submit(queries[name], output=days.parent / f"{uuid.uuid4()}.csv", **given, **options).id
+        return night.client.submit(
+            queries[name], output=days.parent / f"{uuid.uuid4()}.csv", team="daily", **given, **options
+        ).id
 
     for name in queries:
         night.client.wait(run(name, "usual", file)).check()

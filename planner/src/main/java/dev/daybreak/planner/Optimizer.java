@@ -1,5 +1,4 @@
 package dev.daybreak.planner;
-import dev.daybreak.planner.rewrite.StackedWindows;
 
 import dev.daybreak.plan.ColumnPruning;
 import dev.daybreak.plan.Ids;
@@ -31,6 +30,7 @@ import dev.daybreak.planner.rewrite.RollUps;
 import dev.daybreak.planner.rewrite.SharedQueries;
 import dev.daybreak.planner.rewrite.SiblingTotals;
 import dev.daybreak.planner.rewrite.SmallTableOrder;
+import dev.daybreak.planner.rewrite.StackedWindows;
 import dev.daybreak.planner.rewrite.TopKeys;
 import dev.daybreak.planner.rewrite.TopRanks;
 import dev.daybreak.planner.rewrite.UnreadSides;
@@ -69,7 +69,7 @@ public final class Optimizer {
     node = Pushdown.apply(node);
     node = Nodes.rewrite(node, RankFilters::rewrite);
     node = Nodes.rewrite(node, each -> StackedWindows.rewrite(each, ids));
-node = Nodes.rewrite(node, WindowMerging::rewrite);
+    node = Nodes.rewrite(node, WindowMerging::rewrite);
     node = ColumnPruning.apply(node, needed);
     node = Nodes.rewrite(node, LateValues::rewrite);
     node = Nodes.rewrite(node, each -> GroupedWindows.rewrite(each, ids));

@@ -184,7 +184,8 @@ class FewerMovesTest extends StagedQueries {
         "lead(v) | tag | id DESC | 2",
         "lead(v) | twice | id | 2"
       })
-  void stackedWindowsWithTheSameKeysAreOne(String call, String partition, String order, int windows) {
+  void stackedWindowsWithTheSameKeysAreOne(
+      String call, String partition, String order, int windows) {
     List<Stage> stages =
         run(
             """
@@ -194,7 +195,9 @@ class FewerMovesTest extends StagedQueries {
                 .formatted(call, partition, order),
             Sizing.DEFAULT);
 
-    assertThat(stages.stream().flatMap(stage -> Nodes.find(stage.program().root(), Node.Window.class).stream()))
+    assertThat(
+            stages.stream()
+                .flatMap(stage -> Nodes.find(stage.program().root(), Node.Window.class).stream()))
         .hasSize(windows);
   }
 

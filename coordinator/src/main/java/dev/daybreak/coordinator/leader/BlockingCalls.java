@@ -305,7 +305,10 @@ public final class BlockingCalls {
   private BlockingCall.Sized measure(BlockingCall.Size size) {
     var ahead = new Lookahead(size);
     return size.submitted().script() == null
-        ? ahead.ofQuery(() -> plan(ahead.submission(), size.now(), size.grants(), null), planning, scripts == null ? null : scripts.planning())
+        ? ahead.ofQuery(
+            () -> plan(ahead.submission(), size.now(), size.grants(), null),
+            planning,
+            scripts == null ? null : scripts.planning())
         : ahead.ofScript(scripts().planning());
   }
 

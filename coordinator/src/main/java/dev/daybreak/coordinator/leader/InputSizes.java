@@ -42,8 +42,9 @@ final class InputSizes {
    * @param sizes by statement; null until one has succeeded
    * @param progress how far the job had got. It is measured again once that changes
    * @param blind see {@link InputSize#isBlindBeside}
- */
- private record Measure(@Nullable Map<Integer, InputSize> sizes, boolean blind, long progress, long atMicros) {}
+   */
+  private record Measure(
+      @Nullable Map<Integer, InputSize> sizes, boolean blind, long progress, long atMicros) {}
 
   private final JobLog log;
   private final Map<String, JobRun> runs;
@@ -84,7 +85,9 @@ final class InputSizes {
     String measured = requireNonNullElse(run.logged().parent(), run.id());
     return run.deadline() != null
         && run.staging() == null
-        && !(measures.get(measured) instanceof Measure last && last.sizes() != null && !last.blind());
+        && !(measures.get(measured) instanceof Measure last
+            && last.sizes() != null
+            && !last.blind());
   }
 
   private boolean isBlind(LoggedJob job, Map<Integer, InputSize> sizes) {
@@ -93,7 +96,9 @@ final class InputSizes {
             ? script.inputs()
             : lastRuns.of(job) instanceof LastRun query ? Map.of(0, query.input()) : Map.of();
     return sizes.entrySet().stream()
-        .anyMatch(size -> size.getValue().isBlindBeside(then.getOrDefault(size.getKey(), InputSize.NONE)));
+        .anyMatch(
+            size ->
+                size.getValue().isBlindBeside(then.getOrDefault(size.getKey(), InputSize.NONE)));
   }
 
   /** The calls to make now. Jobs that were never measured come first. */
@@ -181,7 +186,10 @@ final class InputSizes {
     lookMicros = Math.min(lookMicros, now.micros() + runs.size());
     if (log.find(job) instanceof LoggedJob logged && logged.ending() == null) {
       var sizes = result instanceof BlockingCall.Sized(var found) ? found : begun.sizes();
-      measures.put(job, new Measure(sizes, sizes != null && isBlind(logged, sizes), begun.progress(), now.micros()));
+      measures.put(
+          job,
+          new Measure(
+              sizes, sizes != null && isBlind(logged, sizes), begun.progress(), now.micros()));
     }
   }
 

@@ -1,12 +1,8 @@
 package dev.daybreak.coordinator.leader;
-import dev.daybreak.sql.syntax.Names;
-import com.google.common.collect.Maps;
-import org.jspecify.annotations.Nullable;
-import java.util.TreeMap;
-import java.util.Optional;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.daybreak.api.Submission;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
@@ -15,6 +11,7 @@ import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.script.Bound;
 import dev.daybreak.script.Discarded;
 import dev.daybreak.script.SessionState;
+import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.storage.store.HeapBudget;
 import java.util.ArrayList;
@@ -23,8 +20,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures what a job has yet to read, for its forecast. It plans each query as if its turn had
@@ -54,13 +54,18 @@ final class Lookahead {
     return submission;
   }
 
-  BlockingCall.Sized ofQuery(Supplier<Query> plan, Planning planning, @Nullable ScriptPlanning scripts) {
-  var job = new ScriptPlanning.Job(submission, call.now(), call.tables(), call.grants());
+  BlockingCall.Sized ofQuery(
+      Supplier<Query> plan, Planning planning, @Nullable ScriptPlanning scripts) {
+    var job = new ScriptPlanning.Job(submission, call.now(), call.tables(), call.grants());
     InputSize size =
         orWholeTables(
             () -> sizeOf(plan.get()),
             () -> planning.tableBytes(team, submission.tables(), call.grants()),
- () -> scripts == null ? List.of() : scripts.filteredScans(job, scripts.statements(job).getLast(), SessionState.INITIAL));
+            () ->
+                scripts == null
+                    ? List.of()
+                    : scripts.filteredScans(
+                        job, scripts.statements(job).getLast(), SessionState.INITIAL));
     return new BlockingCall.Sized(Map.of(0, size));
   }
 
@@ -85,13 +90,15 @@ final class Lookahead {
                   var _ = ScriptCalls.pack(next);
                   session[0] = next;
                 }
-                InputSize size = withoutGuesses(sizeOf(Discarded.rowsOf(bound, session[0])), statement);
-  if (bound instanceof Bound.Assignment assignment) {
-    unset.add(assignment.variable());
-  }
-  return size;
+                InputSize size =
+                    withoutGuesses(sizeOf(Discarded.rowsOf(bound, session[0])), statement);
+                if (bound instanceof Bound.Assignment assignment) {
+                  unset.add(assignment.variable());
+                }
+                return size;
               },
-              () -> planning.tableBytes(job, lastRead), () -> planning.filteredScans(job, statement, session[0])));
+              () -> planning.tableBytes(job, lastRead),
+              () -> planning.filteredScans(job, statement, session[0])));
     }
     return new BlockingCall.Sized(sizes);
   }
@@ -103,7 +110,10 @@ final class Lookahead {
   private InputSize orWholeTables(
       Supplier<InputSize> planned, Supplier<Map<String, Long>> whole, Supplier<List<Query>> scans) {
     return unlessRefused(planned)
-        .orElseGet(() -> new InputSize(whole.get(), unlessRefused(() -> partsOf(scans.get())).orElse(Map.of())));
+        .orElseGet(
+            () ->
+                new InputSize(
+                    whole.get(), unlessRefused(() -> partsOf(scans.get())).orElse(Map.of())));
   }
 
   /** What a filter leaves says nothing while it may await a variable, also through a view. */
@@ -113,8 +123,10 @@ final class Lookahead {
         ? size
         : new InputSize(
             size.whole(),
-            new TreeMap<>(Maps.filterEntries(
-                size.read(), read -> read.getValue() > 0 && !(named && size.isPruned(read.getKey())))));
+            new TreeMap<>(
+                Maps.filterEntries(
+                    size.read(),
+                    read -> read.getValue() > 0 && !(named && size.isPruned(read.getKey())))));
   }
 
   /** A scan that prunes nothing tells nothing, since the whole query may prune by other means. */

@@ -118,8 +118,8 @@ public final class RangeFinder {
   }
 
   /**
-   * Searches the bounds before {@code end}, the last of which abbreviates as the row does. Like rows
-   * come together, so it first tries the two bounds of the last row's range.
+   * Searches the bounds before {@code end}, the last of which abbreviates as the row does. Like
+   * rows come together, so it first tries the two bounds of the last row's range.
    */
   private int settleTie(Column[] keys, int row, long word, int end, int last) {
     int from = 0;

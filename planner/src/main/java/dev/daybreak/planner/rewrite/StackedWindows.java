@@ -75,15 +75,23 @@ public final class StackedWindows {
       }
       calls.add(
           new WindowCall(
-              call.output(), call.function(), call.aggregate(), args, call.frame(), call.ignoreNulls()));
+              call.output(),
+              call.function(),
+              call.aggregate(),
+              args,
+              call.frame(),
+              call.ignoreNulls()));
     }
     List<Symbol> results = upper.calls().stream().map(WindowCall::output).toList();
     Node rows =
-        new Node.Window(Nodes.extend(lower.input(), added), lower.partition(), lower.order(), calls);
+        new Node.Window(
+            Nodes.extend(lower.input(), added), lower.partition(), lower.order(), calls);
     for (Node.Project step : between.reversed()) {
       rows =
           new Node.Project(
-              rows, Nodes.concat(step.outputs(), results), Nodes.<Expr>concat(step.exprs(), results));
+              rows,
+              Nodes.concat(step.outputs(), results),
+              Nodes.<Expr>concat(step.exprs(), results));
     }
     return rows;
   }

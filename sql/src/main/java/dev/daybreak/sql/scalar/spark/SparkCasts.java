@@ -1,6 +1,4 @@
 package dev.daybreak.sql.scalar.spark;
-import dev.daybreak.sql.scalar.Comparisons;
-import java.time.LocalDate;
 
 import dev.daybreak.engine.text.Civil;
 import dev.daybreak.plan.Call;
@@ -16,6 +14,8 @@ import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Arithmetic;
 import dev.daybreak.sql.scalar.Build;
+import dev.daybreak.sql.scalar.Comparisons;
+import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
@@ -103,26 +103,38 @@ record SparkCasts(Mode mode, SparkDialect session) {
       return Call.of(Function.CAST, Type.VARCHAR, value);
     }
     if (from.equals(Type.DATE)) {
-      return Lambdas.let(value, day -> Build.ifElse(hasFourDigitYear(day), Call.of(Function.CAST, Type.VARCHAR, day), printed(day)));
+      return Lambdas.let(
+          value,
+          day ->
+              Build.ifElse(
+                  hasFourDigitYear(day), Call.of(Function.CAST, Type.VARCHAR, day), printed(day)));
     }
-    return SparkTypes.holds( from, type -> type.equals(Type.TIME)
+    return SparkTypes.holds(
+            from,
+            type ->
+                type.equals(Type.TIME)
                     || VariantFunctions.isOne(type)
                     || (type.interval() && IntervalFields.of(type).isEmpty()))
-        ? null : printed(value);
+        ? null
+        : printed(value);
   }
 
   private static Expr hasFourDigitYear(Expr day) {
     return Build.and(
-        Comparisons.compare(Function.GREATER, day, Literal.of(Type.DATE, LocalDate.of(999, 12, 31).toEpochDay())),
-        Comparisons.compare(Function.LESS, day, Literal.of(Type.DATE, LocalDate.of(10_000, 1, 1).toEpochDay())));
+        Comparisons.compare(
+            Function.GREATER, day, Literal.of(Type.DATE, LocalDate.of(999, 12, 31).toEpochDay())),
+        Comparisons.compare(
+            Function.LESS, day, Literal.of(Type.DATE, LocalDate.of(10_000, 1, 1).toEpochDay())));
   }
 
   private Expr printed(Expr value) {
-    return SparkCall.kernel( false, "cast to text",
-            Type.VARCHAR,
-            SparkCall.packed(List.of(value)),
-            Literal.of(mode != Mode.LEGACY),
-            session.zoneName());
+    return SparkCall.kernel(
+        false,
+        "cast to text",
+        Type.VARCHAR,
+        SparkCall.packed(List.of(value)),
+        Literal.of(mode != Mode.LEGACY),
+        session.zoneName());
   }
 
   /** The bytes of which a value is the cast to STRING, or else that value. */
