@@ -110,6 +110,16 @@ def calls(spark: SparkSession, large: Path) -> None:
               FROM parquet.`{large}/scans`) JOIN parquet.`{large}/shipments` USING (shipment_id)
         WHERE hub <> to_hub GROUP BY ALL"""
 
+    def in_steps() -> object:
+        by_time = Window.partitionBy("shipment_id").orderBy("scanned_at")
+        scans = spark.read.parquet(str(large / "scans"))
+        for n in range(1, 5):
+            scans = scans.withColumn(f"hub{n}", F.lag("hub", n).over(by_time))
+        return scans.groupBy("hub1", "hub2", "hub3", "hub4").count().collect()
+
+    lags = ", ".join(f"lag(hub, {n}) OVER (PARTITION BY shipment_id ORDER BY scanned_at) hub{n}" for n in range(1, 5))
+    at_once = f"SELECT *, count(*) FROM (SELECT {lags} FROM parquet.`{large}/scans`) GROUP BY ALL"
+
     def chain() -> object:
         frame = spark.range(1_000_000)
         for n in range(400):
@@ -123,6 +133,9 @@ def calls(spark: SparkSession, large: Path) -> None:
     for _ in range(2):
         timed("sql", lambda: spark.sql(in_sql).collect())
         timed("frames", in_frames)
+        timed("lags in sql", lambda: spark.sql(at_once).collect())
+        timed("lags in frames", in_steps)
+    timed("first rows", lambda: shipments.take(20))
     timed("chain", chain)
     timed("collect", flat.where("shipment_id < 3e6").collect)
     timed("toPandas", flat.where("shipment_id < 5e7").toPandas)
