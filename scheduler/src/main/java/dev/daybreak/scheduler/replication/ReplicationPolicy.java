@@ -110,12 +110,13 @@ public final class ReplicationPolicy {
   /**
    * What has been deleted, or may soon be for lack of room, is made again whole, for the loss of
    * any one worker. A shared stage is weighed for itself, and not again for each of its readers.
+   * Waits for the store count as work.
    */
   private void weigh(StageState last) {
     last.copies.summedUpMicros = last.totalMicros();
     Set<StageState> seen = new HashSet<>();
     Deque<StageState> open = new ArrayDeque<>(last.inputs);
-    double micros = 0;
+    double micros = last.totalMicros() * (last.stats.storeStretch() - 1);
     while (open.poll() instanceof StageState stage) {
       if (seen.add(stage)
           && (stage.job == last.job || last.job.shared != null)
@@ -125,7 +126,7 @@ public final class ReplicationPolicy {
             state.jobs.lookahead.isOverBudget(last.job)
                 ? 1
                 : 1 - (double) stage.splits.coveredCount() / stage.splits.count();
-        micros += stage.totalMicros() * Math.max(1, deleted * crewWidth(last.job));
+        micros += stage.totalMicros() * stage.stats.storeStretch() * Math.max(1, deleted * crewWidth(last.job));
         last.copies.summedUpMicros += stage.totalMicros();
         open.addAll(stage.inputs);
       }
@@ -206,6 +207,7 @@ public final class ReplicationPolicy {
     }
 
     return Math.max(0, stage.job.estimate.forecastMicros - state.now)
+        * stage.stats.storeStretch()
         * Math.min(
             0.5, stage.copies.summedUpMicros / Math.max(1, stage.job.estimate.remainingMicros));
   }

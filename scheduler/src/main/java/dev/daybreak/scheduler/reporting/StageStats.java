@@ -39,6 +39,14 @@ public final class StageStats {
     return storeReadAt.getOrDefault(worker, Long.MIN_VALUE) >= sinceMicros;
   }
 
+  /** How many times their slot time its tasks take, since they lend their slots at a slow store. */
+  public double storeStretch() {
+    long slotMicros = slotTime.total();
+    return slotMicros == 0
+        ? 1
+        : Math.max(1, (double) (use.cpuMicros() + use.storeWaitMicros()) / (double) slotMicros);
+  }
+
   void recordTask(long micros) {
     maxTaskMicros = Math.max(maxTaskMicros, micros);
     if (tasks++ % stride != 0) {
