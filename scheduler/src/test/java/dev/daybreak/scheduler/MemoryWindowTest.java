@@ -3,6 +3,8 @@ package dev.daybreak.scheduler;
 import static dev.daybreak.scheduler.core.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.daybreak.plan.stage.Slice;
+import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
@@ -40,6 +42,21 @@ class MemoryWindowTest {
     submit("third", 3000 * MB);
 
     assertThat(jobsAtWork()).doesNotContain("third");
+  }
+
+  @Test
+  void aScanThatJoinsASmallStageWaitsLikeAnyOther() {
+    disksRead(10 * MB);
+    submit("first", 3000 * MB);
+    Stage small = Rig.scan(0, 1);
+    rig.submit("second", small);
+    rig.finishWhile(task -> task.job().equals("second"));
+    List<Slice> copied = Rig.shuffle(1, 1, small).splits().getFirst().slices();
+    var split = new Split(List.of(new Split.TablePart(0, List.of())), copied, 1, SECOND, null);
+    rig.tell(Rig.stages("second", new Stage(1, "", small.program(), List.of(split), 1, 2000 * MB)));
+    rig.pass(SECOND);
+
+    assertThat(jobsAtWork()).containsExactly("first");
   }
 
   @Test

@@ -21,9 +21,13 @@ class SlowStoreCopiesTest {
     Held task = rig.tasks.getFirst();
     Use use = Use.cpu(SECOND).plus(Use.storeWait(waitSeconds * SECOND));
     var charges = List.of(new ToLeader.Charge("job", 0, false, use));
-    rig.say(task.worker(), new ToLeader.TaskFinished(task.order().task(), SECOND, 0, 100_000_000, charges));
+    rig.say(
+        task.worker(),
+        new ToLeader.TaskFinished(task.order().task(), SECOND, 0, 100_000_000, charges));
 
-    assertThat(rig.disks.keySet().stream().anyMatch(w -> !rig.sent(w, ToWorker.CopyRuns.class).isEmpty()))
+    assertThat(
+            rig.disks.keySet().stream()
+                .anyMatch(w -> !rig.sent(w, ToWorker.CopyRuns.class).isEmpty()))
         .isEqualTo(copied);
   }
 }

@@ -31,7 +31,7 @@ public final class Lookahead {
     boolean pastFirst = false;
     double aheadBytes = 0;
     for (StageState stage : job.inOrderOfNeed) {
-      if (job.disk.waitsForMemory && stage.inputs.isEmpty() && !stage.isRepair()) {
+      if (job.disk.waitsForMemory && stage.isScan() && !stage.isRepair()) {
         early.add(stage);
       }
       if (!pastFirst) {

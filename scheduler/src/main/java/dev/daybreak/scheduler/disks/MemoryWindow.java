@@ -90,8 +90,7 @@ public final class MemoryWindow {
   }
 
   private static boolean isScanning(Job job) {
-    return job.stages.values().stream()
-        .anyMatch(stage -> stage.inputs.isEmpty() && !stage.isRepair());
+    return job.stages.values().stream().anyMatch(stage -> stage.isScan() && !stage.isRepair());
   }
 
   private void update(Job job, Entry entry) {

@@ -203,6 +203,11 @@ public final class StageState {
         && readThroughout.stream().allMatch(StageState::satisfied);
   }
 
+  /** Whether it brings rows from the store, perhaps beside copies of small stages. */
+  public boolean isScan() {
+    return inputs.isEmpty() || !plan.splits().getFirst().parts().isEmpty();
+  }
+
   /** Whether its reader may be about to be added. */
   public boolean awaitsPlanner() {
     return wanted && !acknowledged;

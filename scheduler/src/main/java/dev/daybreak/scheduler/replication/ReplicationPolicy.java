@@ -126,7 +126,10 @@ public final class ReplicationPolicy {
             state.jobs.lookahead.isOverBudget(last.job)
                 ? 1
                 : 1 - (double) stage.splits.coveredCount() / stage.splits.count();
-        micros += stage.totalMicros() * stage.stats.storeStretch() * Math.max(1, deleted * crewWidth(last.job));
+        micros +=
+            stage.totalMicros()
+                * stage.stats.storeStretch()
+                * Math.max(1, deleted * crewWidth(last.job));
         last.copies.summedUpMicros += stage.totalMicros();
         open.addAll(stage.inputs);
       }

@@ -185,6 +185,8 @@ record JobSpec(
   Stage plan(int number) {
     StageSpec spec = stages.get(number);
     List<Input> inputs = inputs(number);
+    List<Split.TablePart> parts =
+        spec.splitScanBytes() > 0 ? List.of(new Split.TablePart(0, List.of())) : List.of();
     List<Split> splits = new ArrayList<>(spec.splits);
     for (int split = 0; split < spec.splits; split++) {
       List<Slice> slices = new ArrayList<>(inputs.size());
@@ -195,8 +197,7 @@ record JobSpec(
         slices.add(
             new Slice(0, input.stage, first, first + 1, from.start(), from.end(), false, bytes));
       }
-      splits.add(
-          new Split(List.of(), slices, 1, (long) (spec.micros(split) * estimateError), null));
+      splits.add(new Split(parts, slices, 1, (long) (spec.micros(split) * estimateError), null));
     }
     boolean readInPlace =
         readers(number)
