@@ -25,6 +25,8 @@ JSON first had two: that of `--table`, which keeps an object with no keys as tex
 
 Building a type for each line is slow, and a DataFrame must read every line of any size. So a line is first stripped of its values (`JsonSkeletons`). The leader types only the skeletons that it has not seen.
 A DataFrame runs a job that takes the distinct skeletons, and then their distinct leaves, since 20 optional keys can give a million skeletons but only 20 leaves.
+That pass has its price. On 2.4 million lines with eight optional keys, on a busy machine, it takes 3.4 s of CPU, where the sample took 0.1. A query of three columns then took 5.0 s against 2.8, since a reader of lines builds every column to judge it.
+Inferred columns fit every line, so under `PERMISSIVE` only the wanted ones are built: 2.8 s.
 
 Spark takes a CSV table's header from the first piece that it reads, which is of the largest file, and infers from every line that differs from it. Headers in another order thus make strings, and swap the columns. Refusing them would have needed each file's first line at every pin, so Spark's answer is given.
 

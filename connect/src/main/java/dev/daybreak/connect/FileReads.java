@@ -95,6 +95,9 @@ record FileReads(Statements statements) {
               : ofCsv(kept(strings.build()), options);
       statements.session.change(next -> remember(next.inferred, name, schema));
     }
+    if (json) {
+      reader.putOptions(SparkReader.INFERRED, "true");
+    }
     reader.setSchema(requireNonNull(statements.session.state().inferred.get(name)));
     return kept(typed.build());
   }

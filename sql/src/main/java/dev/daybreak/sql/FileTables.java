@@ -153,6 +153,7 @@ public final class FileTables {
         json);
     define(SparkReader.HIVE_SEPARATORS, ONE_CHARACTER + "{3}", true, csv);
     define(SparkReader.FOR_TYPES, FLAG, true, csv, json);
+    define(SparkReader.INFERRED, FLAG, false, json);
     define(SparkReader.ANY_CASE, FLAG, false, json);
     define("wholetext", FLAG, false, TableFormat.TEXT);
     define("maxcharspercolumn maxcolumns", "-?\\d+", false, csv);
@@ -306,6 +307,7 @@ public final class FileTables {
     if (format == TableFormat.JSONL && columns.isEmpty()) {
       // Spark infers no time from JSON, so a format changes nothing.
       options.keySet().removeIf(name -> name.endsWith("format"));
+      options.put(SparkReader.INFERRED, "true");
     }
     var reader =
         new SparkReader(

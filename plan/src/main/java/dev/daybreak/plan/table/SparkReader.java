@@ -27,6 +27,9 @@ public record SparkReader(Map<String, String> options, List<String> morePaths, b
    */
   public static final String FOR_TYPES = "daybreak.fortypes";
 
+  /** Says that the columns of JSON were inferred from every line, and so fit each that is JSON. */
+  public static final String INFERRED = "daybreak.inferred";
+
   /** What becomes of a record that does not fit its columns. */
   public enum Mode {
     FAILFAST,

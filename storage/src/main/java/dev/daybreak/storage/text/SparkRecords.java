@@ -54,7 +54,7 @@ final class SparkRecords implements RowSource {
   /** Options that play no part within a line. */
   private static final Pattern OF_FILES =
       Pattern.compile(
-          "daybreak.fortypes|mode|multiline|encoding|comment|linesep|inferschema|samplingratio|enforceschema|mergeschema|compression|codec"
+          "daybreak.(fortypes|inferred)|mode|multiline|encoding|comment|linesep|inferschema|samplingratio|enforceschema|mergeschema|compression|codec"
               + "|basepath|pathglobfilter|recursivefilelookup|may_be_empty|modified.*|ignore(corrupt|missing)files|maxcharspercolumn|maxcolumns"
               + "|\\w+rebasemode|locale|preferdate|allownonnumericnumbers|unescapedquotehandling|\\w+inf|nanvalue|emptyvalue|quoteall|escapequotes"
               + "|parserlib|treatemptyvaluesasnulls|quotemode|primitivesasstring|dropfieldifallnull|prefersdecimal|infertimestamp");
@@ -102,6 +102,13 @@ final class SparkRecords implements RowSource {
             schema.columns().subList(0, schema.columns().size() - schema.partitionColumnCount()));
 
     var marker = new Field(reader.corruptColumn(), Type.VARCHAR);
+    List<String> asked = request.columns().stream().map(Symbol::name).toList();
+    if (reader.flag(SparkReader.INFERRED)
+        && mode == SparkReader.Mode.PERMISSIVE
+        && !asked.contains(marker.name())) {
+      // The other columns would change no row, and find no further bad record but by a "".
+      all.removeIf(field -> !asked.contains(field.name()));
+    }
     List<Field> own = all.stream().filter(field -> !field.equals(marker)).toList();
     if (!all.contains(marker)) {
       all.add(marker);
