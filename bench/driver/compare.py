@@ -27,6 +27,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--seed", type=int, default=1, help="of the data")
     add("--rounds", type=int, default=3, help="0 only prepares the data and the engines")
     add("--faults", nargs="*", default=["losses"], help="runs after each clean one: losses, pause, failover, or faults")
+    add("--no-clean", action="store_true", help="make only the runs with faults, whose times must be in seconds")
     add("--one-cluster", action="store_true", help="for a round's clean run and its runs with faults")
     add("--alone", action="store_true", help="run the jobs one after another")
     add("--store-latency-ms", type=int, default=0, help="added to every store request")
@@ -97,6 +98,7 @@ def main(args: argparse.Namespace) -> bool:
     recipes = {f"{kind}-{scale:g}-{seed}": f"{kind},scale={scale:g},seed={seed}" for kind, scale, seed in made}
     workload, warm_up = recipes
     scenarios = ["clean", *([] if args.alone else ["silent" if name == "pause" else name for name in args.faults])]
+    scenarios = scenarios[args.no_clean :]
     machines = args.workers, 1, args.slots, args.memory, args.pool_cores, args.control_cores, args.port
     history = History(work / "runs.jsonl")
     earlier = len(history.all())
