@@ -234,13 +234,18 @@ final class EmptyRows {
       return new Trace(trace.table, trace.known, null);
     }
     List<Symbol> keys = new ArrayList<>(node.partition());
-    if (affected.stream().allMatch(call -> LOOK_BACK.contains(call.function()))) {
+    if (affected.stream().allMatch(EmptyRows::looksBack)) {
       node.order().stream()
           .limit(1)
           .filter(key -> !key.nullsFirst() && trace.known.get(key.symbol()) instanceof Literal.Null)
           .forEach(key -> keys.add(key.symbol()));
     }
     return trace.spreadOver(keys);
+  }
+
+  private static boolean looksBack(WindowCall call) {
+    return LOOK_BACK.contains(call.function())
+        || (call.aggregate() != null && call.frame().end().side() == WindowCall.Side.CURRENT_ROW);
   }
 
   private static boolean ignores(WindowCall call, Trace trace) {
