@@ -114,3 +114,17 @@ These pairs were replayed through the real class only after the rule was fixed. 
 
 All the clean ones follow a first night on cold workers, which is the hardest guide. A replay assumes that a stage's CPU time follows its splits, so it is smoother than the real thing.
 What is left is mostly what no forecast can know: losses to come, and a stall of 5 s in one of two nights of 40. [The manual](../docs/contributing/scheduler.md#forecasts) has the real nights since.
+
+## A statement that lacks a table
+
+It cannot be planned, so its other tables counted by what had been added to them. A filter that moved to a larger old partition then left the page green.
+
+| Option | Verdict |
+|---|---|
+| No forecast for any such statement | A job that waits for its input is usual, so the page would be amber all night |
+| Stand in an empty table for each that the script creates | It does nothing for a job that waits for another's output |
+| Count the largest partition | It misses a filter that widens, and one large old day spoils every night |
+| **Plan each other table alone, under the conditions that bind without the rest** | Chosen (`FilteredScans`) |
+
+That is an upper bound, and misses pruning through a subquery, a view or a join's keys. So a table that was pruned last time, and is not now, leaves the job with no forecast. It still counts for the workers that are needed.
+The same holds for a filter that may await `SET VAR`.

@@ -63,34 +63,67 @@ CSV first had a mode of its own: the quick reader, with nulls for fields that do
 That went through `from_csv`, and took 0.87 s of CPU to count 126 MB where the quick reader took 0.42, and 1.42 s against 1.34 for all columns. `CsvColumns` therefore fills columns straight from a batch of plain lines.
 A job that scans such a file six times then took 31 s of CPU in place of 46, in single runs on a loaded machine.
 
+## A second round of probes
+
+284 further small programs and 30 whole jobs ran on Spark 4.1.2 and here. The first 269 programs had 83 differences, counting errors of another class and the last digits of statistics.
+The largest group was the order of a file's rows, which has its own section. These were refused, and are not now:
+
+| Form | Mended by |
+|---|---|
+| `sum(when(lag(x).over(w) …)).over(w)` | The binder already stacked windows by level, and only had to allow it |
+| `withColumn("w", window(…))` | The window's column is hidden from a star |
+| `withField` in a lambda | The server asked for the struct's type outside the lambda. The edit is now a call that the binder resolves |
+| A Python function in an outer join's condition | It is computed on the side that it reads |
+| A request over 16 MiB, which gRPC's own limit only reset | A tracer counts its bytes as they arrive |
+
+Then 26 of the 30 jobs agreed at first try. Two more agree since a declared schema keeps its metadata, and errors have a SQLSTATE. One sets `timeParserPolicy=LEGACY`.
+One prints `SHOW TABLES`, which here has the temporary views, as in Spark's own catalog but not in Iceberg's. The jobs were written by someone who knew the server, so they flatter it.
+
+Still refused: Python's table functions, XML and binary files, `current_user`, a stored `VARIANT`, a window of windows, Iceberg's `partitions` table and incremental reads.
+
+## The first rows of a file
+
+Rows with no order were sorted by their columns. So `first()` of a text file was not its first line, `monotonically_increasing_id` did not number lines, and `show` read the whole table.
+
+| Option | Verdict |
+|---|---|
+| Every read carries its file and place as a hidden order | Every move and sort would carry them, and draws would hash them. Not built |
+| The server tries the first file, and then all | One large file is still read whole. Not built |
+| **Add the order only where a limit, a result or an id needs one, to rows that come straight from a scan** | Chosen |
+
+The planner then runs the first piece as a stage of its own, and reads the rest only if that has too few rows (`FirstRows`). Behind a Python function, a cache or a join, rows are still sorted and all read.
+An Iceberg table's files are named after their jobs, so the same night gave another order each time. One of up to 8 MiB therefore stays sorted.
+
 ## Speed beside Spark
 
-Commit 3b5268ff and Spark 4.1.2 each had four cores and 12 GiB, through `bench/pyspark-server`. Eight such servers of one system ran at once, on separate cores of a 32-core AMD EPYC machine.
-Spark wrote the data (`bench/pyspark_speed.py grow`). The larger sets of shipments and events repeat the files of 30,000 copies. Each job first ran on 2,000 copies, and its time includes the client's start.
-**These are single runs.** The digests of the outputs agreed wherever Spark finished.
+`bench/pyspark-race` gave each job a fresh server with two cores and 6 GiB, all at once on a 32-core AMD EPYC machine. Spark 4.1.2 wrote the data. Each job first ran on 1,000 copies, and its time includes the client's start.
+Spark and 2115cbf0 ran in turn, three times, while the machine itself grew faster. The digests of all outputs agreed.
 
-| Job | Copies, thousands | Spark, s | Daybreak, s | Ratio |
-|---|--:|--:|--:|--:|
-| `hub_legs` | 30 | 79.8 | 7.5 | 10.6 |
-| `daily_hub_totals` | 30 | 73.5 | 8.7 | 8.4 |
-| `revenue_in_euro` | 240 | 74.0 | 10.6 | 7.0 |
-| `carrier_scorecard` | 120 | 107.7 | 20.2 | 5.3 |
-| `quality_gate` | 60 | 83.1 | 16.7 | 5.0 |
-| `flatten_events` | 240 | 105.4 | 21.3 | 4.9 |
-| `clean_customers` | 240 | 109.4 | 23.6 | 4.6 |
-| `truck_trips` | 240 | 63.2 | 16.8 | 3.8 |
-| `merge_customers` | 120 | cut off by the run's limit | 15.5 | |
-| `udf_lane_distance` | 120 | 135.2 | 40.2 | 3.4 |
-| `udf_fuel_model` | 60 | 82.3 | 46.5 | 1.8 |
-| `udf_sample_audit` | 60 | cut off by the run's limit | 37.4 | |
-| A window, join and grouping in SQL | 30 | 20.2, 19.5 | 2.44, 2.96 | |
-| The same as a DataFrame | 30 | 19.2, 16.0 | 2.40, 2.71 | |
-| 400 `withColumn` calls | | 14.5 | 3.8 | 3.8 |
-| `collect` of 90,000 rows | | 4.9 | 3.4 | 1.4 |
-| `toPandas` of 1.5 million rows | | 4.4 | 3.3 | 1.3 |
+| Job | Copies, thousands | Spark, s | Daybreak, s | Ratios |
+|---|--:|---|---|---|
+| `hub_legs` | 15 | 82.4, 72.3, 56.9 | 9.3, 8.2, 7.3 | 8.9, 8.8, 7.8 |
+| `daily_hub_totals` | 15 | 74.2, 65.3, 52.2 | 9.7, 8.6, 7.9 | 7.6, 7.6, 6.6 |
+| `revenue_in_euro` | 120 | 89.6, 83.4, 66.1 | 12.8, 11.5, 9.0 | 7.0, 7.3, 7.3 |
+| `quality_gate` | 30 | 98.7, 88.9, 71.5 | 20.4, 17.8, 15.3 | 4.8, 5.0, 4.7 |
+| `merge_customers` | 45 | 96.0, 87.4, 65.8 | 19.5, 17.1, 14.9 | 4.9, 5.1, 4.4 |
+| `carrier_scorecard` | 45 | 85.8, 73.6, 56.9 | 18.4, 15.5, 13.2 | 4.7, 4.7, 4.3 |
+| `clean_customers` | 90 | 88.7, 78.5, 63.5 | 21.5, 18.4, 15.1 | 4.1, 4.3, 4.2 |
+| `flatten_events` | 90 | 81.1, 74.1, 60.5 | 22.2, 22.0, 15.6 | 3.7, 3.4, 3.9 |
+| `truck_trips` | 135 | 69.0, 58.9, 45.8 | 23.0, 19.1, 16.8 | 3.0, 3.1, 2.7 |
+| `udf_lane_distance` | 36 | 84.5, 82.9, 59.2 | 33.7, 27.3, 21.5 | 2.5, 3.0, 2.8 |
+| `udf_sample_audit` | 12 | 70.4, 56.6, 45.0 | 25.9, 21.1, 18.7 | 2.7, 2.7, 2.4 |
+| `udf_fuel_model` | 30 | 99.1, 89.6, 67.7 | 49.3, 48.5, 41.3 | 2.0, 1.8, 1.6 |
+| A window, join and grouping in SQL | 8 | 13.3, 10.6, 10.5 | 2.00, 1.68, 1.47 | |
+| The same as a DataFrame | 8 | 12.4, 10.8, 9.8 | 1.74, 1.49, 1.60 | 0.87, 0.89, 1.09 of SQL's time |
+| 400 `withColumn` calls | | 13.6, 14.4, 10.5 | 3.6, 3.1, 2.8 | 3.8, 4.7, 3.8 |
+| `collect` of 90,000 rows | | 4.0, 4.0, 3.3 | 4.0, 3.3, 2.6 | 1.0, 1.2, 1.3 |
+| `toPandas` of 1.5 million rows | | 5.7, 5.0, 4.4 | 4.2, 3.7, 3.5 | 1.4, 1.4, 1.2 |
 
-The small ratios are Python's own time: a function for each of 14,400 groups, or the client's conversion of rows. The profile of `truck_trips`, whose four windows take most of its time, has no method above 8%.
-`show`, `first` and `isEmpty` of a table still scan it, since ties break on every column. Spark reads only its first file.
+The small ratios are Python's own time: a function for each group, or the client's conversion of rows. An earlier single pass with four cores each gave 3.8 to 10.6 for eight jobs with no function.
+
+**`truck_trips` missed the goal of 3.** Each `withColumn` was a window of its own, which buffered, numbered and sorted the rows again, where SQL would have had one. `StackedWindows` now merges those with the same keys.
+The worker's CPU time for 14 million rows and their digest went from 13.1 s to 12.1 s with no sort of ordered rows, a quicker cast of dates and a first guess in `RangeFinder`, and to 10.9 s with the merging.
+Those are means of two runs on a loaded machine, and the first three changes were not measured apart.
 
 ## PySpark's docstrings
 

@@ -39,6 +39,9 @@ Apart from that writer, every run under faults gave exactly its clean result.
 - **8 and 9.** A dynamic overwrite leaves `_SUCCESS`, and Spark's does not.
 - **10.** Three errors have another class. A misspelt option is refused. Two slips that Spark refuses are answered: `row_number` with no order, and a Parquet `BIGINT` that is declared a string. Two lines come of overwriting a folder with its own rows, which works here, while Spark fails and loses the folder.
 
+At fac97bbc all ten ran again, on disk, while three leaders and three workers were killed. Job 8 was as first written, with the racing first append, and its rows agreed.
+The rows of all agreed but for the one of job 2. Jobs 8 and 9 still have a `_SUCCESS` more, and 8 of job 10's 49 lines differ: five by the class of an error, the misspelt option, and the two of the overwrite.
+
 ## Faults aimed at a folder's commit
 
 Two sessions wrote one folder of 150 partitions in MinIO, or 600 on disk, by appends and both kinds of overwrite, while a third read it. The leader was killed (7 times) or paused (8) while `_SUCCESS` was away.
