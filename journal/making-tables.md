@@ -3,7 +3,7 @@
 ## The problem
 
 A night mostly loads and cleans tables. In Spark's dialect that took up to seven times DuckDB's CPU: each call made a `String`, and then a parser, a matcher or a `BigDecimal`.
-The goal was at most DuckDB's CPU and 1.5 times its time, for each of 15 statements. **Five meet it.** Of 32 further ones (†), eleven do.
+The goal was at most DuckDB's CPU and 1.5 times its time, for each of 15 statements. With these changes, five met it. Of 32 further ones (†), eleven did.
 
 ## The design
 
@@ -94,13 +94,7 @@ At scale 0.003 most shapes take 0.25 to 0.5 s either way, where DuckDB takes und
 
 ## What is left
 
-| Shapes | Where the time goes |
-|---|---|
-| `new_ids`, `ids_in_order` | Each row is hashed whole and moved, to [name it](random-values.md). `rand()` takes 3.9 µs a row of 17 columns. Numbering rows by file would end both |
-| `wide_latest`, `wide_distinct` | In one worker's profile, the rows are moved and then sorted for their files, and their strings are coded anew at each step. No method has over 10% |
-| `nested_*` | Parquet's levels are walked entry by entry (a quarter). `nested_explode` keeps only three cores busy |
-| `ingest_one_csv_gz` | One task inflates the file |
-| `days_of_spans` | `sequence` is two lambdas over a range, and no kernel |
+That was a sort and a move of every row for `uuid()` and for wide windows, Parquet's levels, and one task for a gzip file. [Later work](cheaper-tables.md) took these up.
 
 ## Checked by someone else
 

@@ -7,7 +7,7 @@ so its values change with the partitioning, and a retry can lose or double rows.
 
 ## Options
 
-Only the last was built.
+The last was built, and later the second for [some draws](#cost).
 
 | What names a row | Why not |
 |---|---|
@@ -32,4 +32,7 @@ and the hash includes how many draws lie below. A sample of a *stored* sample st
 
 ## Cost
 
-All columns are read and hashed, and the needed ones move once. It has not been timed. Numbering rows by file is the way to remove both, for draws straight over a scan.
+All columns are read and hashed, and the needed ones move once. A `uuid()` for each row took 3.5 times DuckDB's CPU.
+
+So a draw with no seed of its own, straight over a scan, names its row by a hash of the file's path and its number or offset there (`PlacedDraws`). That takes [1.3 times](cheaper-tables.md).
+A seeded draw keeps the hash of the columns, so that it picks the same rows after a table has been rewritten. A table that lists one file twice keeps it too.
