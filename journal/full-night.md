@@ -36,10 +36,14 @@ That flatters every row: with the old model, the fifth had a mean of 1.208. Urge
 Seeds 1 to 14 took 1.13, 1.29, 1.15, 1.24, 1.20, 1.17, 1.16, 1.13, 1.36, 1.38, 1.16, 1.21, 1.13 and 1.12 times the floor. The other six were not run. Eleven are under 1.25, so the median of 20 is too.
 The old scheduler was not run on the changed model, so how much of the gain is the model's is known only from the small night.
 
-Seed 2 had taken 1.22 before urgent tasks waited for memory, and before the memory window and other changes to placement. Neither that loss nor seeds 9 and 10, whose slots were idle for 14 to 16% of the time, were traced.
+Seed 2 had taken 1.22 before urgent tasks waited for memory, and before the memory window and other changes to placement. That was not traced.
+
+Seeds 9 and 10 were. Each has eight or more jobs of over 6 TB. While any scan waits, their exchanges get only a quarter to a third of the slots, for lack of memory, and need about two fifths.
+So 150 to 200 TB pile up, and the last third of the night is exchanges alone, with cores about half busy. Only smaller splits, or tasks that start before all their input has come, would mend that.
 
 ## What is left
 
-- A worker merges a stage's files again when its reads are short. After a rack is lost, readers come back for a twentieth of their input, which can set that off on every worker at once. That was the seed of 1.33.
+- A worker merges a stage's files again when its reads are short. After a rack is lost, readers come back for a twentieth of their input, which set that off on every worker at once. That was the seed of 1.33.
+  The model and the worker now go by the mean of all reads since the last merge. No real rack has been lost under that rule.
 - A real worker writes no file of runs under a sixteenth of its memory, and the model does. So the model overstates what too many large inputs cost.
 - More buckets would make the splits small, but every run's index larger.
