@@ -142,3 +142,11 @@ On 220 and 450 machines 1.7% and 1.2% was redone, for 5% of the workers. There t
 ## Blame
 
 [Telling a crash from a kill](crash-or-kill.md) has that decision.
+
+## A slow store under steady loss
+
+Four workers read a night from a store of 40 Mbit/s, which needs 365 s, while one was wiped every 40 s. After 700 s, 7 of 80 jobs were unfinished, and the store had sent everything nearly twice.
+A task lends its slot while it waits for the store, so each loss seemed to cost a second or two, and nothing was copied.
+
+Runs are now priced by those waits too. The same night then had 2 jobs unfinished at 700 s, and the store had sent as much. Each is one run on a loaded machine. So this is not mended: a wait is only a guess at what the store lost.
+Pricing by bytes, at the rate that the store has shown, was not tried.
