@@ -73,3 +73,28 @@ One pool of each engine on eight cores of a loaded machine, with 11.2 million ro
 | `DELETE` of 200 customers | 0.40, 0.44, 0.37 | 1.2, 1.3, 1.0 | 0.05 | 1.26, 0.76 | 4.9, 1.3 | 0.03 |
 
 The aim was three times. The `MERGE` seems to meet it and the `DELETE` misses it, but the load was higher during Spark's runs, so these are only hints.
+
+## Further shapes
+
+31 shapes ran on 8 million rows, on eight cores of a loaded machine, beside Spark with deletion vectors. All left equal tables. `bench/shapes/changes.sql` keeps 24 of them. These are core-seconds of one warm run, Daybreak's of its workers, so a change under a third means little.
+
+| Shape | Before | After | Spark | What changed |
+|---|--:|--:|--:|---|
+| `MERGE` of a scattered 1% | 1.1 | 0.8 | 14.3 | A key filter. The target's 40 MB of keys had moved, and now 0.8 MB do |
+| That, with deletes and updates of two columns | 3.8 | 2.2 | 18.2 | The same. 486 MB had moved |
+| A slowly changing dimension, whose source joins the target | 5.7 | Not timed | 26.5 | The estimate of that join. 512 MB had moved, and a test shows the filter |
+| `UPDATE` of every row | 11.2 | 4.2 | 40.8 | It is a load. Its rows had been stored three times, and sorted |
+| `DELETE` of 1% in 1,500 partitions | 10.9 | 6.2 | 8.9 | A task marks up to 64 files. The rest is mostly `fsync` |
+| `DELETE` of a third | 5.6 | | 3.0 | Nothing. Daybreak rewrites 142 MB, and Spark leaves the rows to a compaction |
+| `MERGE` of half | 13.6 | | 57.2 | Nothing |
+
+Estimates took the smaller table of a join to hold every key of the larger, as a dimension does. A night's changes are the opposite, so no filter seemed to pay. A cheap one is now tried wherever the small side cannot be copied, or the scan is a statement's target.
+
+A task for each delete file had asked every holder of the result for a few rows, which is files times workers. A task now takes neighbouring files, by the counts alone, so names and bytes still follow from the input.
+
+Daybreak's own row groups have about 1 MB, and each was a request. Neighbours are now fetched together, up to 8 MB.
+
+| Not built | Why |
+|---|---|
+| Writing few new rows straight from the result, with no stage between | It saves about 25 ms, and needs a special case for many partitions |
+| Counting the new rows of a large `MERGE` without storing them again | About a tenth of its CPU |

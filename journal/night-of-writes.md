@@ -75,3 +75,27 @@ The aim was 10 s and 20 requests each, in a bucket with three coordinators. It h
 A job asked for a testimony after each of its steps, though only its upload's id and its decision need one. It now asks for those alone. aa700380 also stored a commit's manifests side by side. It was undone, since seeds of the simulator, whose store has one thread, then hung or failed. The figures here were taken with it.
 A run of 59 s then still had 3.2 testimonies and 38 requests a statement, since the witness also catches up every 200 ms. Nearly all that is left guards against a race or a lost reply, so 20 is out of reach without dropping one.
 Writing a small result without counting it first would save one of some thirty steps in turn, and was not built.
+
+### Fewer requests
+
+That verdict was too quick: a third of the requests guarded nothing. A trace of the 100 statements on a loaded machine had 3,353, and 2,720 after these changes. Each row is the change in its own kind of request.
+
+| Change | Requests saved |
+|---|--:|
+| A result's upload is opened and completed without waiting for the witness, and the witness catches up after 1 s and not 0.2 s. A table's upload asks for it at once | 242 |
+| A commit that met no rival is not swept, and its list of files is deleted by name | 110 |
+| A drop spares nothing in vain. A discarded query's plan had stayed among those "being made", since its job kept a copy. Its table's files were noted, and swept later | About 130 |
+| A file of up to 64 KiB is written on condition, with no look first. A frozen sender can lock its key in MinIO for 30 s, but only within one write to a socket | 67 |
+| A version that the listing shows with the ETag and size of our own write is not read back, unless the table is new | 66 |
+| The hint is not written as a trial if this process wrote it within the last minute | 55 |
+
+Later, a worker came to remember a footer by its file's version alone, and not with the table's deletes and row numbers, so small files are read less often. Dead files are deleted 100 to a request.
+
+| Not done | It would save | Why not |
+|---|--:|---|
+| Keep a small list of files in the log | 200 | Its absence is what stops a leader that wakes late. Asking the witness instead costs as much |
+| Let workers write before their turn is witnessed | 200 | A forgotten turn is bound again under the same id, and a stale worker could overwrite its files |
+| Put a small testimony in its claim | 190 | MinIO would lock the number if the leader fell silent within the body, and stall the failover |
+| Follow the witness every 5 s, and not every second | 70 | A coordinator's note of it is what finds a state that was put back with its mark |
+
+Through PySpark, `tableExists` and each append by `saveAsTable` opened every table of the schema twice, with four requests for each. `SHOW TABLES LIKE` now opens only those that match.
