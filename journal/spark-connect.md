@@ -91,7 +91,7 @@ Rows with no order were sorted by their columns. So `first()` of a text file was
 | The server tries the first file, and then all | One large file is still read whole. Not built |
 | **Add the order only where a limit, a result or an id needs one, to rows that come straight from a scan** | Chosen |
 
-The planner then runs the first piece as a stage of its own, and reads the rest only if that has too few rows (`FirstRows`). Behind a Python function, a cache or a join, rows are still sorted and all read.
+Files were first taken by path, and a docstring failed: Spark takes the largest first. The planner runs the first piece as a stage of its own, and reads the rest only if that has too few rows (`FirstRows`). Behind a Python function, a cache or a join, rows are still sorted and all read.
 An Iceberg table's files are named after their jobs, so the same night gave another order each time. One of up to 8 MiB therefore stays sorted.
 
 ## Speed beside Spark

@@ -187,7 +187,7 @@ def test_partitioned_folders_are_written_and_name_their_files(pool, spark):
         frame = spark.range(4).withColumn("odd", F.col("id") % 2)
         frame.write.partitionBy("odd").parquet(path)
         old = spark.read.parquet(path).select("id", F.regexp_extract(F.input_file_name(), "odd=.", 0))
-        assert rows(old) == [(n, f"odd={n % 2}") for n in (0, 2, 1, 3)]
+        assert sorted(rows(old)) == [(n, f"odd={n % 2}") for n in range(4)]
         frame.write.partitionBy("odd").parquet(path, mode="append")
         with pytest.raises(PySparkException, match="has changed since"):
             old.write.parquet(path, mode="overwrite")
@@ -338,7 +338,7 @@ def test_the_first_rows_of_a_file_are_its_first_lines(pool, spark):
 def test_first_rows_read_no_further_than_they_must(pool, spark):
     (pool.folder / "long").mkdir()
     (pool.folder / "long/1.txt").write_text("".join(f"{n}\n" for n in range(3_000_000, 0, -1)))
-    (pool.folder / "long/2.txt").write_text("no number\n")
+    (pool.folder / "long/0.txt").write_text("no number\n")
     lines = spark.read.text(str(pool.folder / "long"))
     assert rows(lines.where(F.col("value").cast("int") % 2 == 1).limit(2)) == [("2999999",), ("2999997",)]
     assert not lines.isEmpty()

@@ -17,8 +17,10 @@ public final class RowPlace {
   /** A hash of the file's path below its table. */
   public static final String FILE = "\0file";
 
-  /** The file's URL. Sorted by this and their place, rows are as they lie. */
-  public static final String URL = "\0url";
+  /**
+   * The file's {@link #turnOf turn}. Sorted by this and their place, rows are as Spark reads them.
+   */
+  public static final String TURN = "\0turn";
 
   /** The row's number in its file, or in a text its offset. */
   public static final String PLACE = "\0place";
@@ -35,9 +37,14 @@ public final class RowPlace {
    */
   public static final String ANY_NAME = "row hash for any seed";
 
-  private static final Set<String> UNLISTED = Set.of(FILE, URL, PLACE, NUMBER, FileMetadata.NAME);
+  private static final Set<String> UNLISTED = Set.of(FILE, TURN, PLACE, NUMBER, FileMetadata.NAME);
 
   private RowPlace() {}
+
+  /** A text by which larger files come first, and those of one size by their URLs. */
+  public static String turnOf(PinnedFile file) {
+    return (Long.MAX_VALUE - file.size()) + file.url();
+  }
 
   public static long numberOf(int piece, long place) {
     return ((long) piece << PLACE_BITS) + place;

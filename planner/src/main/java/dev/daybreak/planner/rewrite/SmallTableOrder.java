@@ -23,7 +23,7 @@ public final class SmallTableOrder {
 
   public static Node rewrite(Node node, Map<String, PinnedTable> tables) {
     if (!(node instanceof Node.Scan scan)
-        || scan.columns().stream().noneMatch(column -> column.name().equals(RowPlace.URL))) {
+        || scan.columns().stream().noneMatch(column -> column.name().equals(RowPlace.TURN))) {
       return node;
     }
     PinnedTable table = requireNonNull(tables.get(scan.table()));
@@ -44,6 +44,6 @@ public final class SmallTableOrder {
   }
 
   private static boolean isKey(Symbol column) {
-    return column.name().equals(RowPlace.URL) || column.name().equals(RowPlace.PLACE);
+    return column.name().equals(RowPlace.TURN) || column.name().equals(RowPlace.PLACE);
   }
 }

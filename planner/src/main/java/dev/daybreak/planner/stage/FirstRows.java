@@ -50,7 +50,7 @@ record FirstRows(Cutter cutter) {
         || !order.stream()
             .map(key -> key.symbol().name())
             .toList()
-            .equals(List.of(RowPlace.URL, RowPlace.PLACE))) {
+            .equals(List.of(RowPlace.TURN, RowPlace.PLACE))) {
       return null;
     }
     Node below = node;
@@ -65,7 +65,7 @@ record FirstRows(Cutter cutter) {
         .flatMap(cut -> cut.pieces().stream())
         .min(
             Comparator.comparing(
-                    (FilePiece piece) -> piece.file().url().getBytes(UTF_8),
+                    (FilePiece piece) -> RowPlace.turnOf(piece.file()).getBytes(UTF_8),
                     Arrays::compareUnsigned)
                 .thenComparingLong(FilePiece::offset))
         .orElse(null);

@@ -18,7 +18,7 @@ record RowsAsStored(Context context) {
   Table of(Table table) {
     List<Symbol> keys =
         List.of(
-            context.ids.symbol(RowPlace.URL, Type.VARCHAR),
+            context.ids.symbol(RowPlace.TURN, Type.VARCHAR),
             context.ids.symbol(RowPlace.PLACE, Type.BIGINT));
     // The files of stored rows depend on how their job ran.
     return table.order().isEmpty()

@@ -127,8 +127,8 @@ final class LateDecoding {
                     FileMetadata.of(escaped(file.url()), file.size(), file.modifiedMs())));
       } else if (symbols.get(i).name().equals(RowPlace.FILE)) {
         partitionValues[i] = ConstantColumns.of(Literal.of(Type.BIGINT, hashOf(file.url())));
-      } else if (symbols.get(i).name().equals(RowPlace.URL)) {
-        partitionValues[i] = ConstantColumns.of(Literal.of(file.url()));
+      } else if (symbols.get(i).name().equals(RowPlace.TURN)) {
+        partitionValues[i] = ConstantColumns.of(Literal.of(RowPlace.turnOf(file)));
       } else if (i != placeColumn && inSource[i] < 0 && !folder.equals(before)) {
         partitionValues[i] = ConstantColumns.of(Partitions.valueOf(symbols.get(i), folder));
       }
