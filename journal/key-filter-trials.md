@@ -19,3 +19,18 @@ and scans in all about a tenth of the night's 123 GB. Pools of hundreds already 
 
 The trial is an ordinary logged stage, whose one row is read from its summary's bounds. It takes the place of the filter's stage if the filter is useless, and comes before it otherwise.
 It runs only where the filter's bytes would cost three times as much, and a doubtful trial makes the filter.
+
+## What it gains by itself
+
+Three jobs on a week at scale 0.6 ran in one process, cut for 20 workers, with trials forced on and forced off. A filter's copies are its size times the workers.
+
+| For each job | Without a trial | With one |
+|---|--:|--:|
+| Copies of the filter, MB | 21 | 0 |
+| From the files, MB | 109 to 144 | 126 to 161 |
+| Core-seconds | 1.0 to 1.5 | 1.1 to 1.5 |
+
+So at that size it gains nothing, and the rule rightly makes no trial. Its cost stays the same as tables and pools grow.
+
+Five rounds of the private night on 20 real workers had 60 trials. They took 4.8 core-seconds and 1.1 GB from the store, and 55 were followed by no filter.
+The other five filters had 4 MB each. At that size the 55 would have sent 4.4 GB, beside the night's 187.

@@ -54,20 +54,20 @@ Each row was measured by itself, on a loaded machine, and most in one process.
 |---|---|
 | [Wide tasks for the scans of a month](wide-tasks.md#the-night-never-used-them) | Three scans write 57% fewer bytes on three workers. On 30, those are 5.6 of the night's 42 GB of runs |
 | [No deferring where it is wasted](wide-tasks.md#the-night-never-used-them) | 7% of the CPU of five jobs with wide tasks, and up to a quarter of `hub_traffic`'s |
-| [A trial of each large key filter](key-filter-trials.md) | By the stages' accounts, up to 2 of the 38 GB between 30 workers. Not measured on a pool by itself |
+| [A trial of each large key filter](key-filter-trials.md) | By the stages' accounts, up to 2 of the 38 GB between 30 workers. [Its own figures](key-filter-trials.md#what-it-gains-by-itself) came later |
 | [A test moves in place of its text](reading-once.md) | 6% of `lane_load`'s bytes |
 | [Snappy's rising ids](parquet-scan.md#snappy-again) | Under 1% of the tasks' CPU |
 | Reusing large arrays (52f6df35) | Not timed by itself. The collector is now about 4% of a worker of 3 GB, and was 6% of one of 2 GB |
 
-**Together they made no difference that three rounds could show.** On one quiet machine with eight workers, [the night](../docs/benchmarks.md#beside-the-last-release) took 12.9 s against 12.6 clean, and 13.9 against 13.9 with losses.
+**Together they made no difference that three rounds could show.** On one quiet machine with eight workers, the night at scale 0.7 took 12.9 s against 0.5.0's 12.6 clean, and 13.9 against 13.9 with losses.
 Its CPU was 176 core-seconds against 172, and 169 against 181. Workers sent each other 2.7, 2.6 and 2.4 GB in the clean nights, against 2.7, 3.0 and 2.5. That pool is too small for the trials, and its bytes cost little.
-So the goal of four times Comet's speed is missed, at 3.8. Comet's third round did not fit the time that was set.
+So the goal of four times Comet's speed is missed, at 3.8 with losses and 3.6 clean. Comet took 47.6 and 45.7 s clean, and 54.7 and 51.0 with losses. Its third round did not fit the time that was set.
 
 ## What stands between this and twice the limit
 
 - **The stores' links.** Thirty workers read 84 GB from three stores in 88 to 100 s, which is about all that those can send. The sizes of the columns that the jobs name add up to 85 GB.
   If each team's jobs read a chunk only once it would be 73. That needs a cache of chunks on the workers' disks, and scans that return to the same workers. Comet reads only a tenth more.
-- **Bytes between workers are near their entropy.** A row of `lane_load` has 45 bits, of which 26 are its key, after its bucket and its order have given back 16. Only combining makes them fewer.
+- **Bytes between workers are near their entropy.** A row of `lane_load` has 45 bits, of which 26 are its key, after its bucket and its order have given back 16. Only combining makes them fewer, or so we thought: [keys repeat](repeated-keys.md).
 - **Operators are flat.** Tasks are 66% of a warm worker, and under 4% of their time is in code that is not fully compiled. The largest method has 6%, and the next 3%.
 
 | Tried, or priced | Outcome |

@@ -25,6 +25,16 @@ The last two read their key and status once, which by the columns' sizes is 137 
 
 ## Sharing a scan
 
+Three queries later ran at scale 0.6 with `SiblingTotals` alone switched off and on, both at once, cut for eight workers.
+
+| Query | MB from the files | MB of runs, and of their copies | Core-seconds |
+|---|---|---|---|
+| Departures joined to deliveries | 269 to 135 | 10 to 19 | 0.70 to 0.69 |
+| `EXISTS` and `NOT EXISTS` | 186 to 106 | 7 to 18 | 0.46 to 0.48 |
+| Three totals under different filters | 399 to 207 | 0 | 0.89 to **1.27** |
+
+It halves what is read, and saves no CPU on local files.
+
 The merged aggregate is a `WITH`, which works in any place of a plan. Its groups are then stored and moved once more, and no join's keys can filter its scan.
 So it is made only if its filters or keys leave few groups, and no join on it is selective. Three scalar subqueries for one day's shipments therefore still read the table three times.
 Merging at the joins themselves would keep the key filters, and was not built.
