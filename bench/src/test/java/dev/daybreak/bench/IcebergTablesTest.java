@@ -181,7 +181,7 @@ class IcebergTablesTest {
     StageProfile today = stages.getFirst();
     StageProfile totals = stages.get(1);
     assertThat(today.rows()).isLessThanOrEqualTo(ROWS_A_NIGHT);
-    assertThat(totals.splits()).isEqualTo(4);
+    assertThat(totals.splits()).isEqualTo(8);
     assertThat(totals.rows()).isEqualTo(1_100_000);
     assertThat(requireNonNull(totals.account()).peerBytes())
         .isLessThan(requireNonNull(totals.bytes()) / 20);
@@ -365,7 +365,7 @@ class IcebergTablesTest {
               "--append")
           .orThrow();
     }
-    assertThat(digests(table)).hasSize(4).isEqualTo(digests(local));
+    assertThat(digests(table)).hasSize(8).isEqualTo(digests(local));
   }
 
   private static List<String> digests(String table) {
