@@ -29,7 +29,7 @@ One 32-core AMD EPYC ran four parts of the list at once, each on a new pool of e
 | `regex_extract` | 1.16/5.57, 0.87/4.76, 0.77/3.97 | 0.51 / 0.37 | 0.92/4.77, 0.80/4.26, 0.87/4.93 | 1.69/12.20, 1.61/11.79, 1.71/12.03 | 0.51 / 0.39 |
 
 The single gzip file was the first job of its pool, and its CPU rose. One task reads it, on any of four workers, so its three rounds seldom meet compiled code; the cause of the rise was not isolated.
-After other CSV on a loaded machine, it took 1.0 times DuckDB's CPU before these changes and 1.2 after, in single runs.
+On a loaded machine its three rounds took 6.8, 5.7 and 3.5 core-seconds. After other CSV there, it took 1.0 times DuckDB's CPU before these changes and 1.2 after, in single runs.
 
 ## The floor
 
@@ -62,6 +62,7 @@ Casts that fail without an exception, `url_encode` on bytes and `sequence` of da
 | Code each batch's numbers as it comes | Writing `wide` took 357 to 438 ms, against 273 to 303. The dictionaries of 120 columns outgrow the cache |
 | That, with no branch in the first probe | 339. So values wait until there are 8,192, and the probe was kept for those |
 | Buckets of 131,072 rows | Four times the files for tables of a million rows. Not timed |
+| Add gzip CSV, nested JSON Lines and `explode` to the training of the JVM's cache | No clear gain, in two pairs. A first load of JSON took 19.3 and 23.8 core-seconds against 20.8 and 23.2, and the best later one 4.7 and 5.0 against 4.0 and 4.3. Not committed |
 | Pack a wide row into one nested value for its move | Not built: it would take about twice the bytes on the wire |
 
 ## The latest row of each key
@@ -99,4 +100,4 @@ One run each on the loaded machine at 6d8d466a, as core-seconds of Daybreak and 
 | Nested values | They are put together row by row, and taken apart again: half of a copy's CPU. Passing leaves through would need a new kind of column |
 | `unpivot`, and joins with a small table | They are hashed and sorted, though their order could be kept |
 | `format_string`, `format_number` | The JDK's formatters take half of the shape |
-| Any first job | It takes two to four times the CPU of the third, since the workers compile |
+| Any first job | It takes two to five times the CPU of the third, since the workers compile |
