@@ -301,8 +301,10 @@ class IcebergTablesTest {
     proxy.follow(
         request -> {
           byte[] reply = request.pass();
+          // The job has then seen its own version in the folder.
           if (request.method().equals("GET")
-              && request.target().endsWith("raced/metadata/v2.metadata.json")
+              && new String(reply, UTF_8).contains("v2.metadata.json</Key>")
+              && request.target().contains("raced")
               && due.getAndSet(false)) {
             reader.put(metadata + "v2.metadata.json", theirs, Condition.ALWAYS);
             reader.delete(temporary);
