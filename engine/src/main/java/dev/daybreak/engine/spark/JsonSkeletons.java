@@ -10,6 +10,7 @@ import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -58,7 +59,15 @@ public final class JsonSkeletons {
         LEAVES,
         () -> {
           Function<String, Optional<Type>> types = JsonSchemas.ofLines(DocumentOptions.NONE);
-          return args -> leavesOf(types.apply(args.text(0)).orElseThrow()).toList();
+          return args -> {
+            Type type =
+                types.apply(args.text(0)).orElseThrow(() -> new Rejected("the text is no JSON"));
+            // Each leaf repeats the keys above it.
+            var chars = new AtomicLong();
+            return leavesOf(type)
+                .peek(leaf -> args.requireRoom(chars.addAndGet(leaf.length())))
+                .toList();
+          };
         });
   }
 
