@@ -24,6 +24,8 @@ The last row is weak evidence: generated rows did not pass those jobs' filters a
 
 Spark's failures are mostly inputs that the project does not define (refinery), and Hive's own rules, such as `from_utc_timestamp` of a number, or overwriting a table that the query reads (shop).
 
+At f1a52688 both projects were run again, on both engines, and the last four rows came out the same.
+
 ## What still differs
 
 | Cause | Count |
