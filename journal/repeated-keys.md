@@ -13,7 +13,7 @@ The stages' accounts had 212 GB of runs.
 | Partial aggregates and tops of scans | About 40 | 41 to 96 | About 24 |
 | Shared exchanges of a day's scans, within a team | 19 | 108 to 112, written twice | |
 
-We had called these [near their entropy](private-night-budget.md), which holds only if all keys differ. Half of the keys among two million scans are repeats.
+We had called these [near their entropy](private-night-budget.md), which holds only if all keys differ. Of two million scans, half repeat a key.
 
 ## What each change gains
 
@@ -27,7 +27,7 @@ In one process at scale 0.6, cut for 20 workers, with all variants at once on a 
 | `customer_margin`, a week | 78 | 78 | 71 |
 | Samples in writing blocks | 1,070 | 1,177 | 1,220 |
 
-Without the longer blocks, repeated keys saved 7% of such jobs, and with them 9%, when cut for eight workers. The jobs' CPU did not change by more than its noise.
+Without the longer blocks, repeated keys saved 6% of such jobs, and with them 8%, when cut for eight workers. The jobs' CPU did not change by more than its noise.
 
 | Change | Job | MB | Core-seconds |
 |---|---|---|---|
@@ -39,7 +39,7 @@ All 80 jobs went from 3,368 MB to 3,142, in 98 and 97 core-seconds. On eight rea
 
 ## Wide tasks, again
 
-Three scans of a month wrote 250 million rows each on those 20 workers, and only one of fifteen seemed to combine for a whole worker. By arithmetic a split would have saved 0.87 MB, and the rule asked for 0.84, so chance decided.
+Three scans of a month wrote 250 million rows each on those 20 workers, and of ten that we looked at only one seemed to combine for a whole worker. By arithmetic a split would have saved 0.87 MB, and the rule asked for 0.84, so chance decided.
 It priced a byte at both ends of its move, and now also counts the disk. Those scans should then write about a third less, or 4% of the night. **That was not measured on a pool.**
 
 ## What failed, or was only priced
