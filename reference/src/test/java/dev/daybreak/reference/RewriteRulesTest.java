@@ -27,7 +27,7 @@ class RewriteRulesTest extends StagedQueries {
           row_number | n % 10 = 1       | ''
           row_number | n <= 1001        | ''
           row_number | v <= 3           | ''
-          rank       | n <= 3           | ''
+          rank       | n > 3            | ''
           """)
   void onlyABoundOnARowNumberBecomesATopPerGroup(String function, String filter, String top) {
     String sql =
@@ -35,6 +35,19 @@ class RewriteRulesTest extends StagedQueries {
             .formatted(function, filter);
     for (Language language : Language.values()) {
       assertThat(operators("Top", sql, language)).as("%s", language).isEqualTo(top);
+    }
+  }
+
+  /** A top would drop rows that tie. It may only find the best values, in a second scan. */
+  @ParameterizedTest
+  @CsvSource({"tag, 2, true", "v, 1, false"})
+  void aBoundOnARankNeverCutsTheRowsThemselves(String partition, int scans, boolean hasTop) {
+    String sql =
+        "SELECT * FROM (SELECT v, rank() OVER (PARTITION BY %s ORDER BY id) AS n FROM facts) WHERE n <= 3"
+            .formatted(partition);
+    for (Language language : Language.values()) {
+      assertThat(operators("Top", sql, language).isEmpty()).isNotEqualTo(hasTop);
+      assertThat(operators("Scan", sql, language).split("facts", -1)).hasSize(scans + 1);
     }
   }
 

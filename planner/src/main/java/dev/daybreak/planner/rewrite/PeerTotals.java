@@ -87,17 +87,22 @@ public final class PeerTotals {
     return new Node.Project(ordered, Nodes.concat(kept, outputs()), Nodes.concat(kept, values));
   }
 
-  /** The window's rows: each row of its input, with the results of its group. */
-  public Node joined(Node rows, Node groups) {
+  /**
+   * Each of the rows, with the results of its group.
+   *
+   * @param peersOfRows what the rows call the {@link #peers}
+   */
+  public Node joined(Node rows, List<Symbol> peersOfRows, Node groups) {
     List<Symbol> peers = peers(window);
     List<Node.Join.Key> keys =
-        peers.stream().map(own -> new Node.Join.Key(own, like(own), true)).toList();
+        peersOfRows.stream().map(own -> new Node.Join.Key(own, like(own), true)).toList();
     Node results =
         new Node.Project(
             results(groups, peers),
             Nodes.concat(keys.stream().map(Node.Join.Key::right).toList(), outputs()),
             Nodes.concat(peers, outputs()));
-    return new Node.Join(JoinKind.INNER, rows, results, keys, List.of(), window.outputs());
+    return new Node.Join(
+        JoinKind.INNER, rows, results, keys, List.of(), Nodes.concat(rows.outputs(), outputs()));
   }
 
   private List<Symbol> outputs() {

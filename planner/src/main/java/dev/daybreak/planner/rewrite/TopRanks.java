@@ -10,6 +10,7 @@ import dev.daybreak.plan.WindowFunction;
 import dev.daybreak.planner.cost.Estimator;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Moves only the rows that can pass a filter such as {@code rank() <= 3}, where partitions are few.
@@ -30,35 +31,35 @@ public final class TopRanks {
       return node;
     }
     Rescans rescans = new Rescans(estimator, ids);
-    List<Symbol> peers = PeerTotals.peers(window);
     for (WindowCall call : window.calls()) {
       long limit = RankFilters.limit(filter, call.output());
       if (RankFilters.isSmall(limit)
           && rescans.areFew(window, window.partition(), limit)
-          && rescans.ifCheaper(window, peers, rows -> best(rows, window, call, (int) limit))
-              instanceof Node best) {
-        return Nodes.withInput(filter, Nodes.withInput(window, among(window.input(), best, ids)));
+          && rescans.again(window) instanceof Node.Window copy
+          && rescans.ifCheaper(best(copy, call, (int) limit), window) instanceof Node best) {
+        return Nodes.withInput(filter, Nodes.withInput(window, among(window, copy, best)));
       }
     }
     return node;
   }
 
-  private static Node best(Node rows, Node.Window window, WindowCall call, int limit) {
+  private static Node best(Node.Window window, WindowCall call, int limit) {
+    List<Symbol> peers = PeerTotals.peers(window);
     Node ranked =
         call.function() == WindowFunction.DENSE_RANK
-            ? new Node.Aggregate(rows, rows.outputs(), List.of(), false)
-            : rows;
+            ? new Node.Aggregate(window.input(), peers, List.of(), false)
+            : Nodes.select(window.input(), peers);
     return new Node.TopPerGroup(ranked, window.partition(), window.order(), limit, false);
   }
 
-  private static Node among(Node rows, Node best, Ids ids) {
+  private static Node among(Node.Window window, Node.Window copy, Node best) {
+    List<Symbol> own = PeerTotals.peers(window);
+    List<Symbol> others = PeerTotals.peers(copy);
     List<Node.Join.Key> keys =
-        best.outputs().stream()
-            .map(own -> new Node.Join.Key(own, ids.symbol(own.name(), own.type()), true))
+        IntStream.range(0, own.size())
+            .mapToObj(i -> new Node.Join.Key(own.get(i), others.get(i), true))
             .toList();
-    Node renamed =
-        new Node.Project(
-            best, keys.stream().map(Node.Join.Key::right).toList(), List.copyOf(best.outputs()));
-    return new Node.Join(JoinKind.SEMI, rows, renamed, keys, List.of(), rows.outputs());
+    Node rows = window.input();
+    return new Node.Join(JoinKind.SEMI, rows, best, keys, List.of(), rows.outputs());
   }
 }

@@ -27,16 +27,14 @@ public final class WindowJoins {
 
   /** From the top down, so that an upper window still finds its way to the scan. */
   private Node visit(Node node) {
-    if (node instanceof Node.Window window && PeerTotals.suit(window) && hasFewGroups(window)) {
-      var totals = new PeerTotals(window, ids);
-      List<Symbol> peers = PeerTotals.peers(window);
-      List<Symbol> read =
-          Nodes.concat(
-              peers, totals.totals().stream().flatMap(call -> call.args().stream()).toList());
-      if (rescans.ifCheaper(
-              window, read, rows -> new Node.Aggregate(rows, peers, totals.totals(), false))
-          instanceof Node groups) {
-        return totals.joined(visit(window.input()), groups);
+    if (node instanceof Node.Window window
+        && PeerTotals.suit(window)
+        && hasFewGroups(window)
+        && rescans.again(window) instanceof Node.Window copy) {
+      var totals = new PeerTotals(copy, ids);
+      Node all = new Node.Aggregate(copy.input(), PeerTotals.peers(copy), totals.totals(), false);
+      if (rescans.ifCheaper(all, window) instanceof Node groups) {
+        return totals.joined(visit(window.input()), PeerTotals.peers(window), groups);
       }
     }
     return Nodes.mapInputs(node, this::visit);

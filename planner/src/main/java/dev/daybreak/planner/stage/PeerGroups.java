@@ -34,7 +34,7 @@ final class PeerGroups {
     Node partial = new Node.Aggregate(cutter.readAgain(buckets), peers, steps.first(), true);
     Node groups = new Node.Aggregate(moved(partial, peers), peers, steps.second(), false);
     // A join reads its sides' buckets in step, so it cannot take only some of a stage's.
-    return totals.joined(moved(buckets, peers), groups);
+    return totals.joined(moved(buckets, peers), peers, groups);
   }
 
   private Node moved(Node rows, List<Symbol> keys) {
