@@ -82,13 +82,15 @@ The aim was three times. The `MERGE` seems to meet it and the `DELETE` misses it
 |---|--:|--:|--:|---|
 | `MERGE` of a scattered 1% | 1.1 | 0.8 | 14.3 | A key filter. The target's 40 MB of keys had moved, and now 0.8 MB do |
 | That, with deletes and updates of two columns | 3.8 | 2.2 | 18.2 | The same. 486 MB had moved |
-| A slowly changing dimension, whose source joins the target | 5.7 | Not timed | 26.5 | The estimate of that join. 512 MB had moved, and a test shows the filter |
+| A slowly changing dimension, whose source joins the target | 3.7 | 2.5 | 26.5 | The estimate of that join. 512 MB had moved, and now 6 do. These two figures are of its tasks alone |
 | `UPDATE` of every row | 11.2 | 4.2 | 40.8 | It is a load. Its rows had been stored three times, and sorted |
 | `DELETE` of 1% in 1,500 partitions | 10.9 | 6.2 | 8.9 | A task marks up to 64 files. The rest is mostly `fsync` |
 | `DELETE` of a third | 5.6 | | 3.0 | Nothing. Daybreak rewrites 142 MB, and Spark leaves the rows to a compaction |
 | `MERGE` of half | 13.6 | | 57.2 | Nothing |
 
 Estimates took the smaller table of a join to hold every key of the larger, as a dimension does. A night's changes are the opposite, so no filter seemed to pay. A cheap one is now tried wherever the small side cannot be copied, or the scan is a statement's target.
+
+The first rule for that estimate asked for the range of the smaller side, which a stored stage forgets. Its test passed all the same, and only a run on a pool showed it.
 
 A task for each delete file had asked every holder of the result for a few rows, which is files times workers. A task now takes neighbouring files, by the counts alone, so names and bytes still follow from the input.
 

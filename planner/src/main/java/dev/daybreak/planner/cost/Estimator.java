@@ -334,9 +334,8 @@ public final class Estimator {
       Spread key = referring.column(keys.getFirst());
       double range = key.max() - key.min() + 1;
       domain = range > domain ? range : domain;
-      Spread few = smaller.column(ofSmaller.getFirst());
       if (Math.abs(range - key.tableRows()) < key.tableRows() / 2
-          && few.max() - few.min() > SCATTERED_RANGE_PER_ROW * few.tableRows()) {
+          && range > SCATTERED_RANGE_PER_ROW * smaller.tableRows(ofSmaller)) {
         return domain;
       }
     }
