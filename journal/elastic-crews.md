@@ -103,7 +103,7 @@ Each figure is the median of three seeds, with two slots, and the seeds differ b
 
 On even machines, letting runs fill half of a crew's memory cut the requests on 600 from 11,800 to 9,100. It wrote half as much again to disk, and took 78.6 s for 78.9. Narrow crews for short jobs too took 78.0 s.
 None gains more than the seeds differ, so none was kept. They are in the commit "Try rival rules for crews, task sizes, spare slots and slow stores behind switches".
-[On 220 real workers](pool-of-600.md#on-220-workers-afterwards), 2.2 times the requests came with 4% more CPU in all.
+[On 220 real workers](pool-of-220.md#against-a-control), 2.2 times the requests came with 4% more CPU in all.
 
 ## Eight slots on one core
 
@@ -173,7 +173,16 @@ Two real workers ran the six month-long jobs at scale 0.4, one at a time, with t
 On 600 workers those jobs have 16,384 buckets of 540,000 rows. A quarter as many would save 2.2 s in blocks, and cost 2.1 s in lanes, so the count stays.
 Against 2,048 buckets of 220,000 rows on 30 workers, short blocks cost about 3 s of 25 and large lanes 1 to 2. That is what remains of the growth, and it ends at 16,384 buckets, as runs then grow.
 
-LONGER
+The longer tasks were run by themselves on two workers of eight slots and one core, with the six jobs at once and 16,384 buckets.
+To be like a large pool, they had no owners or wide tasks, and ranges of up to eight splits. Each row has four warm runs on a loaded machine.
+
+| Tasks of scans that combine | Blocks served, millions | MB between the workers | The workers' CPU, s |
+|---|---|---|---|
+| As long as any others | 1.67 to 1.76 | 630 to 657 | 43 to 49 |
+| Ten times their blocks' cost, within an even part of eight slots | 1.22 to 1.47 | 543 to 607 | 41 to 52 |
+| **The same, of two slots** | 1.11 to 1.52 | 560 to 628 | 37 to 50 |
+
+So they save a fifth of the blocks and a tenth of the bytes. The CPU shows nothing through the noise, and nor does the last change. On 220 real workers, a worker served twice the control's blocks, where 600 had served 4.8 times.
 
 ## Replicas and admission
 
@@ -204,6 +213,16 @@ With start-up caches and on a quiet machine, that difference is gone. `bench/com
 | Its small jobs' p95 | 3.3, 3.9, 3.1 | 3.5, 3.9, 3.6 |
 | Totals, at 2 | 2.4, 2.6, 2.6 | 2.5, 2.6, 2.4 |
 | Deep, at 0.5 | 6.0, 6.7, 6.7 | 7.1, 6.7, 6.4 |
+
+A later race ran f1a52688 in the same way, with seed 48211. The night with losses is each cluster's second run. Every answer was right.
+
+| Seconds | 0.5.0 | f1a52688 | Medians |
+|---|---|---|--:|
+| The night, at scale 0.8 | 11.1, 8.8, 9.3 | 9.5, 9.6, 9.2 | +2% |
+| Its small jobs' p95 | 3.5, 2.9, 3.1 | 3.6, 3.1, 3.1 | 0% |
+| With three losses | 9.0, 9.7, 10.5 | 9.8, 8.1, 7.9 | −16% |
+| Totals, at 2 | 2.8, 2.3, 2.5 | 2.3, 2.4, 2.3 | −8% |
+| Deep, at 0.5 | 6.5, 6.5, 7.3 | 5.8, 6.3, 8.1 | −3% |
 
 On 30 separate one-core machines, with seed 60417, the private night at scale 2 took 88.3 s on 45fd89dd, and 93.0 and 99.8 on 0.5.0. Its requests to peers halved, from 120,000 to 61,000.
 Small jobs' p95 was 21 s, against 32 and 27. Without stand-ins it took 90.1 s, and with eight slots 101.6. Deep took 33.5 s against 31.6, in single runs, the first of them beside [a slow store](slow-stores.md#one-slow-server-that-every-table-lies-on).

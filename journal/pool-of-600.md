@@ -155,35 +155,4 @@ These are of the clean night's stages, for each worker, against 30 workers of ei
 | From peers, MB | 1,340 | 1,900 | A small job no longer fits one worker (136 MB). Two scans that waited long were also sent on before their readers began (240 MB) | The first stays |
 | Until half of the jobs began, s | 3 | 16 | Pins dropped late footers, and read the slow store's files one after another | [Late answers are used](slow-stores.md#pins) |
 
-## On 220 workers, afterwards
-
-Commit 210bd811 ran on 220 workers of two slots, five on each machine, and then as seven pools of 30. Each figure is one run, and every answer was right.
-
-| | 220 workers | The control | Efficiency |
-|---|--:|--:|--:|
-| The long night, s | 94.9 | 92.7 | 98% |
-| With 11 wiped and the leader killed, s | 100.0 | | |
-| Its small jobs' p95, s | 43.7 | 31.9 | |
-| For each worker: CPU in s, requests, and millions of blocks | 71.6, 4,750, 0.74 | 68.6, 2,110, 0.37 | |
-| Totals, s | 30.8 | 32.2 | 104% |
-| Deep, s | 48.0 | 62.4, and 38.9 at best | |
-
-The control's deep had no warm run before it, so it shows nothing. The first deep on 220 took 70.8 s and read 87 GB where the second read 51: a new leader knows no sharers, so jobs began alone and started over.
-
-### Deep waits for its last fetches
-
-Deep's cores had no task for 27% of the time. Its tasks were not too few. In seven stages the last task waited 5 to 7.6 s for its input, on a mostly idle worker, and a duplicate then fetched such an input in 0.1 to 0.3 s.
-Most were on three machines, so we suspect their links. Two rules had held the duplicates back.
-
-| Rule | Now |
-|---|---|
-| A fetch was late at 2.5 times the stage's usual one, which was timed while all workers fetched at once | At 1.5 times |
-| No duplicate while most of a stage's tasks waited for input, which its last two always did | They must be on over a tenth of its workers |
-
-Had each duplicate begun when its stage was 90% done, the last job would have ended up to 9 s sooner. That is arithmetic. The model has no fetches that stall, and shows no change either way.
-Duplicating started tasks at 1.5 times their pace in a stage's last tenth gained nothing there, and was not kept.
-
-## 1,012 workers of 700 MB
-
-They ran 23 to a machine, and a limit of 360 s ended the shared night at 76 of 80 jobs. Fetching and serving took 24,400 of their 57,600 CPU seconds, compiling 12,500, and slots 7,700.
-Such a worker keeps about 400 connections, and a shared table lies on all of its 1,011 peers. So we infer that most requests began with a handshake. A worker now greets only as many peers as it keeps.
+[A later run on 220 workers](pool-of-220.md#against-a-control) had the turns and the longer tasks.

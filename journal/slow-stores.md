@@ -116,7 +116,7 @@ Such a night lasts as long as the slow server takes over its bytes, whatever the
 | A timeout's longer limit was undone by the next quick server | It stays while any call is slow |
 | Stalled scans got duplicates, unless four workers or more were late | None once a tenth of the workers, and two, are stalled |
 
-5033a68e has the first three, and bb3f353d all six. They were not timed one by one.
+5033a68e has the first three, and bb3f353d all six. [Each by itself](#what-each-change-gains) is below.
 
 `bench/drive local` ran `night+private:thin-store=80@0s` on four workers and ten stores, at scale 0.03 each. The first store sends 10 MB/s, and 594 MiB in a clean night, so the floor is 62 s.
 The machine was loaded, so the bytes mean more than the times. Each figure is one run, and every answer was right.
@@ -169,3 +169,54 @@ That store also closed the connections of uploads that it turned away. Each fail
 
 After the scans, stages of 50 to 70 s waited 20 to 40 s for their last tenth, mostly on two machines that the host had slowed. A task is now late sooner by its worker's slowness.
 In the contest `grey` the long nights' medians fell by 0 to 3%, which is within their ranges, and the short ones did not change.
+
+## What each change gains
+
+Each row leaves one change out, by the switches of a20b01ba. The run is `night+private:thin-store=80@0s` on four workers and ten stores, at scale 0.02 each, twice on one cluster.
+The machine was loaded, so the bytes mean more than the times. The floor is about 40 s, and every answer was right.
+
+| Without | The thin store sent, MiB | Night, s | Small jobs' p95, s | Median job, s |
+|---|---|---|---|---|
+| **Nothing** | 404, 399 | 48.9, 45.3 | 36, 30 | 25, 18 |
+| Scans earning their stand-ins | 409, 421 | 49.9, 49.4 | 40, 33 | 24, 22 |
+| Leaving a stalled stage's queued scans | 402, 399 | 50.1, 45.7 | 33, 36 | 21, 21 |
+| The wait after a break that did not help | 467, 472 | 58.1, 53.7 | 41, 38 | 27, 25 |
+| Keeping a longer timeout | 416, 418 | 53.9, 48.0 | 34, 35 | 25, 20 |
+| Sparing stalled scans their duplicates | 488, 468 | 56.7, 51.0 | 33, 34 | 22, 20 |
+| **Nothing, where that store takes four calls at once** | 381, 386 | 48.7, 44.1 | 45, 39 | 25, 24 |
+| Pauses that shrink only when a repeat is served | 404, 385 | 48.0, 43.4 | 42, 40 | 23, 20 |
+| Turns | 381, 418 | 45.9, 45.6 | 40, 41 | 33, 35 |
+
+So the breaks and the duplicates each save a sixth of that store's bytes, and the timeout and the stand-ins 3 to 4%. The queued scans and the pauses show no gain here, though the pauses spare 6% of all calls.
+Turns end the median job 28% sooner, and not the night. The first of those rows does not bring back the cancelling of stand-ins, whose code is gone.
+
+## Only its readers wait
+
+`night+apart` keeps each team's tables on one of ten stores, of 100 MB/s each. Four workers ran it at scale 0.1, with links of 25 MB/s, twice on one cluster and each time after a clean run.
+The machine was loaded, and every answer was right. The figures are the median job's and the last one's seconds.
+
+| The first store sends | Build | Its jobs | The other stores' jobs | Those, in the clean run before |
+|---|---|---|---|---|
+| A tenth as fast | 0.5.0 | 8.3, 20.5; 6.6, 17.6 | 8.9, 23.9; 7.9, 21.6 | 7.2, 22.5; 7.4, 21.7 |
+| | 75feebe6 | 6.6, 17.5; 7.9, 18.0 | 8.1, 22.2; 8.6, 23.1 | 11.0, 24.9; 6.9, 21.3 |
+| A fiftieth | 0.5.0 | 58.5, 97.8; 42.6, 101.6 | 6.2, 20.3; 7.5, 22.5 | 7.5, 21.8; 8.0, 22.3 |
+| | 75feebe6 | 46.1, 66.3; 29.0, 48.2 | 8.0, 28.0; 8.2, 20.9 | 9.3, 22.9; 9.9, 25.4 |
+
+At a tenth, that store was still quick enough to delay nobody, so we went on. At a fiftieth its own jobs took four to six times as long, and the others' times stayed within what clean runs differ by, but for one last job of 28 s.
+The release spares the others here too, as the workers' links bound this night more than their slots. It takes nearly twice as long over the slow jobs. `StoreTroubleTest` holds one table's reads, and has other jobs end meanwhile.
+
+## Pins
+
+On 600 workers half of the jobs had not begun after 16 s, and the leader read 12,800 footers itself. Workers fetch them 16 at a time, so one slow store in 60 made a quarter of the answers late.
+The leader dropped those, and read their files in order, 48 ahead. So it waited for the slow store's files one after another. It now reads only what it reaches before the late answer comes.
+
+One process pinned the private night's tables, with as many files as 60 stores have, through 600 made-up workers. One file in 60 took 1 to 3 s. Each figure is one run, on a loaded machine.
+
+| | The leader's own reads | Until half of the jobs were pinned, s | 90% | All |
+|---|--:|--:|--:|--:|
+| The real night, until their first tasks | 12,842 | 16 | 33 | |
+| No slow store | 0 | 3.5 | 4.6 | 5.1 |
+| Late answers are dropped | 12,522 | 17.7 | 39.5 | 83.7 |
+| **They are used** (1a2fbc5c) | 2,269 | 5.2 | 6.8 | 7.4 |
+
+Pins still take no turn at a full store: they go first. A night has about 900 footers on one store, most of them wanted before any scan begins, and a job that is not pinned cannot even be ranked. Making them yield was not built.
