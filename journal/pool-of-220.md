@@ -185,6 +185,7 @@ Most were on three machines, so we suspect their links. Two rules had held the d
 | No duplicate while most of a stage's tasks waited for input, which its last two always did | They must be on over a tenth of its workers |
 
 Had each duplicate begun when its stage was 90% done, the last job would have ended up to 9 s sooner. That is arithmetic. The model has no fetches that stall, and shows no change either way.
+On c2326a2c and other machines, no stage's last tasks waited over 4.5 s for their input. Deep then ended 25 s after its largest scan, against 38, but that run was cold and its stages were cut differently.
 Duplicating started tasks at 1.5 times their pace in a stage's last tenth gained nothing there, and was not kept.
 
 ### A slow store again
