@@ -1,10 +1,43 @@
 # A disk-bound night of ten minutes
 
-## The question
+## The problem
 
-No night on real machines has lasted over a few minutes while it was bound by its disks and kept losing workers. Spark with Comet has not run one either.
-On one machine, twenty workers share one disk, and have no cores left for the stores.
+Every timed night had lasted about a minute, and had fitted the workers' memory. A real one is long, is bound by its disks, and loses machines late.
+The goals were 1.05 and 1.2 times the ideal for losing 5% and 30% of the workers, and four times Comet's speed. The *ideal* is the clean time, scaled by the capacity that was lost.
 
-**What do losses of 5% and 30% cost such a night on 20 workers, against the ideal, and how does Comet fare under the same losses?**
+## Method
 
-Each engine gets a pool of its own, with 20 two-core workers and six four-core stores.
+Twenty two-core workers of two slots, six stores and three coordinators each had a machine. Each store held one part of `night,scale=1,seed=30711`.
+
+```sh
+n=night+private+x5
+bench/drive run pool "$HOST" /var/tmp/drive --name ten \
+  "daybreak memory=1600m cache=500m disk-rate=12m night:warm $n $n:destroyx30%@50%..100% $n:destroyx5%@50%..100%"
+```
+
+At 125 MB/s such a worker is bound by its cores, so the cap is 12. Comet ran on an equal pool, with `memory=3g cache=1500m`, and lost its six workers from 1,200 to 2,400 s.
+It had more memory because the kernel killed its executors with less, and it still killed one. The cap does not bind buffered writes, which Comet's are. Both of those favour Comet. The very slow disks favour us.
+
+## Results
+
+Each row is one run, on one seed. The goal asks for the median of three.
+
+| | Makespan, s | Over the ideal | Workers' CPU, s | Disks wrote, GB | Read, GB | Redone or discarded, slot-s |
+|---|--:|--:|--:|--:|--:|--:|
+| 210bd811, clean | 770 | | 9,840 | 108 | 58 | 468 |
+| 5% lost | 789 | 1.01 | 9,310 | 111 | 50 | 682 |
+| 30% lost | 851 | 1.00 | 9,214 | 115 | 64 | 848 |
+| Comet, 30% lost | Over 4,200 | | 31,203 | 275 | 412 | |
+
+All of Daybreak's answers were right. Comet had 398 of its 400 jobs done and right when it was stopped. Comet has no clean run of this length, and so no ideal.
+
+**The ratios to the ideal flatter us.** The clean night thrashed: its cores were busy for a third of it, so losing some cost little. It also benched a sound worker twelve times.
+[The memory window](memory-window.md#on-twenty-machines-the-window-stood-open) and [slow machines](slow-peers.md#a-probe-in-place-of-a-term) have the causes, and what was done.
+
+One round, without losses:
+
+| | Private tables, first night, s | Second night, s | Shared tables, s |
+|---|--:|--:|--:|
+| 210bd811 | 178 | 117 | 458, as a first night |
+| 6d8d466a, which remade hot disks' runs and still timed the page cache | 148 | 138 | 175, as a third |
+| Comet, with `cache=500m`; the kernel killed two executors | 909 | | |
