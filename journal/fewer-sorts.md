@@ -59,3 +59,4 @@ Of zeros with both signs, a quantile may now give the other. The choice is still
 ## Checks
 
 With the rules forced on wherever they are legal, 1,400 queries of `RandomQueriesTest` and 250 of `RandomGroupsTest` agreed with DuckDB.
+Thirteen of these and the night's queries, submitted to three real workers of 900 MB, wrote the bytes that the build before had written in one process.
