@@ -31,6 +31,8 @@ One 32-core AMD EPYC ran four parts of the list at once, each on a new pool of e
 The single gzip file was the first job of its pool, and its CPU rose. One task reads it, on any of four workers, so its three rounds seldom meet compiled code; the cause of the rise was not isolated.
 On a loaded machine its three rounds took 6.8, 5.7 and 3.5 core-seconds. After other CSV there, it took 1.0 times DuckDB's CPU before these changes and 1.2 after, in single runs.
 
+Three loaded pairs did not tell whether the second thread is the cause: 2.10/3.64, 1.88/3.29 and 1.22/2.72 with it, and 1.88/2.91, 1.78/2.99 and 1.94/3.43 without. It needs a quiet machine.
+
 ## The floor
 
 Decompressing the input and compressing the output are work that DuckDB does too. They were 37% of a partitioned load's CPU, and 18% of a nested copy's.
@@ -73,6 +75,8 @@ DuckDB took no more for this than for a copy of the table, while we moved 200 co
 
 Ties break on the other columns. Moving just the tied rows would need three more stages, so any tie starts the job afresh, and the narrow stages are wasted. Feeds with exact duplicates gain nothing.
 The table's files keep the input's order, and so do not lie by the key.
+
+On a pool of four, a worker was killed in each of two such jobs, and in one of `uuid()` with a fixed seed. All three wrote the bytes of the clean runs.
 
 ## Further shapes
 
