@@ -125,3 +125,16 @@ The REST catalog was Iceberg's test server, and the store MinIO. Spark only read
 
 `scripts/check-scripts` also runs nights of three scripts under one key: two clients at once, which are killed at random, while attempts are cancelled and inputs come late. Each piece of a script adds its own number to a ledger, which must end with each once.
 Another client races creations and drops of one external table. Its first run found [one false doubt](bugs/overtaken-view-drop-is-unknown.md).
+
+## Five breaches that had not been traced
+
+Their records were gone, so the seeds were run again on 210bd811. A seed fixes the draws but not their timing.
+
+| Run | Breaches | Cause |
+|---|--:|---|
+| Seed 6101 | 4 again | One `CREATE SCHEMA` in `lost-schema-request-waits`: its job, the stuck run, and two hidden namespaces that have its digests |
+| Seed 4 | 0 | Its one `OUTSIDE_READER` did not recur, so its cause is only inferred from the next row |
+| Seed 4 with `--faults --spoil 0.5 --ways echo late --profiles names`, listing each folder that is read | 32 | Thirty were `OUTSIDE_READER`, all of names with no table. A version or hint had landed after the drop, or a version with no columns lay beside a view. One was an insert into two tables, and one a statement of 135 s |
+| The independent form, seeds 77302, 77411 and 77524 | 1, 7 and 0 | By its times, a drop's last version landed 12 s after its 504; it was gone by the end. The seven were two schemas in that wait |
+
+The check's reader remembers files by their URLs, so it can show a dropped table's rows although their files are gone.
