@@ -35,6 +35,18 @@ The autoscaler met every deadline and went back to no workers.
 One run of nine missed the goal of 1.25. The excess is 20 to 33 worker-s, and was 8 to 13 in the first trial. It holds each start of a worker, and the 5 s for which the example keeps
 one that is no longer asked for. The fixed pool pays for neither. Longer nights, and machines that take minutes to start, are not measured.
 
+The example now stops all workers as soon as the metric is 0, since they could only stand idle. At 8a265e81, on 9 or 10 cores each of a machine that ran three nights at once, it again met every deadline.
+
+| Night | Autoscaled, worker-s | Best fixed pool, of 3 | Ratio |
+|---|---|---|---|
+| `even` | 148 | 131 | 1.14 |
+| `new` | 144 | 129 | 1.12 |
+| `waves` | 160, 147, 144, 138 | 125, 125, 123, 124 | **1.28**, 1.18, 1.17, 1.12 |
+
+Most nights are cheaper, though old and new did not run in turn. **One of six still misses.** In `waves` the pool now goes to none between the first two waves, and so starts four more cold workers.
+The run that missed also shrank to three and then grew to five within a wave. The work itself is about 114 worker-s, so the excess probably follows the number of starts, at about 3 worker-s each.
+Not tried: growing a pool that has workers only when two readings in a row ask for it.
+
 ## Probes
 
 A worker's `/readyz` passes if a leader has pinged it within 10 s. One rule covers a refused version, wrong credentials and a missing leader. Its `/healthz` does not fail for those, since an orchestrator would then restart every worker during an outage of the coordinators, and lose their runs.

@@ -125,9 +125,20 @@ The small ratios are Python's own time: a function for each group, or the client
 The worker's CPU time for 14 million rows and their digest went from 13.1 s to 12.1 s with no sort of ordered rows, a quicker cast of dates and a first guess in `RangeFinder`, and to 10.9 s with the merging.
 Those are means of two runs on a loaded machine, and the first three changes were not measured apart.
 
+These ran again in the same way at 8a265e81, which has other work on sorts and windows too. Autoscaled pools used the other cores. The other jobs were not timed again.
+
+| Job | Spark, s | Daybreak, s | Ratios |
+|---|---|---|---|
+| `truck_trips` | 46.3, 48.4, 43.9 | 14.1, 14.6, 13.3 | 3.3, 3.3, 3.3 |
+| Four `lag` calls in SQL | 6.2, 6.9 | 1.60, 1.47 | |
+| The same in four `withColumn` calls | 6.2, 6.9 | 1.67, 1.36 | 1.04, 0.93 of SQL's time |
+| `take(20)` of 2.4 million nested rows | 0.32, 0.35 | 1.02, 0.95 | 0.3, 0.4 |
+
+`take` still decodes all of its first piece, here a whole file, where Spark stops after one batch.
+
 ## PySpark's docstrings
 
-608 of 716 pass, where the goal is 600 and Spark 4.1.2 passes 696. The first run passed 505. The 108 failures:
+608 of 716 passed in the last whole run, at fac97bbc, where the goal is 600 and Spark 4.1.2 passes 696. The first run passed 505. One more passes since the largest file comes first. The causes, as counted in an earlier run with 108 failures:
 
 | Cause | Docstrings |
 |---|--:|
