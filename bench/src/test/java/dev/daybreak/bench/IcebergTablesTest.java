@@ -280,12 +280,14 @@ class IcebergTablesTest {
   }
 
   /**
-   * Hadoop's catalog has seen that version 2 is free, and copies its file there after the job's.
+   * Hadoop's catalog has seen that version 2 is free, and copies its file there after the job's:
+   * either at once, or when the job has seen its own version in the folder.
    */
-  @Test
-  void aCopyOverTheJobsVersionLosesNoRows() {
-    String table = "iceberg:s3://out/raced";
-    String metadata = "s3://out/raced/metadata/";
+  @ParameterizedTest
+  @CsvSource({"raced-unseen, false", "raced-seen, true"})
+  void aCopyOverTheJobsVersionLosesNoRows(String name, boolean seen) {
+    String table = "iceberg:s3://out/" + name;
+    String metadata = "s3://out/" + name + "/metadata/";
     var append = new TableWrite(TableWrite.Mode.APPEND, List.of());
     finish(Submission.of("SELECT 1 AS n", Map.of(), table).writing(append));
     String first = metadata + "v1.metadata.json";
@@ -301,11 +303,11 @@ class IcebergTablesTest {
     proxy.follow(
         request -> {
           byte[] reply = request.pass();
-          // The job has then seen its own version in the folder.
-          if (request.method().equals("GET")
-              && new String(reply, UTF_8).contains("v2.metadata.json</Key>")
-              && request.target().contains("raced")
-              && due.getAndSet(false)) {
+          boolean springs =
+              seen
+                  ? new String(reply, UTF_8).contains("v2.metadata.json</Key>")
+                  : request.method().equals("PUT") && request.target().endsWith("v2.metadata.json");
+          if (springs && request.target().contains(name) && due.getAndSet(false)) {
             reader.put(metadata + "v2.metadata.json", theirs, Condition.ALWAYS);
             reader.delete(temporary);
           }

@@ -62,6 +62,10 @@ class CutWorkersTest {
     assertThat(rig.stateOf("w0")).isEqualTo(PoolView.State.UP);
     assertThat(rig.stateOf("w1")).isEqualTo(PoolView.State.SUSPECT);
     assertThat(rig.disks.get("w0")).hasSize(4);
+
+    rig.probedSpeeds = (_, _) -> 1;
+    rig.pass(6 * SECOND);
+    assertThat(rig.disks.get("w1")).isEmpty();
   }
 
   @Test

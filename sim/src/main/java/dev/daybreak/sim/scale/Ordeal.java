@@ -56,7 +56,9 @@ record Ordeal(Scenario scenario, Tally clean, Tally tally) {
   /** The notice of a cut names both ends, whichever stands aside. */
   private static boolean names(Tally.Noticed noticed, GreyFault fault) {
     return fault.strikesWorker(noticed.place())
-        || fault.places().stream()
-            .anyMatch(place -> noticed.notice().text().contains(ModelPool.nameAt(place)));
+        || (fault.symptom() instanceof GreyFault.OneWayCut(var readers)
+            && readers.contains(noticed.place())
+            && fault.places().stream()
+                .anyMatch(place -> noticed.notice().text().contains(ModelPool.nameAt(place))));
   }
 }
