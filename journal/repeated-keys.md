@@ -37,6 +37,8 @@ Without the longer blocks, repeated keys saved 6% of such jobs, and with them 8%
 
 All 80 jobs went from 3,368 MB to 3,142, in 98 and 97 core-seconds. On eight real workers, the night sent 2.4, 2.3 and 2.5 GB against 2.7, 2.6 and 2.4, in a third fewer blocks.
 
+All of those figures came before one fix. A block with too few repeats stops the search for the next 31, and a bucket's last few rows counted as such a block. Without that, the rows of one test take 13.9 bits for 19.4.
+
 ## Wide tasks, again
 
 Three scans of a month wrote 250 million rows each on those 20 workers, and of ten that we looked at only one seemed to combine for a whole worker. By arithmetic a split would have saved 0.87 MB, and the rule asked for 0.84, so chance decided.

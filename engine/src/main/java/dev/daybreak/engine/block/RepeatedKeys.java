@@ -29,6 +29,7 @@ final class RepeatedKeys {
   private int count;
   private int sortedBits;
   private int blocksToRest;
+  private int mostRowsThatPaid;
 
   /**
    * Brings each key's rows together, and returns whether writing it once is worth while.
@@ -46,8 +47,11 @@ final class RepeatedKeys {
     sort.sort(words, wordCount, leading, rows, floor, DigitSort.lowest(key, sortedBits));
     count = list(words[leading], rows, floor, key, keys, firsts);
     double saved = bitsOfKeys(rows, keyBits) - bitsOfKeys(count, keyBits) - rows;
-    blocksToRest = saved < LEAST_BITS_SAVED_PER_ROW * rows ? BLOCKS_OF_REST : 0;
-    return blocksToRest == 0;
+    boolean pays = saved >= LEAST_BITS_SAVED_PER_ROW * rows;
+    // A bucket's last few rows have few repeats, and say nothing of the next full block.
+    blocksToRest = pays || 2 * rows < mostRowsThatPaid ? 0 : BLOCKS_OF_REST;
+    mostRowsThatPaid = Math.max(mostRowsThatPaid, pays ? rows : 0);
+    return pays;
   }
 
   /** Must follow a {@link #gather} that was worth while. */
