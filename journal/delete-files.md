@@ -61,7 +61,10 @@ On a loaded machine, thirty scans of one column took 11.9 core-seconds on the le
 Since loads keep their order, a plain copy of the table has all its 74 files, and is no fresh table. The script now sorts its copy.
 
 One run of version 2 with all that, on a loaded machine, had 48 data files and 30 delete files after night 30. Six columns took 1.24 times as long as in the fresh table, and one column 1.26.
-A merge wrote 23 MB on average, up from 11 to 16, and the worst wrote 55, down from 167. It has not been repeated on a quiet machine.
+A merge wrote 23 MB on average, up from 11 to 16, and the worst wrote 55, down from 167.
+
+A run of `0054bc5f` on eight cores of a quiet machine was stopped by its time limit before night 30. After night 15 the table had those same 48 and 30 files. Six columns took 0.330 s against 0.269, or 1.23 times, and one column 0.140 s against 0.093, or 1.49 times.
+**So narrow scans still miss the aim.** Both pay about 50 ms, and the load had hidden that.
 
 ## Beside Spark
 
@@ -73,6 +76,16 @@ One pool of each engine on eight cores of a loaded machine, with 11.2 million ro
 | `DELETE` of 200 customers | 0.40, 0.44, 0.37 | 1.2, 1.3, 1.0 | 0.05 | 1.26, 0.76 | 4.9, 1.3 | 0.03 |
 
 The aim was three times. The `MERGE` seems to meet it and the `DELETE` misses it, but the load was higher during Spark's runs, so these are only hints.
+
+They flattered Daybreak. These are of `0054bc5f`, on eight cores of a quiet machine, with 9.6 million rows and seed 68411. Each engine ran three rounds in one process, of which the first warms it. The answers were equal.
+
+| Statement | Daybreak, s | Core-seconds | MB | Spark, s | Core-seconds | MB |
+|---|---|---|---|---|---|---|
+| `MERGE` of a scattered 1% | 1.49, 0.88, 0.80 | 7.1, 3.5, 2.9 | 2.8 | 4.06, 2.26, 2.09 | 23.8, 12.2, 10.8 | 3.2 |
+| `MERGE` of the newest 1% | 0.55, 0.52, 0.62 | 1.1, 0.9, 1.3 | 5.6 | Not run | | |
+| `DELETE` of 200 customers | 0.49, 0.40, 0.31 | 1.9, 1.5, 0.9 | 0.04 | 0.81, 0.38, 0.39 | 3.2, 1.0, 1.0 | 0.03 |
+
+**Both miss three times:** the `MERGE` is 2.6 times as fast, and the `DELETE` 1.2 times. A third of Spark's time is 0.13 s, and a statement that reads nothing takes Daybreak about 0.2 s on a loaded machine.
 
 ## Further shapes
 

@@ -54,6 +54,8 @@ They can cost bytes: the saved sample of 2,500 very regular rows grew from 14 to
 | Sorting each bucket in lanes that fit a cache | It might save 6 of the 111, but a file would no longer be in the order of its keys |
 | CRC32C in place of MD5 | 2 of the 111, and not every store takes it |
 
+At `b0dd2ee5` and scale 0.2, on a loaded machine, writing files took 38% of the workers' samples with the parsing and sorting that feed it, sending them 9%, reading the store 5% and compiling 7%. The night has not been timed beside Comet since `6b8ae1fb`.
+
 ## A load beside other jobs
 
 The stages of a night showed that two loads had no scan. They had joined a shared exchange, and so were hashed: the same rows, but other files than `reference` writes. A load now asks for no exchange. No release had this.
@@ -90,6 +92,9 @@ That verdict was too quick: a third of the requests guarded nothing. A trace of 
 | The hint is not written as a trial if this process wrote it within the last minute | 55 |
 
 Later, a worker came to remember a footer by its file's version alone, and not with the table's deletes and row numbers, so small files are read less often. Dead files are deleted 100 to a request.
+
+On eight cores of a quiet machine, `bench/shapes/small_statements.py` then took 24.7, 18.9 and 18.6 s at `0054bc5f`, with 25.3, 24.6 and 24.7 requests a statement. **Both aims are missed.** The earlier code was not timed there.
+A statement is a chain of some 17 requests and 7 entries of the log, each after the last, and the coordinators' profile is flat.
 
 | Not done | It would save | Why not |
 |---|--:|---|
