@@ -109,11 +109,10 @@ final class Lookahead {
    */
   private InputSize orWholeTables(
       Supplier<InputSize> planned, Supplier<Map<String, Long>> whole, Supplier<List<Query>> scans) {
-    return unlessRefused(planned)
-        .orElseGet(
-            () ->
-                new InputSize(
-                    whole.get(), unlessRefused(() -> partsOf(scans.get())).orElse(Map.of())));
+    Optional<InputSize> size = unlessRefused(planned);
+    return size.isPresent()
+        ? size.get()
+        : new InputSize(whole.get(), unlessRefused(() -> partsOf(scans.get())).orElse(Map.of()));
   }
 
   /** What a filter leaves says nothing while it may await a variable, also through a view. */
