@@ -42,7 +42,7 @@ So a view that is replaced while it has such readers stays under a hidden name, 
 
 143 small programs, written to probe names, joins, pivots and missing values, ran on Spark 4.1.2 and here. They found one wrong answer: `unionByName` matched the fields of structs by position.
 They also found that a Python `Decimal` has at least ten digits, and that a filter after `agg` may have aggregates of its own. A test with a file that changes showed that a query fills a lazy cache
-by changing its session, which had been thrown away. What still differs: a filter on a column that was dropped before `distinct` is refused, a pivot counts NaN where Spark loses it,
+by changing its session, which had been thrown away. What still differs: a filter on a column that was dropped before `distinct` is refused,
 and a few names without an alias are spelt otherwise (`1 PRECEDING` for `-1 FOLLOWING`).
 
 ## What public pipelines use
@@ -80,6 +80,23 @@ Then 26 of the 30 jobs agreed at first try. Two more agree since a declared sche
 One prints `SHOW TABLES`, which here has the temporary views, as in Spark's own catalog but not in Iceberg's. The jobs were written by someone who knew the server, so they flatter it.
 
 Still refused: Python's table functions, XML and binary files, `current_user`, a stored `VARIANT`, a window of windows, Iceberg's `partitions` table and incremental reads.
+
+## The differences that remained
+
+[Ten independent jobs](ten-pyspark-jobs.md) and the probes left these. All but the marker were run again on Spark 4.1.2 and here.
+
+| Where | Spark | Daybreak | Kind |
+|---|---|---|---|
+| A pivot of numbers by a `FLOAT` or `DOUBLE` | The column `NaN` is null | It had the aggregate | Wrong answer, [mended](bugs/pivot-counts-nan.md) |
+| Job 2: a JSON line is cut short within the array `items`, which the query does not read | All its columns are null, so a filter leaves 7,918 rows. If `items` is read, 7,919 | Always 7,919 | Wrong answer, open as `unread-column-judges-record` |
+| `DROPMALFORMED`, with a bad field in an unread column | Keeps the row | Drops it | The same issue |
+| Job 10, five lines: an array in CSV, a `BIGINT` declared as a string, JSON read as Parquet, `row_number` with no order, the pattern `YYYY` | Fails | Fails with another class and text | Another error |
+| Job 10, one line: the option `headers` | Ignores it | Names it | Refusal |
+| Job 10, two lines and a marker: a folder is overwritten with its own rows | Fails, and loses the folder | Has the 1,592 rows, and `_SUCCESS` | Intended: old files go only once the new ones are made |
+| Jobs 8 and 9: a dynamic overwrite | No `_SUCCESS` | `_SUCCESS` | Intended: every commit of a folder ends with it |
+
+Judging a record by all its columns [was a choice](tables-by-path.md#bad-records), but its rows differ from Spark's in silence, so it is listed as a wrong answer.
+To follow Spark, a scan would need exactly the columns that Spark's optimizer leaves it. To refuse, the reader would have to parse each bad record both ways. Neither was built.
 
 ## The first rows of a file
 

@@ -208,6 +208,20 @@ def test_a_field_that_does_not_fit_is_null_unless_the_mode_says_otherwise(pool, 
     assert rows(spark.read.option("header", True).json(str(file), "n int")) == [(1,), (None,)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue: unread-column-judges-record")
+@pytest.mark.parametrize(
+    ("form", "mode", "columns", "text", "in_spark"),
+    [
+        ("json", "PERMISSIVE", "id int, items array<struct<n:int>>", '{"id": 1, "items": [{"n":\n', [(None,)]),
+        ("csv", "DROPMALFORMED", "id int, n int", "1,2\n3,x\n", [(1,), (3,)]),
+    ],
+    ids=["json", "csv"],
+)
+def test_a_record_is_judged_by_the_columns_that_are_read(pool, spark, form, mode, columns, text, in_spark):
+    (file := pool.folder / f"unread.{form}").write_text(text)
+    assert rows(spark.read.load(str(file), form, columns, mode=mode).select("id")) == in_spark
+
+
 def test_a_frame_keeps_its_list_of_files(pool, spark):
     path = str(pool.folder / "loaded")
     spark.range(3).write.parquet(path)

@@ -379,6 +379,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Trino's patterns missed POSIX classes and Unicode's cases](pattern-of-trino.md)
 - [pandas' periods of different frequencies are mixed as plain counts](periods-mix-frequencies.md)
 - [DuckDB's `PIVOT` compared values, and not their texts](pivot-compares-numbers.md)
+- [`PIVOT` filled a column for NaN that Spark leaves null](pivot-counts-nan.md)
 - [`PIVOT` did not sum a struct's field, and kept a null that Spark skips](pivot-of-field-or-first.md)
 - [PIVOT dropped its aggregate's FILTER](pivot.md)
 - [In DuckDB's dialect, a pivot after a join, a pivot of digits and a key spelt with `if` differed from DuckDB's](pivots-and-keys-differ-from-duckdb.md)

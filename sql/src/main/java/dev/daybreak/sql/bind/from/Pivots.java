@@ -129,7 +129,7 @@ final class Pivots {
               new Case(
                   at,
                   null,
-                  List.of(Invocation.function(at, "bool_or", List.of(matches))),
+                  List.of(isPresent(axes, matches, source)),
                   List.of(value),
                   new Null(at));
         }
@@ -149,6 +149,18 @@ final class Pivots {
             List.of(),
             null);
     return new SelectBinder(context, source, scope).bind(select, null);
+  }
+
+  /** Spark looks numbers up by their entry in a hash map, which never finds a bare NaN. */
+  private Expression isPresent(List<Name> axes, Expression matches, Table source) {
+    Name axis = axes.getFirst();
+    Type type = FromBinder.column(source, axis, context.text).value().type();
+    Invocation any = Invocation.function(axis.at(), "bool_or", List.of(matches));
+    if (axes.size() > 1 || !(type.equals(Type.DOUBLE) || type.equals(Type.FLOAT))) {
+      return any;
+    }
+    Expression isNaN = Invocation.function(axis.at(), "isnan", List.of(axis));
+    return any.filteredBy(Invocation.operator(axis.at(), "not", List.of(isNaN)));
   }
 
   /**
