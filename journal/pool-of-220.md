@@ -197,6 +197,22 @@ So turns have cut the reads from 16 times a store's share, on 600 workers, to 5.
 We infer that the rest are first tries and short pauses: each stage on each worker begins at 10 ms, and is refused five times before it pauses for seconds. Starting a stage that must yield at its worker's last pause was not built.
 Half of the jobs had begun after 8.0 s, against 7.1 in the earlier run with no such store.
 
+## Three turns
+
+Commit c2326a2c and its control took turns on a new pool of the same shape, with seed 41877. Each turn began with the shared night, and deep had no warm run in either. Every answer was right, and no healthy worker of the large pool's private nights was given up.
+
+| Seconds | 220 workers | The control's median pool | Of medians | Goal |
+|---|---|---|--:|--:|
+| The long night | 189.2, 100.4, 99.4 | 96.3, 88.0, 84.2 | **88%** | 90% |
+| With 11 wiped and the leader killed | 101.2, 103.5, 125.5 | | 1.03 times clean | 1.05 |
+| Its small jobs' p95 | 117.8, 51.1, 52.9 | 27.5, 34.9, 36.6 | **1.52 times** | 1.5 |
+| Totals | 43.4, 35.9, 33.7 | 28.3, 33.8, 29.1 | **81%** | 90% |
+| Deep | 58.9, 70.3, 52.0 | 57.5, 54.1, 66.3 | 98% | 80% |
+
+Three goals are missed, where the single turn of 210bd811 had met them. The pools differ, so that does not show a slowdown, nor rule one out.
+The large pool waits for its slowest store, while the control's median ignores it. One store was in no pool of the control, and its host took 17% of its time even while it was loaded.
+In the night of 125.5 s it lost two of its four cores, and got 60,614 reads where the next got 23,439. No machine was replaced.
+
 ## A thousand workers
 
 First 1,012 workers of 700 MB ran 23 to a machine, on 210bd811. A limit of 360 s ended the shared night at 76 of 80 jobs. Fetching and serving took 24,400 of their 57,600 CPU seconds, compiling 12,500, and slots 7,700.

@@ -27,12 +27,18 @@ Each row is one run, on one seed. The goal asks for the median of three.
 | 210bd811, clean | 770 | | 9,840 | 108 | 58 | 468 |
 | 5% lost | 789 | 1.01 | 9,310 | 111 | 50 | 682 |
 | 30% lost | 851 | 1.00 | 9,214 | 115 | 64 | 848 |
+| aaf2ffc2, clean | 491 | | 8,632 | 62 | 7 | 90 |
+| 5% lost | 499 | 1.00 | 9,137 | 67 | 12 | 39 |
+| 30% lost | 523 | 0.96 | 8,926 | 62 | 6 | 164 |
 | Comet, 30% lost | Over 4,200 | | 31,203 | 275 | 412 | |
 
 All of Daybreak's answers were right. Comet had 398 of its 400 jobs done and right when it was stopped. Comet has no clean run of this length, and so no ideal.
 
-**The ratios to the ideal flatter us.** The clean night thrashed: its cores were busy for a third of it, so losing some cost little. It also benched a sound worker twelve times.
+**The ratios to the ideal flatter us.** The clean night of 210bd811 thrashed: its cores were busy for a third of it, so losing some cost little. It also benched a sound worker twelve times.
 [The memory window](memory-window.md#on-twenty-machines-the-window-stood-open) and [slow machines](slow-peers.md#a-probe-in-place-of-a-term) have the causes, and what was done.
+
+aaf2ffc2 has those changes and fewer exchange bytes. It ran on the pool that Comet had used, with one coordinator, so its gain of 36% is not from turns on one pool, and is not divided among the changes.
+The disks' bytes do not depend on the machines' speed: it wrote 42% fewer and read 88% fewer. The night now lasts eight minutes, so the goal's ten need seven rounds.
 
 One round, without losses:
 
@@ -40,4 +46,5 @@ One round, without losses:
 |---|--:|--:|--:|
 | 210bd811 | 178 | 117 | 458, as a first night |
 | 6d8d466a, which remade hot disks' runs and still timed the page cache | 148 | 138 | 175, as a third |
+| aaf2ffc2 | 109 | | |
 | Comet, with `cache=500m`; the kernel killed two executors | 909 | | |
