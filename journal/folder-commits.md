@@ -17,3 +17,12 @@ The check of scripts found one leak in the first version. An overwrite deleted t
 After that fix, seeds 6, 10 and 12 of the check had no breach, in 189 writes of folders and 546 changes of external tables, `CREATE TABLE AS` among them. All three have a warehouse.
 
 The time of a large commit has not been measured. The leader still makes two requests for each file, 128 at once, and the sweep one more.
+
+## A directed check
+
+At a7b993d6, real processes wrote six large files a job to MinIO. Leaders were killed between completions and workers after their parts, jobs were cancelled, overwrites raced, and completions lost their replies or came late. No row was lost or doubled, and `_SUCCESS` was true at each look.
+
+Uploads that opened after the sweep stayed open. Workers that were paused through a cancellation left six, so a worker now aborts an upload whose part is no longer wanted, and they leave none.
+A request to open one that the store takes after the worker has given up on it still leaves an empty upload. Holding such requests for 6 s during a cancellation left four, before and after that change.
+
+Seeds 4171 and 5303 of the check of scripts, with a REST catalog and 60 s of load, made 34 writes of folders and 81 changes of external tables. All 14 breaches came of `lost-schema-request-waits`: four jobs waited, each with two hidden namespaces, and held up both runs.

@@ -193,11 +193,12 @@ final class FolderFiles {
   private WaitingFile.Upload upload(String key, PartContent file) {
     long startNanos = System.nanoTime();
     try {
-      String id = staging.store().createUpload(key, job);
-      String etag = staging.store().uploadPart(key, id, 1, file, () -> OutputParts.permit(context));
+      var upload =
+          WaitingFile.Upload.send(
+              staging.store(), key, job, file, () -> OutputParts.permit(context));
       Billing.charge(
           Use.storeWrite(file.bytes()).plus(Use.storeWait(Billing.microsSince(startNanos))));
-      return new WaitingFile.Upload(id, etag);
+      return upload;
     } catch (StoreException e) {
       // Only the file is sent again, where the loss of an output's one upload ends its stage.
       throw e.kind() == StoreException.Kind.UPLOAD_GONE

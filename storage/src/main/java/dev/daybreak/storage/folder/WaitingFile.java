@@ -1,6 +1,10 @@
 package dev.daybreak.storage.folder;
 
 import dev.daybreak.plan.table.FolderOutput;
+import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.PartPermit;
+import dev.daybreak.storage.store.StoreException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +22,21 @@ public record WaitingFile(String name, @Nullable Upload upload) {
   public static final int MIN_UPLOAD_BYTES = 1 << 20;
 
   /** It has one part. */
-  public record Upload(String id, String etag) {}
+  public record Upload(String id, String etag) {
+    /** One that is no longer wanted is aborted, as it may have opened after its job's sweep. */
+    public static Upload send(
+        ObjectStore store, String key, String job, Iterable<ByteBuffer> file, PartPermit permit) {
+      String id = store.createUpload(key, job);
+      try {
+        return new Upload(id, store.uploadPart(key, id, 1, file, permit));
+      } catch (StoreException e) {
+        if (permit.state() == PartPermit.State.REVOKED) {
+          store.abortUpload(key, id);
+        }
+        throw e;
+      }
+    }
+  }
 
   /** Below the folder. */
   public String path() {

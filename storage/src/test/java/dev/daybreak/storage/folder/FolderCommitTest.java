@@ -11,6 +11,7 @@ import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.storage.store.PartPermit;
 import dev.daybreak.storage.store.S3Settings;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.storage.table.Tables;
@@ -185,6 +186,22 @@ class FolderCommitTest {
     var rejected = (FolderCommit.Rejected) publish(store, "j1", change, false);
     assertThat(rejected.cause().code()).isEqualTo(ErrorCode.UPLOAD_GONE);
     assertThat(visible()).containsExactly("_SUCCESS", "p=1/old", "p=3/old");
+  }
+
+  @Test
+  void anUploadThatOpensAfterItsJobsEndIsAborted() throws Exception {
+    try (var s3 = EmbeddedS3.start(scratch);
+        var bucket =
+            ObjectStores.of(new S3Settings(s3.endpoint(), s3.accessKey(), s3.secretKey()))) {
+      String key = s3.createBucket("lake") + "/out/" + NEW.getFirst();
+      List<ByteBuffer> file = List.of(ByteBuffer.allocate(5));
+      assertThatThrownBy(
+              () ->
+                  WaitingFile.Upload.send(bucket, key, "j1", file, () -> PartPermit.State.REVOKED))
+          .isInstanceOf(StoreException.class);
+      var wanted = WaitingFile.Upload.send(bucket, key, "j1", file, PartPermit.ALWAYS);
+      assertThat(bucket.listUploads(key)).containsExactly(wanted.id());
+    }
   }
 
   @Test
