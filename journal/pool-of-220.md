@@ -212,6 +212,7 @@ Commit c2326a2c and its control took turns on a new pool of the same shape, with
 Three goals are missed, where the single turn of 210bd811 had met them. The pools differ, so that does not show a slowdown, nor rule one out.
 The large pool waits for its slowest store, while the control's median ignores it. One store was in no pool of the control, and its host took 17% of its time even while it was loaded.
 In the night of 125.5 s it lost two of its four cores, and got 60,614 reads where the next got 23,439. No machine was replaced.
+One pool of 30 then ran alone, once: the night in 81.1 s with a p95 of 20.6, totals in 26.2 and deep in 66.0.
 
 ## A thousand workers
 
