@@ -48,3 +48,9 @@ One round, without losses:
 | 6d8d466a, which remade hot disks' runs and still timed the page cache | 148 | 138 | 175, as a third |
 | aaf2ffc2 | 109 | | |
 | Comet, with `cache=500m`; the kernel killed two executors | 909 | | |
+
+## Three seeds
+
+The rows above are single runs on one seed, of a night that had shrunk to eight minutes. One machine cannot hold twenty workers with disks of their own, and their stores.
+
+**Do the ratios to the ideal hold on fresh seeds, over a full ten minutes?** Three such pools, each with its own seed and machines, run seven rounds.
