@@ -78,7 +78,8 @@ A worker used to return when its term ended, well or not, and each return cost t
 | The holder stands aside once three readers have accused it | The 30 workers of a rack that is cut off would put out the other 570 |
 | **The one in more failures stands aside, until 4 MiB get through from a file written for the purpose (kept)** | None returns to undo a survivor's work, so those three rules went |
 
-One case got worse. If a whole pool is cut apart, and then all heal but the one that was left working, the others stay out until it is restarted or drained.
+One case got worse at first. If a whole pool was cut apart, and then all healed but the one that was left working, the others stayed out: they probed only that one, and no task was left to accuse it.
+Counting failed probes as accusations would have unseated the survivor of a pool that is still cut apart, again and again. So those that stand aside probe each other, once they outnumber the workers in use, and take over if they form the larger group.
 
 A false alarm now costs 2 s where it cost 30, so strong evidence acts sooner. These are of the short night in the model, over the ideal: the mean of four or five seeds.
 

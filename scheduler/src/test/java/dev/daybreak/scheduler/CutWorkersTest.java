@@ -9,7 +9,9 @@ import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.scheduler.Rig.Held;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -103,6 +105,76 @@ class CutWorkersTest {
         .filteredOn(worker -> six.stateOf(worker) == PoolView.State.SUSPECT)
         .containsExactly("w0", "w1");
     assertThat(six.tasks).extracting(Held::stage).containsOnly(1);
+  }
+
+  @Test
+  void thoseThatHealTakeOverFromASurvivorThatStaysCutOff() {
+    Rig four = cutApart(4);
+    four.probedSpeeds = (reader, holder) -> reader.equals("w0") || holder.equals("w0") ? 0 : 1;
+    four.pass(20 * SECOND);
+
+    assertThat(inUse(four)).containsExactly("w1", "w2", "w3");
+    assertThat(four.on("w0")).isEmpty();
+    four.finishWhile(task -> task.stage() == 0);
+    assertThat(four.tasks).extracting(Held::stage).containsOnly(1);
+    four.pass(3600 * SECOND);
+    assertThat(inUse(four)).containsExactly("w1", "w2", "w3");
+
+    four.probedSpeeds = (_, _) -> 1;
+    // One probe clears it as a holder, and the next as a reader.
+    four.pass(11 * SECOND);
+    assertThat(inUse(four)).containsExactly("w0", "w1", "w2", "w3");
+  }
+
+  @Test
+  void aLinkThatHealsOneWayDoesNotUnseatTheSurvivor() {
+    Rig four = cutApart(4);
+    four.probedSpeeds = (reader, holder) -> reader.equals("w1") && holder.equals("w2") ? 1 : 0;
+    four.pass(3600 * SECOND);
+
+    assertThat(inUse(four)).containsExactly("w0");
+  }
+
+  @Test
+  void thoseInUseGiveWayOnlyToMoreThanThemselves() {
+    Rig five = cutApart(5);
+    Set<String> first = Set.of("w0", "w1");
+    Set<String> second = new HashSet<>();
+    five.probedSpeeds =
+        (reader, holder) ->
+            Stream.of(first, second).anyMatch(set -> set.contains(reader) && set.contains(holder))
+                ? 1
+                : 0;
+    five.pass(20 * SECOND);
+    second.addAll(List.of("w2", "w3"));
+    five.pass(600 * SECOND);
+    assertThat(inUse(five)).containsExactly("w0", "w1");
+
+    second.add("w4");
+    five.pass(60 * SECOND);
+    assertThat(inUse(five)).contains("w2", "w3", "w4").doesNotContain("w0");
+  }
+
+  /** No worker reaches another, and w0 has been left to make all of the scan again. */
+  private static Rig cutApart(int workers) {
+    Rig pool = scanned(workers);
+    pool.probedSpeeds = (_, _) -> 0;
+    List<String> all = List.copyOf(pool.disks.keySet());
+    for (String reader : all.reversed()) {
+      String[] others = all.stream().filter(name -> !name.equals(reader)).toArray(String[]::new);
+      pool.complain(pool.on(reader).getFirst(), 0, new Range(0, 2 * workers), others);
+      pool.pass(SECOND);
+    }
+    pool.finishWhile(task -> task.stage() == 0);
+    pool.pass(60 * SECOND);
+    assertThat(inUse(pool)).containsExactly("w0");
+    return pool;
+  }
+
+  private static List<String> inUse(Rig pool) {
+    return pool.disks.keySet().stream()
+        .filter(worker -> pool.stateOf(worker) == PoolView.State.UP)
+        .toList();
   }
 
   private static Rig scanned(int workers) {

@@ -13,19 +13,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Keeps apart live workers of which one cannot fetch from the other. The one that is in more such
  * failures stands aside, and in a tie the reader, since that costs no finished work. It returns
  * when a probe gets through, or when the other no longer works.
  *
- * <p>Invariant: if no worker reaches another, one does all the work. None returns to undo it.
+ * <p>Invariant: if no worker reaches another, one does all the work. Those in use give way only to
+ * a larger group, which probes have shown to be connected.
  */
 public final class Partitions {
   /** One worker's side of the failures that no probe has disproved. */
   private static final class Side {
     final SequencedSet<Worker> unreached = new LinkedHashSet<>();
     final SequencedSet<Worker> accusers = new LinkedHashSet<>();
+
+    /** Others that stand aside, with which it has passed a probe each way since it was put out. */
+    final SequencedSet<Worker> reached = new LinkedHashSet<>();
 
     /** Also those that a probe has disproved, or a fault that probes miss would never be blamed. */
     int accusations;
@@ -38,6 +44,7 @@ public final class Partitions {
   private final AbandonedRuns abandoned;
   private final Probes probes;
   private final Map<Worker, Side> sides = new LinkedHashMap<>();
+  private int partner;
 
   public Partitions(State state, Quarantine quarantine, AbandonedRuns abandoned, Probes probes) {
     this.state = state;
@@ -106,7 +113,9 @@ public final class Partitions {
     List.copyOf(sides.keySet()).stream().filter(worker -> !worker.live).forEach(this::forget);
     sides.forEach(
         (worker, side) -> {
-          if (worker.member.quarantined && probes.isDue(worker)) {
+          if (!worker.member.quarantined) {
+            side.reached.clear();
+          } else if (probes.isDue(worker)) {
             probe(worker, side);
           }
         });
@@ -117,11 +126,79 @@ public final class Partitions {
     if (side.accusers.stream().filter(Worker::usable).findFirst().orElse(null)
         instanceof Worker reader) {
       side.accusers.addLast(reader);
-      probes.send(worker, reader, worker, answer -> ifReached(answer, () -> clearHolder(worker)));
+      probes.send(worker, reader, worker, answer -> judge(answer, worker, this::clearHolder));
     } else if (side.unreached.stream().filter(this::offersRuns).findFirst().orElse(null)
         instanceof Worker holder) {
       side.unreached.addLast(holder);
-      probes.send(worker, worker, holder, answer -> ifReached(answer, () -> clearReader(worker)));
+      probes.send(worker, worker, holder, answer -> judge(answer, worker, this::clearReader));
+    }
+  }
+
+  private void judge(ToLeader.Probed answer, Worker worker, Consumer<Worker> clear) {
+    if (answer.linkSpeed() > 0) {
+      clear.accept(worker);
+    } else {
+      seekGroup(worker);
+    }
+  }
+
+  /** The fault may lie with the few in use, whom no task is left to accuse. */
+  private void seekGroup(Worker worker) {
+    List<Worker> waiting = sides.keySet().stream().filter(this::waitsOnlyForProbe).toList();
+    if (waiting.size() <= state.pool.usable.size() || !waiting.contains(worker)) {
+      return;
+    }
+    List<Worker> others = waiting.stream().filter(other -> other != worker).toList();
+    if (others.isEmpty()) {
+      return;
+    }
+    Worker other = others.get(Math.floorMod(partner++, others.size()));
+    side(worker).reached.remove(other);
+    Consumer<ToLeader.Probed> onSent = answer -> ifReached(answer, () -> join(worker, other));
+    probes.send(
+        worker,
+        worker,
+        other,
+        answer -> ifReached(answer, () -> probes.send(worker, other, worker, onSent)));
+  }
+
+  /** Terms double with each relapse, so probes that mislead cannot keep undoing work. */
+  private boolean waitsOnlyForProbe(Worker worker) {
+    Member member = worker.member;
+    return worker.live
+        && member.quarantined
+        && member.quarantinedUntil <= state.now
+        && !member.draining
+        && !worker.lagging
+        && keepsOut(worker);
+  }
+
+  private void join(Worker worker, Worker other) {
+    if (!waitsOnlyForProbe(worker)) {
+      return;
+    }
+    side(worker).reached.add(other);
+    List<Worker> group =
+        Stream.concat(Stream.of(worker), side(worker).reached.stream())
+            .filter(this::waitsOnlyForProbe)
+            .toList();
+    if (group.size() > state.pool.usable.size()) {
+      changePlaces(group);
+    }
+  }
+
+  private void changePlaces(List<Worker> group) {
+    List<Worker> opponents =
+        group.stream()
+            .map(this::side)
+            .flatMap(side -> Stream.concat(side.unreached.stream(), side.accusers.stream()))
+            .filter(Worker::usable)
+            .distinct()
+            .toList();
+    group.forEach(worker -> quarantine.release(worker.member));
+    for (Worker opponent : opponents) {
+      quarantine.imposeUntilWell(opponent, "it is cut off from workers that reach each other");
+      abandoned.abandon(opponent);
     }
   }
 
