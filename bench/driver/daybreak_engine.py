@@ -174,7 +174,8 @@ class Daybreak(Engine):
         try:
             reports = [self.run_night(file, began, check) for file in self.night_files]
         except TimeoutError:
-            return Outcome(self.turn.timeout_s, failures={"the run": "timed out"}, cut_short=True)
+            failures = {"the run": "timed out" + drills.progress(samples)}
+            return Outcome(self.turn.timeout_s, failures=failures, cut_short=True)
         finally:
             over.set()
         sample()

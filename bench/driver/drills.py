@@ -27,6 +27,15 @@ def pool_figures(night: Night, planned: list[Json], ended: list[Json], samples: 
     return figures
 
 
+def progress(samples: Samples) -> str:
+    """Tells a run that had stalled from one that was only slow. A new leader's count starts again."""
+    if not samples:
+        return ""
+    fifths = [samples[(len(samples) - 1) * fifth // 5][1]["slot_s"] for fifth in range(6)]
+    useful = ", ".join(f"{slot_s['useful'] - fifths[0]['useful']:.0f}" for slot_s in fifths[1:])
+    return f", with {useful} useful slot-seconds after each fifth"
+
+
 def forecast_figures(statuses: list[Json], samples: Samples) -> Json:
     """The night's length as the leader last forecast it before each tenth of it. It is None where there was none."""
     if not (statuses and all(status.get("finished_at") for status in statuses)):
