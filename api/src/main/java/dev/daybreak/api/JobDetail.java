@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param statements empty unless it is a script
  * @param script the id of the script whose statement it is, if any
  * @param runs this run, and then the last successes of the same job before it, newest first
- * @param tablesUsed those of the submission's tables that it has read or written, also through
- *     views
+ * @param tablesUsed the names of the tables and views that it has looked up, also through views
  */
 public record JobDetail(
     JobStatus status,

@@ -1,12 +1,15 @@
 package dev.daybreak.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.table.AsOf;
 import dev.daybreak.plan.table.TableWrite;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -122,6 +125,23 @@ public record Submission(
         resumes);
   }
 
+  public Submission withTables(Map<String, TableDefinition> others) {
+    return new Submission(
+        sql,
+        others,
+        parameters,
+        output,
+        overwrite,
+        team,
+        name,
+        key,
+        deadline,
+        after,
+        write,
+        dialect,
+        resumes);
+  }
+
   public Submission withOutput(String url) {
     return new Submission(
         sql,
@@ -191,26 +211,31 @@ public record Submission(
   }
 
   /**
-   * A parameter that the text names, or one of the tables, that an earlier job had another value
-   * of.
+   * A parameter or table that an earlier job depends on, and that has since been given, taken away
+   * or changed.
+   *
+   * @param text whose words are the parameters that it depends on
+   * @param lookedUp the names of the tables and views that it has looked up, wherever it found
+   *     them. A table {@code t} would hide what was found as {@code default.t}
    */
-  public Optional<String> changedSince(Submission earlier, String text, List<String> used) {
-    Stream<String> values =
-        Stream.concat(parameters.keySet().stream(), earlier.parameters.keySet().stream())
-            .filter(each -> !Objects.equals(parameters.get(each), earlier.parameters.get(each)))
-            .filter(
-                each ->
-                    Pattern.compile("(?iU)(?<!\\w)" + Pattern.quote(each) + "(?!\\w)")
-                        .matcher(text)
-                        .find());
-    // A query's record also has its team's tables, and the catalog's.
-    Stream<String> places =
-        used.stream()
-            .filter(
-                each ->
-                    tables.containsKey(each)
-                        && !Objects.equals(tables.get(each), earlier.tables.get(each)));
-    return Stream.concat(values, places).findFirst();
+  public Optional<String> changedSince(Submission earlier, String text, List<String> lookedUp) {
+    Predicate<String> isInText =
+        name ->
+            Pattern.compile("(?iU)(?<!\\w)" + Pattern.quote(name) + "(?!\\w)").matcher(text).find();
+    Predicate<String> wasLookedUp =
+        name ->
+            lookedUp.stream()
+                .map(each -> "." + NameCase.fold(AsOf.without(each)))
+                .anyMatch(each -> each.endsWith("." + NameCase.fold(name)));
+    return Stream.concat(
+            differing(parameters, earlier.parameters).filter(isInText),
+            differing(tables, earlier.tables).filter(wasLookedUp))
+        .findFirst();
+  }
+
+  private static Stream<String> differing(Map<String, ?> one, Map<String, ?> other) {
+    return Stream.concat(one.keySet().stream(), other.keySet().stream())
+        .filter(name -> !Objects.equals(one.get(name), other.get(name)));
   }
 
   /** The parts that decide its plan. */

@@ -1,5 +1,6 @@
 package dev.daybreak.bench;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.JobState;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -140,6 +142,70 @@ class ResumedNightTest {
     assertRefused(runWithTables("two", "two"), "whose feed was different");
     runWithTables("one", "one").orThrow();
     assertThat(rows("SELECT n FROM g")).containsExactlyInAnyOrder("1", "2");
+  }
+
+  @Test
+  void aTableThatIsAddedOrRemovedChangesTheJobsThatLookedUpItsName() throws Exception {
+    Files.writeString(night.resolve("own.csv"), "n\n7\n");
+    Files.writeString(night.resolve("teams.csv"), "n\n8\n");
+    rows("CREATE TABLE stock AS SELECT 1 AS n; CREATE VIEW shelf AS SELECT 2 AS n");
+    rows("CREATE TABLE h (n INT)");
+    cluster.run("table", "set", "rates", night.resolve("teams.csv")).orThrow();
+    cluster.run("table", "set", "fees", night.resolve("teams.csv")).orThrow();
+    Files.writeString(night.resolve("q.sql"), "SELECT * FROM rates r(a), fees f(b)");
+    Files.writeString(
+        night.resolve("s.sql"),
+        """
+        DECLARE VARIABLE part = 'she';
+        INSERT INTO h SELECT a.n + b.n FROM IDENTIFIER(part || 'lf') a, costs b, stock
+        """);
+    runOwn("", "rates", "costs").orThrow();
+    runOwn("", "rates", "costs", "unused").orThrow();
+
+    for (String added : List.of("STOCK", "fees", "shelf", "h")) {
+      assertRefused(runOwn("", "rates", "costs", added), "whose " + added + " was different");
+    }
+    assertRefused(runOwn("", "costs"), "whose rates was different");
+    assertRefused(runOwn("", "rates"), "whose costs was different");
+    assertRefused(
+        runOwn(", \"after\": [\"s\"]", "rates", "costs"), "whose \"after\" was different");
+    assertRefused(
+        runOwn(", \"params\": {\"daybreak_seed\": \"1\"}", "rates", "costs"),
+        "whose daybreak_seed was different");
+    runOwn(", \"retries\": 1, \"deadline_s\": 60", "rates", "costs").orThrow();
+    assertThat(rows("SELECT n FROM h")).containsExactly("9");
+  }
+
+  @Test
+  void aScriptDoesNotGoOnIfATableNowHidesOneThatItHasRead() throws Exception {
+    Files.writeString(night.resolve("own.csv"), "n\n7\n");
+    rows("CREATE TABLE parts AS SELECT 1 AS n");
+    Files.writeString(night.resolve("q.sql"), "SELECT 1 AS n");
+    Files.writeString(
+        night.resolve("s.sql"),
+        "CREATE TABLE i AS SELECT n FROM parts, gone g(m); INSERT INTO i SELECT n FROM mended");
+    assertThat(runOwn("", "gone").exitCode()).isOne();
+
+    assertRefused(runOwn("", "gone", "mended", "parts"), "another value of parts");
+    assertRefused(runOwn("", "mended"), "another value of gone");
+    runOwn("", "gone", "mended").orThrow();
+    assertThat(rows("SELECT n FROM i")).containsExactlyInAnyOrder("1", "7");
+  }
+
+  /** A night of a query and a script, under a key of this test's own. */
+  private Result runOwn(String ofQuery, String... tables) throws Exception {
+    Files.writeString(
+        night.resolve("night.json"),
+        """
+        {"tables": {%s}, "jobs": [
+          {"name": "q", "sql": "q.sql", "dialect": "spark", "submit_at_s": 0%s},
+          {"name": "s", "sql": "s.sql", "dialect": "spark", "submit_at_s": 0}]}
+        """
+            .formatted(
+                Stream.of(tables).map("\"%s\": \"own.csv\""::formatted).collect(joining(", ")),
+                ofQuery));
+    return cluster.run(
+        Stream.of(command("1")).map(word -> word.equals("monday") ? night : word).toArray());
   }
 
   private Result runWithTables(String feed, String unused) throws Exception {

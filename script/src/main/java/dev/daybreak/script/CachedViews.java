@@ -175,12 +175,11 @@ public final class CachedViews {
 
   private static String aliasOf(String name, Binding binding) {
     Resources resources = binding.resources();
-    return resources.tableNames().stream()
-        .filter(NameCase.sameAs(name))
+    return resources
+        .tableNamed(name)
         .filter(_ -> binding.session().find(Kind.VIEW, name).isEmpty())
         .map(given -> resources.table(given).url())
         .map(url -> NameCase.fold(requireNonNullElse(IcebergUrl.catalogName(url), url)))
-        .findFirst()
         .orElse(name);
   }
 

@@ -88,6 +88,6 @@ final class CatalogNames {
   /** Whether the name is that of a temporary view, or of a table outside the catalog. */
   static boolean isTemporary(Name name, Binding binding) {
     return binding.session().find(SessionState.Kind.VIEW, name.toString()).isPresent()
-        || binding.resources().tableNames().stream().anyMatch(NameCase.sameAs(name.toString()));
+        || binding.resources().tableNamed(name.toString()).isPresent();
   }
 }

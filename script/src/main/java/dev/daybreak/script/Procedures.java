@@ -169,7 +169,7 @@ record Procedures(Binding binding) {
     }
     var rule = CompactionRule.of(arguments.map("options"));
     TableInfo table = table(arguments);
-    if (binding.resources().tableNames().stream().anyMatch(NameCase.sameAs(table.name()))) {
+    if (binding.resources().tableNamed(table.name()).isPresent()) {
       throw binding
           .text()
           .unsupported(call, "Upkeep of a table whose name one of the job's own hides");

@@ -2,6 +2,7 @@ package dev.daybreak.script;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableSpec;
@@ -12,6 +13,7 @@ import dev.daybreak.storage.store.ObjectStore;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -28,6 +30,11 @@ public interface Resources {
    * The tables that have names outside the catalog: those that the job was given, and its team's.
    */
   Set<String> tableNames();
+
+  /** The one of {@link #tableNames} that a name means, in any letter case. */
+  default Optional<String> tableNamed(String name) {
+    return tableNames().stream().filter(NameCase.sameAs(name)).sorted().findFirst();
+  }
 
   /** Hears of each stored view and function that a statement uses. */
   default void used(StoredSql.Kind kind, CatalogLookup.Stored definition) {}

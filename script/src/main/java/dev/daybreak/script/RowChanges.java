@@ -133,12 +133,7 @@ record RowChanges(Binding binding) {
       throw new JobException(
           ErrorCode.NOT_SUPPORTED, "This is a view. Change the table that it reads.");
     }
-    String given =
-        resources.tableNames().stream()
-            .filter(NameCase.sameAs(name.toString()))
-            .sorted()
-            .findFirst()
-            .orElse(null);
+    String given = resources.tableNamed(name.toString()).orElse(null);
     String url = given == null ? binding.locate(name) : locate(resources.table(given).url());
     Resources rights = given == null ? resources : resources.forWriting(given, url);
     var _ = Catalog.checkFolder(url, "write", () -> rights.writable(url));

@@ -92,10 +92,8 @@ public final class ScriptTargets {
   }
 
   private @Nullable String urlOf(Name table) {
-    return resources.tableNames().stream()
-        .filter(NameCase.sameAs(table.toString()))
-        .sorted()
-        .findFirst()
+    return resources
+        .tableNamed(table.toString())
         .map(given -> resources.table(given).url())
         .orElse(null);
   }

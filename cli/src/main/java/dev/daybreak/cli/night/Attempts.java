@@ -1,18 +1,19 @@
 package dev.daybreak.cli.night;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.JobDetail;
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.JobStatus;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.client.Client;
+import dev.daybreak.api.client.RefusedException;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.net.URLEncoder;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -23,13 +24,8 @@ import org.jspecify.annotations.Nullable;
  * successor, however many runs of the night ask for one.
  */
 final class Attempts {
-  /**
-   * A parameter that no query can name. A job's status has only the path that the pool resolved.
-   */
-  private static final String OUTPUT_AS_WRITTEN = "night.output";
-
   private final Client client;
-  private final @Nullable String team;
+  private final NightFile.Job written;
 
   /** Null if the night has no key. No stem is the start of another's. */
   private final @Nullable String stem;
@@ -38,7 +34,7 @@ final class Attempts {
 
   Attempts(Client client, @Nullable String nightKey, NightFile.Job job) {
     this.client = client;
-    team = job.team();
+    written = job;
     stem =
         nightKey == null
             ? null
@@ -49,7 +45,7 @@ final class Attempts {
   boolean findEarlier() {
     if (stem != null) {
       Map<String, String> filters = new HashMap<>(Map.of("key_prefix", stem, "limit", "1"));
-      Optional.ofNullable(team).ifPresent(own -> filters.put("team", own));
+      Optional.ofNullable(written.team()).ifPresent(own -> filters.put("team", own));
       latest = client.jobs(filters).jobs().stream().findFirst().orElse(null);
     }
     return latest != null;
@@ -57,9 +53,7 @@ final class Attempts {
 
   /** The latest attempt, or a new one if there is none, or if that one can be made again. */
   JobStatus next(Submission asked) {
-    Map<String, String> parameters = new HashMap<>(asked.parameters());
-    parameters.put(OUTPUT_AS_WRITTEN, asked.output());
-    Submission job = stem == null ? asked : asked.withSql(asked.sql(), parameters);
+    Submission job = stem == null ? asked : JobDefinitions.recorded(asked, written);
     if (!(latest instanceof JobStatus last)) {
       return client.submit(stem == null ? job : job.withKey(stem + "first"));
     }
@@ -76,25 +70,28 @@ final class Attempts {
   /** Otherwise the night would report as done what has not been. */
   private void requireSame(Submission job, JobStatus attempt) {
     JobDetail detail = client.detail(attempt.id());
-    Submission old = detail.submission();
-    if (old.sql().isEmpty()) {
-      // The history has dropped all but its outcome.
-      return;
-    }
     Optional<String> changed =
-        !old.sql().equals(job.sql())
-            ? Optional.of("SQL")
-            : job.dialect() != null && !job.dialect().equalsIgnoreCase(old.dialect())
-                ? Optional.of("dialect")
-                : !Objects.equals(old.write(), job.write())
-                    ? Optional.of("way of writing")
-                    : job.changedSince(
-                        old, job.sql() + " " + OUTPUT_AS_WRITTEN, detail.tablesUsed());
+        detail.submission().sql().isEmpty()
+            ? changeOfStripped(job, requireNonNull(detail.submission().key()))
+            : JobDefinitions.changedPart(job, detail);
     if (changed.isPresent()) {
       throw new JobException(
           ErrorCode.INVALID_ARGUMENT,
           "Under this key it is job %s, whose %s was different. Undo that change, or give the job another name to run it again."
-              .formatted(attempt.id(), changed.get().replace(OUTPUT_AS_WRITTEN, "output")));
+              .formatted(attempt.id(), changed.get()));
+    }
+  }
+
+  /** The history has only its outcome and a digest of the whole request, which its key guards. */
+  private Optional<String> changeOfStripped(Submission job, String key) {
+    try {
+      var _ = client.submit(job.withKey(key));
+      return Optional.empty();
+    } catch (RefusedException e) {
+      if (!e.code().equals(ErrorCode.INVALID_ARGUMENT.name())) {
+        throw e;
+      }
+      return Optional.of("definition, with all the night's tables and parameters,");
     }
   }
 

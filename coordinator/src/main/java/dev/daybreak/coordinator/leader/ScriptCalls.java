@@ -337,8 +337,7 @@ public final class ScriptCalls {
     Optional.ofNullable(next.work())
         .map(ScriptCalls::queriesOf)
         .ifPresent(plans.unlogged()::handedOn);
-    List<String> tables =
-        job.named().stream().filter(job.submission().tables()::containsKey).sorted().toList();
+    List<String> tables = job.named().stream().sorted().toList();
     var bound =
         new BlockingCall.Bound(
             n, session, List.copyOf(jobs.changes), assignment, intent, inserts, tables);

@@ -35,7 +35,7 @@ public interface ScriptPlanning {
    * A script whose statements are bound, and all that it may reach. An operator has no grants.
    *
    * @param listed gains each table that binding lists, by its name
-   * @param named gains each name outside the catalog that binding looks up
+   * @param named gains the name of each table and view that binding looks up
    */
   record Job(
       Submission submission,

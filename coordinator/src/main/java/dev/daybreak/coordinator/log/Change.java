@@ -81,7 +81,7 @@ public sealed interface Change {
      *
      * @param session null if it is a new one
      * @param from its first statement, from 0. Those before it ran in an earlier attempt
-     * @param used those of its tables that those have used
+     * @param used the names of the tables and views that those have looked up
      */
     public record Script(
         int statements,

@@ -163,8 +163,8 @@ public record LoggedJob(
   }
 
   /**
-   * Those of its own tables that its statements before this one have used, by whatever way, in any
-   * attempt. A query keeps no others.
+   * The names of the tables and views that its statements before this one have looked up, in any
+   * attempt. A query's submission keeps just those.
    */
   public List<String> tablesUsedBefore(int statement) {
     if (!(submitted.script() instanceof Change.Submitted.Script script)) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param inserts how far an insert into several tables had got before these jobs. Only the last
  *     turn keeps it
  * @param cascades whether its change has several parts, of which a failure may leave some done
- * @param tables those of the script's own tables that were looked up since the turn before
+ * @param tables the names of the tables and views that were looked up since the turn before
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Turn(

@@ -15,6 +15,7 @@ import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.log.Turn;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.StatementText;
 import java.util.List;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * up the session, after the last one that did are run again, so that checks see the mended input.
  *
  * @param statement from 0
- * @param used those of its own tables that the statements before have used
+ * @param used the names of the tables and views that the statements before have looked up
  * @param session in which that is bound; null for a new one
  */
 record Resuming(LoggedJob earlier, int statement, List<String> used, @Nullable Blob session) {
@@ -107,7 +108,7 @@ record Resuming(LoggedJob earlier, int statement, List<String> used, @Nullable B
             id, "its statement %d has run with another value of %s".formatted(n + 1, name));
       }
     }
-    if (request.changedSince(old, "", used).orElse(null) instanceof String name) {
+    if (request.changedSince(old, Environment.SEED, used).orElse(null) instanceof String name) {
       throw refusal(
           id,
           "its first %d statements have run with another value of %s".formatted(statement, name));

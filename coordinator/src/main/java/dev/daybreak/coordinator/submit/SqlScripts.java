@@ -43,6 +43,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -169,7 +170,7 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
             Map.of(),
             attempt.job(),
             new TreeMap<>(),
-            Set.of(),
+            new TreeSet<>(),
             false),
         use);
   }
@@ -199,7 +200,7 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
             Map.of(),
             job,
             Map.of(),
-            Set.of(),
+            new TreeSet<>(),
             false),
         use);
   }

@@ -21,6 +21,7 @@ import dev.daybreak.storage.store.ObjectStore;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param subject the same whenever any leader plans this same statement
  * @param listed gains each table that is pinned, by its name
- * @param named gains each of {@code tables} that is looked up
+ * @param named gains each name that is looked up where one of {@code tables} could have it
  */
 record TeamResources(
     ObjectStore store,
@@ -57,6 +58,12 @@ record TeamResources(
   }
 
   @Override
+  public Optional<String> tableNamed(String name) {
+    named.add(name);
+    return Resources.super.tableNamed(name);
+  }
+
+  @Override
   public TableSpec table(String name) {
     named.add(name);
     return requireNonNull(tables.get(name)).toSpec(SqlCompiler::declaredType);
@@ -64,6 +71,7 @@ record TeamResources(
 
   @Override
   public Map<String, PinnedTable> pin(Map<String, TableSpec> specs) {
+    named.addAll(specs.keySet());
     Map<String, TableDefinition> wanted = new TreeMap<>();
     specs.forEach(
         (name, spec) ->
@@ -159,6 +167,7 @@ record TeamResources(
 
   @Override
   public void used(StoredSql.Kind kind, CatalogLookup.Stored definition) {
+    named.add(definition.name());
     listed.put(kind + " " + definition.name(), TableDigest.of(kind, definition));
   }
 
