@@ -3,7 +3,6 @@ package dev.daybreak.coordinator.leader;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.Submission;
-import dev.daybreak.coordinator.log.Action;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.log.Upload;
@@ -31,8 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: the witness holds the submission before anything is written, the id before workers
  * hear of it, and the decision before anything is published. Otherwise an old disk could forget an
- * upload, or let a job be cancelled with its output in place. See {@link #needsNoWitness} for the
- * exceptions.
+ * upload, or let a job be cancelled with its output in place.
  *
  * <p>Invariant: a decided upload is dropped only if it surely was not published, and no call can
  * still publish it. Until then the same upload is completed again, which publishes at most once.
@@ -151,15 +149,13 @@ final class Commit {
   }
 
   /**
-   * Whether the next move would do no harm if the log forgot what led to it. Opening a table in a
-   * bucket writes nothing. A result is seen only once its job's success stands, and a second run of
-   * its witnessed plan may take it for its own. A result's forgotten upload has no parts.
+   * Whether the next move is an opening that writes nothing, and so need not wait for the witness.
+   * A table in a bucket needs no folder, and its upload's id is the job's.
    */
-  boolean needsNoWitness(LoggedJob logged) {
-    Upload upload = logged.upload();
-    return logged.action() instanceof Action.ReturnRows && !logged.storesRows()
-        ? upload.id() == null || upload.publishable()
-        : upload.id() == null && IcebergUrl.is(url) && !ObjectStores.isLocal(IcebergUrl.place(url));
+  boolean opensNothing(Upload upload) {
+    return upload.id() == null
+        && IcebergUrl.is(url)
+        && !ObjectStores.isLocal(IcebergUrl.place(url));
   }
 
   /** Makes the next move, if it is the leader's, from a state that the witness holds. */

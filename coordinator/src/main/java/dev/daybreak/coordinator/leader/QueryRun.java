@@ -113,7 +113,7 @@ final class QueryRun extends JobRun implements Commit.Context {
       case Phase.Loading _, Phase.Ended _, Phase.Cleaning _ -> {}
     }
 
-    if (witnessed || commit.needsNoWitness(job)) {
+    if (witnessed || commit.opensNothing(job.upload())) {
       commit.advance(job.upload());
     } else {
       leader.awaitWitness(this, commit.uploadVersion());

@@ -1,0 +1,20 @@
+# Two guards that were eased for speed
+
+b0dd2ee5 [saved requests](night-of-writes.md#fewer-requests) by easing two guards. A model that wrote neither then read them, and tried them on real processes.
+
+## A result that does not wait for the witness: put back
+
+A job that returns rows opened and completed its upload before the witness had the steps that led there. The argument was that nobody sees a result before its job's success stands,
+and that a second run may take the first one's result for its own. The first half held. But the log takes a success only from a job that is committing.
+
+| What the log forgot | What happened on f3e4be71 |
+|---|---|
+| The decision to commit. The witness was throttled from the result's first part on, and every coordinator lost its disk once it was published | The next leader's workers found the upload gone, and the leader found its own result. The log refused the success, and nothing tried again. Four of four such jobs were still running after 100 s. A cancel, a restore or a mere change of leader ended the job rightly |
+| The submission, which was not yet acknowledged | Its empty upload stayed open, since no job was left to sweep it. The independent check of scripts met this by chance in seed 90411: the leader was paused while a wiped follower rejoined |
+
+The simulator missed both, as none of its jobs returns rows.
+
+Letting the log take such a success would have ended the hang, but not the leak, and it would have been a second exception to one invariant. So both waits are back, and a result is published as any other object is.
+`ForgottenResultsTest` loses the disks after each move of such a job. Both its tests fail on the eased code.
+
+It costs up to two more testimonies, of three requests each, for a statement that returns or discards rows. Statements that write tables pay nothing. The time was not measured.
