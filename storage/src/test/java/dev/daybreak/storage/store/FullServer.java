@@ -6,12 +6,16 @@ import dev.daybreak.engine.memory.Billing.Haste;
 import dev.daybreak.plan.Use;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -25,25 +29,35 @@ final class FullServer {
   private static final long READ_NANOS = 7_400_000;
   private static final int JOBS = 20;
   private static final int READS_OF_A_TASK = 3;
-  private static final Duration REPORTS_OF_STALLS = Duration.ofMillis(400);
+  private static final long REPORT_NANOS = 400_000_000;
+  private static final long YIELD_NANOS = 1_500_000_000;
+  private static final Duration LOOKS = Duration.ofMillis(50);
 
-  /** A task that waits for the server, in a stage of its own on its worker. */
-  private static final class Task implements Billing.Ranked {
-    final int job;
-    final AtomicInteger unread = new AtomicInteger(READS_OF_A_TASK);
-    volatile Haste haste = Haste.EAGER;
-
-    Task(int job) {
-      this.job = job;
-    }
+  /** A job's scan on one worker. */
+  private static final class Stage implements Billing.Ranked {
+    volatile long yieldsUntilNanos = System.nanoTime();
 
     @Override
     public Haste haste() {
-      return haste;
+      return yieldsUntilNanos - System.nanoTime() > 0 ? Haste.YIELDING : Haste.EAGER;
     }
 
     @Override
     public void accept(Use use) {}
+  }
+
+  /** A task that waits for the server. */
+  private static final class Task {
+    final int job;
+    final Stage stage;
+    final AtomicInteger unread = new AtomicInteger(READS_OF_A_TASK);
+    long reportsAtNanos = System.nanoTime() + REPORT_NANOS;
+    boolean isStalled;
+
+    Task(int job, Stage stage) {
+      this.job = job;
+      this.stage = stage;
+    }
   }
 
   private final long refusalNanos;
@@ -56,36 +70,41 @@ final class FullServer {
     this.refusalNanos = refusalNanos;
   }
 
-  /** Takes the workers, the tasks that wait, the microseconds of a refusal, and the turns. */
+  /**
+   * Takes the workers, the tasks, how many of those may wait at once, the microseconds of a
+   * refusal, and the turns.
+   */
   static void main(String[] args) {
     int[] numbers = List.of(args).stream().mapToInt(Integer::parseInt).toArray();
-    new FullServer(1000L * numbers[2]).run(numbers[0], numbers[1], numbers[3]);
+    new FullServer(1000L * numbers[3]).run(numbers[0], numbers[1], numbers[2], numbers[4]);
   }
 
-  private void run(int workers, int count, int turns) {
+  private void run(int workers, int count, int atOnce, int turns) {
     List<S3Calls> clients =
         IntStream.range(0, workers)
             .mapToObj(_ -> new S3Calls(new Throttles(Duration.ofSeconds(20))))
             .toList();
-    List<Task> byRank =
-        IntStream.range(0, count).mapToObj(i -> new Task(i * JOBS / count)).toList();
+    Map<Integer, Stage> stages = new HashMap<>();
+    List<Task> byRank = new ArrayList<>();
     var random = new Random(1);
     double[] endedS = new double[JOBS];
     long startNanos = System.nanoTime();
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (Task task : byRank) {
-        S3Calls client = clients.get(random.nextInt(workers));
-        for (int i = 0; i < READS_OF_A_TASK; i++) {
-          threads.execute(() -> new Caller(task).serve(() -> read(client, task)));
+      for (int begun = 0; begun < count || !byRank.isEmpty(); ) {
+        while (begun < count && byRank.size() < atOnce) {
+          int job = begun++ * JOBS / count;
+          int worker = random.nextInt(workers);
+          var task = new Task(job, stages.computeIfAbsent(worker * JOBS + job, _ -> new Stage()));
+          byRank.add(task);
+          for (int i = 0; i < READS_OF_A_TASK; i++) {
+            threads.execute(
+                () -> new Caller(task.stage).serve(() -> read(clients.get(worker), task)));
+          }
         }
-      }
-      for (List<Task> left = new ArrayList<>(byRank); !left.isEmpty(); ) {
-        Uninterruptibles.sleepUninterruptibly(REPORTS_OF_STALLS);
-        left.forEach(task -> endedS[task.job] = (System.nanoTime() - startNanos) / 1e9);
-        left.removeIf(task -> task.unread.get() == 0);
-        for (int place = 0; place < left.size(); place++) {
-          left.get(place).haste = place < turns ? Haste.EAGER : Haste.YIELDING;
-        }
+        Uninterruptibles.sleepUninterruptibly(LOOKS);
+        byRank.forEach(task -> endedS[task.job] = (System.nanoTime() - startNanos) / 1e9);
+        byRank.removeIf(task -> task.unread.get() == 0);
+        lead(byRank, turns);
       }
     }
     System.out.printf(
@@ -98,6 +117,27 @@ final class FullServer {
         count * READS_OF_A_TASK * (double) READ_NANOS / 1e9,
         refusals.get(),
         failures.get());
+  }
+
+  /** Answers the reports of stalls that are due. */
+  private static void lead(List<Task> byRank, int turns) {
+    Set<Stage> waiting =
+        byRank.stream()
+            .filter(task -> task.isStalled)
+            .map(task -> task.stage)
+            .distinct()
+            .skip(turns)
+            .collect(Collectors.toSet());
+    long now = System.nanoTime();
+    for (Task task : byRank) {
+      if (now - task.reportsAtNanos >= 0) {
+        task.reportsAtNanos += REPORT_NANOS;
+        task.isStalled = true;
+        if (waiting.contains(task.stage)) {
+          task.stage.yieldsUntilNanos = now + YIELD_NANOS;
+        }
+      }
+    }
   }
 
   /** One that is given up is begun again, as its task would be. */
