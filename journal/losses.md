@@ -148,5 +148,15 @@ On 220 and 450 machines 1.7% and 1.2% was redone, for 5% of the workers. There t
 Four workers read a night from a store of 40 Mbit/s, which needs 365 s, while one was wiped every 40 s. After 700 s, 7 of 80 jobs were unfinished, and the store had sent everything nearly twice.
 A task lends its slot while it waits for the store, so each loss seemed to cost a second or two, and nothing was copied.
 
-Runs are now priced by those waits too. The same night then had 2 jobs unfinished at 700 s, and the store had sent as much. Each is one run on a loaded machine. So this is not mended: a wait is only a guess at what the store lost.
-Pricing by bytes, at the rate that the store has shown, was not tried.
+Runs are now priced by those waits too. The same night then had 2 jobs unfinished at 700 s, and the store had sent as much. Each is one run on a loaded machine.
+
+The cause lay elsewhere. By then a loss took under a second of needed runs with it, so we suspected the reads ahead for queued tasks, and duplicates. Neither mattered.
+A trace of every scan's task showed 146 cancelled after they had begun, and only 43 begun ones lost with their workers. [They had been taken for endless](bugs/stalled-tasks-taken-for-endless.md).
+
+The runs are `night+private:thin-store=120@0s,wipe@15s/15s` at scale 0.12, on four workers. The night needs 1.7 GB, so its floor is 113 s. The machine was loaded, and every answer was right.
+
+| | Seconds | From the store, GB |
+|---|--:|--:|
+| f3e4be71 | 206.5, 197.7 | 2.6, 2.5 |
+| With nothing read ahead for queued tasks | 191.2 | 2.5 |
+| **A stall restarts the clock of an endless task** | 143.6 | 1.8 |

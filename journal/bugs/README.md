@@ -831,6 +831,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Nothing could be created where a staged table keeps its folder](staged-table-holds-its-folder.md)
 - [A rotation of keys failed jobs at once](stale-keys.md)
 - [Old keys on the leader alone failed a job for good](stale-leader-fails-jobs.md)
+- [Tasks that waited for a slow store were taken for endless, and cancelled](stalled-tasks-taken-for-endless.md)
 - [A worker that was slow over an order was given up](starved-new-worker-given-up.md)
 - [A query fails or hangs once its state is moved from a bucket to a disk](state-moved-to-disk-fails-query.md)
 - [Overwriting a colleague's file in a sticky folder stayed committing](sticky-folder-commits-for-ever.md)

@@ -82,6 +82,22 @@ class HoggingTest {
     assertThat(runningInTheBackground()).hasSize(2);
   }
 
+  @Test
+  void tasksAreNotEndlessWhileTheStoreStallsThem() {
+    fillThePool(Rig.scan(0, 100));
+    List<Rig.Held> begun =
+        rig.tasks.stream().filter(task -> rig.started.contains(task.order().task())).toList();
+    addOtherTeam();
+    for (int second = 0; second < 20; second++) {
+      begun.forEach(task -> rig.say(task.worker(), new ToLeader.TaskStalled(task.order().task())));
+      rig.pass(SECOND);
+    }
+    assertThat(runningInTheBackground()).isEmpty();
+
+    rig.pass(8 * SECOND);
+    assertThat(runningInTheBackground()).hasSize(2);
+  }
+
   private void setPaused(boolean paused) {
     for (Rig.Held task : List.copyOf(rig.tasks)) {
       if (rig.started.contains(task.order().task())) {

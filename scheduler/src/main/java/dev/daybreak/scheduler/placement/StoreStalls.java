@@ -57,6 +57,7 @@ final class StoreStalls {
 
   void reported(Attempt attempt) {
     tasks.put(attempt, state.now);
+    attempt.stats.ranAtStallMicros = attempt.ranMicros(state.now);
     stages.put(attempt.stage, new Stall(state.now, attempt.stage.splits.coveredCount()));
     if (turns.mustYield(attempt)) {
       attempts.yieldStore(attempt);

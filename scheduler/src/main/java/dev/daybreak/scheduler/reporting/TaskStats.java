@@ -11,6 +11,9 @@ public final class TaskStats {
 
   public long inputMicros;
 
+  /** How long it had run when the store last stalled it. */
+  public long ranAtStallMicros;
+
   // Of its worker, by the heartbeats that came while the task was there.
   long workerCpuMicros;
   long heartbeatGapMicros;

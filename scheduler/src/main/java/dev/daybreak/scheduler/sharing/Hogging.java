@@ -72,12 +72,15 @@ public final class Hogging {
     state.vacancies.update(worker);
   }
 
-  /** A wide task is long by design. In a stage whose other tasks end, one is merely late. */
+  /**
+   * A wide task is long by design. In a stage whose other tasks end, one is merely late. One that
+   * waits for the store has lent its slot, and if it were cancelled would ask for its bytes again.
+   */
   private boolean seemsEndless(Attempt attempt) {
     if (!attempt.started || attempt.cancelled || attempt.isWide() || attempt.job().shared != null) {
       return false;
     }
-    long ran = attempt.ranMicros(state.now);
+    long ran = attempt.ranMicros(state.now) - attempt.stats.ranAtStallMicros;
     long lastEnd = attempt.stage.stats.lastTaskEndMicros;
     if (lastEnd != Long.MIN_VALUE) {
       return Math.min(ran, state.now - lastEnd) > Tuning.FAR * Lateness.allowedMicros(attempt);
