@@ -88,7 +88,7 @@ Still refused: Python's table functions, XML and binary files, `current_user`, a
 | Where | Spark | Daybreak | Kind |
 |---|---|---|---|
 | A pivot of numbers by a `FLOAT` or `DOUBLE` | The column `NaN` is null | It had the aggregate | Wrong answer, [mended](bugs/pivot-counts-nan.md) |
-| Job 2: a JSON line is cut short within the array `items`, which the query does not read | All its columns are null, so a filter leaves 7,918 rows. If `items` is read, 7,919 | Always 7,919 | Wrong answer, open as `unread-column-judges-record` |
+| Job 2: a JSON line is cut short within the array `items`, which the query does not read | All its columns are null, so a filter leaves 7,918 rows. If `items` is read, 7,919 | Always 7,919 | Wrong answer, [mended](judged-columns.md) |
 | `DROPMALFORMED`, with a bad field in an unread column | Keeps the row | Drops it | The same issue |
 | Job 10, five lines: an array in CSV, a `BIGINT` declared as a string, JSON read as Parquet, `row_number` with no order, the pattern `YYYY` | Fails | Fails with another class and text | Another error |
 | Job 10, one line: the option `headers` | Ignores it | Names it | Refusal |

@@ -14,7 +14,7 @@ So a table with such options is read as lines, which go through those kernels (`
 
 Binding the kernels in SQL, over a scan of lines, would have been shorter. An error could then not name its line.
 
-Spark judges a record only by the columns that its plan reads, so `count(*)` under `DROPMALFORMED` counts bad records. That was not copied: a check and a load must see the same rows.
+Spark judges a record only by the columns that its plan reads, so `count(*)` under `DROPMALFORMED` counts bad records. That was at first not copied, so that a check and a load would see the same rows. [It now is](judged-columns.md).
 
 Types from a sample would set a late `2.5` aside, where Spark infers a wider type. So beside a mode, types come from every line, and over 1 GiB the columns must be declared. CSV at first still took a sample there, which nulled such a value.
 Failing only on well-formed misfits would have lifted that limit, but a late key would then be lost in silence.

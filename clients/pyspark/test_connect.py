@@ -208,7 +208,6 @@ def test_a_field_that_does_not_fit_is_null_unless_the_mode_says_otherwise(pool, 
     assert rows(spark.read.option("header", True).json(str(file), "n int")) == [(1,), (None,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue: unread-column-judges-record")
 @pytest.mark.parametrize(
     ("form", "mode", "columns", "text", "in_spark"),
     [
@@ -220,6 +219,20 @@ def test_a_field_that_does_not_fit_is_null_unless_the_mode_says_otherwise(pool, 
 def test_a_record_is_judged_by_the_columns_that_are_read(pool, spark, form, mode, columns, text, in_spark):
     (file := pool.folder / f"unread.{form}").write_text(text)
     assert rows(spark.read.load(str(file), form, columns, mode=mode).select("id")) == in_spark
+
+
+def test_steps_that_change_no_row_may_read_columns(pool, spark):
+    (file := pool.folder / "steps.csv").write_text("1,1,1\n2,x,2\n3,3,x\n4,4,x\n")
+    frame = spark.read.csv(str(file), "a int, b int, c int", mode="DROPMALFORMED")
+    assert frame.count() == frame.orderBy("c").count() == 4
+    assert frame.repartition("b").count() == len(frame.repartition("b").select("a").collect()) == 3
+    assert frame.randomSplit([1.0, 0.0], 1)[0].count() == 1
+    seen = Observation()
+    assert len(frame.observe(seen, F.count("*").alias("rows")).collect()) == seen.get["rows"] == 1
+    observed = frame.observe(Observation(), F.count("c")).select("a")
+    with pytest.raises(PySparkException, match="line 2.*Cache the DataFrame"):
+        observed.collect()
+    assert frame.cache().count() == len(observed.collect()) == 1
 
 
 def test_a_frame_keeps_its_list_of_files(pool, spark):

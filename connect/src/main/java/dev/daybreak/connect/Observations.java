@@ -53,7 +53,8 @@ record Observations(Statements statements, String operation) {
         Relation.newBuilder()
             .setAggregate(
                 Aggregate.newBuilder()
-                    .setInput(wanted.getInput())
+                    .setInput(
+                        Relation.newBuilder().setCollectMetrics(wanted.toBuilder().clearMetrics()))
                     .setGroupType(Aggregate.GroupType.GROUP_TYPE_GROUPBY)
                     .addAllAggregateExpressions(wanted.getMetricsList()))
             .build();

@@ -40,12 +40,8 @@ public final class ColumnPruning {
     return switch (node) {
       case Node.Scan n -> {
         Set<Symbol> read = with(kept, n.filters());
-        yield new Node.Scan(
-            n.id(),
-            n.table(),
-            n.columns().stream().filter(read::contains).toList(),
-            n.filters(),
-            kept);
+        yield n.with(
+            n.id(), n.columns().stream().filter(read::contains).toList(), n.filters(), kept);
       }
       case Node.Values n ->
           new Node.Values(

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.daybreak.plan.table.Judged;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,9 +30,26 @@ public sealed interface Node {
    * The rows of a table that pass every filter.
    *
    * @param columns all that outputs and filters use; a symbol's name is its column's name
+   * @param judged null, unless the rows depend on which columns a query reads
    */
-  record Scan(int id, String table, List<Symbol> columns, List<Expr> filters, List<Symbol> outputs)
-      implements Node {}
+  record Scan(
+      int id,
+      String table,
+      List<Symbol> columns,
+      List<Expr> filters,
+      List<Symbol> outputs,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Judged judged)
+      implements Node {
+    public Scan(
+        int id, String table, List<Symbol> columns, List<Expr> filters, List<Symbol> outputs) {
+      this(id, table, columns, filters, outputs, null);
+    }
+
+    /** A scan of the same rows. */
+    public Scan with(int id, List<Symbol> columns, List<Expr> filters, List<Symbol> outputs) {
+      return new Scan(id, table, columns, filters, outputs, judged);
+    }
+  }
 
   /**
    * The rows that an earlier stage wrote. Each split's slices say which.

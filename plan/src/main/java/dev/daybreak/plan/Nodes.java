@@ -118,7 +118,7 @@ public final class Nodes {
     }
     return switch (node) {
       case Node.Filter n -> new Node.Filter(n.input(), n.conjuncts(), columns);
-      case Node.Scan n -> new Node.Scan(n.id(), n.table(), n.columns(), n.filters(), columns);
+      case Node.Scan n -> n.with(n.id(), n.columns(), n.filters(), columns);
       case Node.Join n ->
           new Node.Join(n.kind(), n.left(), n.right(), n.keys(), n.residual(), columns);
       case Node.Project n ->

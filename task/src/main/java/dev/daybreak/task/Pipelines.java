@@ -286,7 +286,7 @@ final class Pipelines {
   private BatchStream numbered(Node.Join join, Node.Scan scan, Lane lane) {
     try (BatchStream numbers = open(join.right(), lane)) {
       return scan(
-          new Node.Scan(scan.id(), scan.table(), scan.columns(), scan.filters(), join.outputs()),
+          scan.with(scan.id(), scan.columns(), scan.filters(), join.outputs()),
           List.of(new NumberSet(join.keys().getFirst().left(), numbers, context)),
           lane);
     }

@@ -68,6 +68,15 @@ final class Frame {
     return new Frame(frames.asStored(rows), columns, local, tree);
   }
 
+  /** See {@link Frames#reading}. */
+  Frame reading(Frames frames, Predicate<Attribute> read, boolean surely) {
+    return new Frame(
+        frames.reading(rows, shown().stream().filter(read).map(Attribute::place).toList(), surely),
+        columns,
+        local,
+        tree);
+  }
+
   /** The same rows, as the result of one relation of the plan. */
   Frame known(RelationCommon as, List<Frame> from) {
     Frame known = with(columns);

@@ -22,6 +22,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.connect.proto.Expression.SortOrder;
+import org.apache.spark.connect.proto.Expression.UnresolvedAttribute;
 import org.apache.spark.connect.proto.Relation;
 import org.apache.spark.connect.proto.SQL;
 import org.apache.spark.connect.proto.WithRelations;
@@ -165,7 +166,13 @@ record Steps(
       case OFFSET -> stored.get().slice(tree.number(relation.getOffset().getOffset()), null);
       case TAIL -> stored.get().tail(relation.getTail().getLimit());
       case DEDUPLICATE -> rows.distinct(relation.getDeduplicate());
-      case SAMPLE -> rows.sample(relation.getSample());
+      // For randomSplit, Spark sorts by all columns.
+      case SAMPLE ->
+          new Selections(
+                  this,
+                  input.reading(frames, _ -> relation.getSample().getDeterministicOrder(), true),
+                  wanted)
+              .sample(relation.getSample());
       case SAMPLE_BY -> rows.sample(relation.getSampleBy());
       case AGGREGATE -> new Groupings(this, input).aggregate(relation.getAggregate());
       case UNPIVOT -> new Groupings(this, input).unpivot(relation.getUnpivot());
@@ -175,16 +182,33 @@ record Steps(
       case DROP_NA -> rows.where(new MissingValues(tree, input).areFew(relation.getDropNa()));
       case SUMMARY, DESCRIBE, COV, CORR, APPROX_QUANTILE, FREQ_ITEMS ->
           new Statistics(this, input).of(relation);
-      case HINT -> CachedFrames.read(relation.getHint(), input, this);
+      case HINT ->
+          relation.getHint().getName().matches("(?i)repartition.*|rebalance")
+              ? placed(input, relation.getHint().getParametersList())
+              : CachedFrames.read(relation.getHint(), input, this);
       // These change no row of a batch.
-      case COLLECT_METRICS,
-          REPARTITION,
-          REPARTITION_BY_EXPRESSION,
-          WITH_WATERMARK,
-          WITH_RELATIONS ->
-          input;
+      case REPARTITION, WITH_WATERMARK, WITH_RELATIONS -> input;
+      case REPARTITION_BY_EXPRESSION ->
+          placed(input, relation.getRepartitionByExpression().getPartitionExprsList());
+      // The query of the metrics has none here. It reads all, and the action must get the same
+      // rows.
+      case COLLECT_METRICS ->
+          input.reading(frames, _ -> true, relation.getCollectMetrics().getMetricsCount() == 0);
       default -> throw Messages.unsupported(relation.getRelTypeCase());
     };
+  }
+
+  private Frame placed(Frame input, List<org.apache.spark.connect.proto.Expression> keys) {
+    List<String> names =
+        keys.stream()
+            .flatMap(
+                key ->
+                    Stream.concat(
+                        Stream.of(key.getLiteral().getString()),
+                        Messages.find(key, UnresolvedAttribute.class).stream()
+                            .flatMap(name -> Trees.partsOf(name.getUnparsedIdentifier()).stream())))
+            .toList();
+    return input.reading(frames, column -> names.stream().anyMatch(column::isCalled), true);
   }
 
   /** Programs take Spark's ids, or row numbers in a constant order, for those of a file's lines. */

@@ -65,7 +65,9 @@ public final class CsvRows {
     Type type = args.resultType();
     int corrupt = options.corruptField(type);
     @Nullable Object[] row = new Object[type.children().size()];
-    boolean malformed = texts.length != row.length - (corrupt < 0 ? 0 : 1);
+    boolean malformed =
+        texts.length != row.length - (corrupt < 0 ? 0 : 1)
+            && !options.flag(DocumentOptions.ANY_WIDTH, false);
     for (int field = 0, next = 0; field < row.length && next < texts.length; field++) {
       String text = field == corrupt ? null : texts[next++];
       try {

@@ -37,7 +37,7 @@ public record DocumentOptions(Map<String, String> given, Map<String, DateTimeFor
 
   private static final Pattern KNOWN_TO_SHORTCUTS =
       Pattern.compile(
-          "mode|columnnameofcorruptrecord|timezone|(date|timestamp(ntz)?)format|allow(?!nonnumeric)\\w+|exact times|as written"
+          "mode|columnnameofcorruptrecord|timezone|(date|timestamp(ntz)?)format|allow(?!nonnumeric)\\w+|exact times|as written|any width|until broken"
               + "|ignorenullfields|sep|delimiter|quote|escape|nullvalue|header|ignore\\w+whitespace");
 
   /** A flag that no SQL can set: a timestamp is printed with any microseconds that it has. */
@@ -45,6 +45,15 @@ public record DocumentOptions(Map<String, String> given, Map<String, DateTimeFor
 
   /** Another: JSON that is read as a string keeps its spelling, as it does in Spark's files. */
   public static final String AS_WRITTEN = "as written";
+
+  /** Another: a line of CSV may have any number of fields, as when Spark picks some of them. */
+  public static final String ANY_WIDTH = "any width";
+
+  /**
+   * Another: only JSON whose parsing stops is corrupt. It keeps the values before that, and has for
+   * its text a 1 for each field that was met, and else a 0.
+   */
+  public static final String UNTIL_BROKEN = "until broken";
 
   /** As one argument of a kernel. */
   public static String pack(Map<String, String> options) {

@@ -8,9 +8,12 @@ import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -52,11 +55,20 @@ final class JsonReader implements SparkKernels.Body {
   private String text = "";
   private long values;
   private boolean malformed;
+  private boolean broken;
+
+  /** The outermost struct's values so far, and which of them were met. */
+  private @Nullable Object[] outermost = {};
+
+  private final BitSet met = new BitSet();
 
   @Override
   public @Nullable Object apply(Args args) {
     values = 0;
     malformed = false;
+    broken = false;
+    outermost = new Object[args.resultType().children().size()];
+    met.clear();
     Object value = parse(args);
     DocumentOptions options = DocumentOptions.of(args, 2);
     if (malformed) {
@@ -66,6 +78,15 @@ final class JsonReader implements SparkKernels.Body {
         args.resultType().kind() == Type.Kind.STRUCT ? options.corruptField(args.resultType()) : -1;
     if (corrupt < 0 || !(value instanceof List<?> fields)) {
       return value;
+    }
+    if (options.flag(DocumentOptions.UNTIL_BROKEN, false)) {
+      outermost[corrupt] =
+          broken
+              ? IntStream.range(0, outermost.length)
+                  .mapToObj(field -> met.get(field) ? "1" : "0")
+                  .collect(Collectors.joining())
+              : null;
+      return Arrays.asList(outermost);
     }
     List<@Nullable Object> marked = new ArrayList<>(fields);
     marked.set(corrupt, malformed ? args.text(0) : null);
@@ -98,6 +119,7 @@ final class JsonReader implements SparkKernels.Body {
         | ArithmeticException
         | DateTimeException _) {
       malformed = true;
+      broken = true;
       return type.kind() == Type.Kind.STRUCT
           ? Arrays.asList(new Object[type.children().size()])
           : null;
@@ -139,7 +161,8 @@ final class JsonReader implements SparkKernels.Body {
 
   private List<@Nullable Object> struct(Type type, JsonParser parser, Args args) {
     List<Field> fields = type.children();
-    @Nullable Object[] found = new Object[fields.size()];
+    boolean isOutermost = type.equals(args.resultType());
+    @Nullable Object[] found = isOutermost ? outermost : new Object[fields.size()];
     while (hasNext(parser, JsonToken.END_OBJECT)) {
       int position = 0;
       while (position < found.length && !fields.get(position).name().equals(parser.currentName())) {
@@ -147,7 +170,16 @@ final class JsonReader implements SparkKernels.Body {
       }
       int field = position;
       if (field < found.length) {
-        readOrSkip(type.child(field), parser, args, value -> found[field] = value);
+        readOrSkip(
+            type.child(field),
+            parser,
+            args,
+            value -> {
+              found[field] = value;
+              if (isOutermost) {
+                met.set(field);
+              }
+            });
       } else {
         parser.skipChildren();
       }

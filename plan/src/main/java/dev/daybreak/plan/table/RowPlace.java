@@ -62,12 +62,7 @@ public final class RowPlace {
       case Node.Scan scan
           when suits.test(scan)
               && scan.columns().stream().noneMatch(column -> column.name().equals(PLACE)) ->
-          new Node.Scan(
-              scan.id(),
-              scan.table(),
-              Nodes.concat(scan.columns(), place),
-              scan.filters(),
-              outputs);
+          scan.with(scan.id(), Nodes.concat(scan.columns(), place), scan.filters(), outputs);
       case Node.Filter filter when addTo(filter.input(), place, suits) instanceof Node input ->
           new Node.Filter(input, filter.conjuncts(), outputs);
       case Node.Project project when addTo(project.input(), place, suits) instanceof Node input ->

@@ -183,7 +183,7 @@ public final class FieldPruning {
                 column ->
                     new Symbol(column.id(), column.name(), readable(column.type(), needOf(column))))
             .toList();
-    return new Node.Scan(scan.id(), scan.table(), columns, scan.filters(), scan.outputs());
+    return scan.with(scan.id(), columns, scan.filters(), scan.outputs());
   }
 
   /**

@@ -40,7 +40,6 @@ public final class FilterOrder {
                     each -> Selectivity.shareOf(table, Exprs.connect(Function.AND, each))))
             .flatMap(List::stream)
             .toList();
-    return new Node.Scan(
-        scan.id(), scan.table(), scan.columns(), Nodes.concat(first, others), scan.outputs());
+    return scan.with(scan.id(), scan.columns(), Nodes.concat(first, others), scan.outputs());
   }
 }

@@ -37,9 +37,8 @@ public final class Pushdown {
     List<Expr> above = Simplifier.conjuncts(predicates);
     return switch (node) {
       case Node.Scan n ->
-          new Node.Scan(
+          n.with(
               n.id(),
-              n.table(),
               n.columns(),
               Simplifier.conjuncts(Nodes.concat(n.filters(), above)),
               n.outputs());

@@ -83,9 +83,8 @@ final class Rescans {
       // Text files have no statistics, and parsing them again costs more than a sort.
       return estimator.table(scan).stats().isEmpty()
           ? null
-          : new Node.Scan(
+          : scan.with(
               ids.fresh(),
-              scan.table(),
               columns(scan.columns(), names),
               renamed(scan.filters(), names),
               columns(scan.outputs(), names));

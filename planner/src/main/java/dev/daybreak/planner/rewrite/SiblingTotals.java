@@ -104,6 +104,7 @@ public final class SiblingTotals {
     Grouping grouping = Grouping.of(aggregate);
     if (aggregate.partial()
         || !(grouping.source() instanceof Node.Scan scan)
+        || scan.judged() != null
         || !grouping.keys().stream().allMatch(Symbol.class::isInstance)
         || !aggregate.calls().stream().allMatch(SiblingTotals::skipsNulls)
         || grouping.allArgs().stream().anyMatch(Failures::mayReject)

@@ -31,8 +31,7 @@ public final class SmallTableOrder {
       return node;
     }
     return new Node.Project(
-        new Node.Scan(
-            scan.id(), scan.table(), own(scan.columns()), scan.filters(), own(scan.outputs())),
+        scan.with(scan.id(), own(scan.columns()), scan.filters(), own(scan.outputs())),
         scan.outputs(),
         scan.outputs().stream()
             .<Expr>map(column -> isKey(column) ? new Literal.Null(column.type()) : column)

@@ -76,7 +76,7 @@ public final class TopKeys {
     Function within = leading.descending() ? Function.GREATER_EQUAL : Function.LESS_EQUAL;
     return Splits.reach(estimator.table(scan), scan, orderOf(key), wanted)
         .map(end -> Nodes.concat(scan.filters(), List.of(Exprs.test(within, key, end))))
-        .map(all -> new Node.Scan(scan.id(), scan.table(), scan.columns(), all, scan.outputs()))
+        .map(all -> scan.with(scan.id(), scan.columns(), all, scan.outputs()))
         .filter(near -> estimator.rowsRead(near) < MAX_ROW_SHARE * estimator.rowsRead(scan))
         .orElse(scan);
   }
@@ -100,12 +100,8 @@ public final class TopKeys {
         read.stream().map(column -> ids.symbol(column.name(), column.type())).toList();
     Symbol copy = copies.getFirst();
     Node keys =
-        new Node.Scan(
-            ids.fresh(),
-            scan.table(),
-            copies,
-            Exprs.substitute(scan.filters(), read, copies),
-            List.of(copy));
+        scan.with(
+            ids.fresh(), copies, Exprs.substitute(scan.filters(), read, copies), List.of(copy));
     return new Node.Join(
         JoinKind.SEMI,
         scan,

@@ -98,9 +98,7 @@ final class KeyRanges {
         }
       }
     }
-    Node.Scan narrowed =
-        new Node.Scan(
-            scan.id(), scan.table(), scan.columns(), List.copyOf(filters), scan.outputs());
+    Node.Scan narrowed = scan.with(scan.id(), scan.columns(), List.copyOf(filters), scan.outputs());
     return cutter.estimator().rowsRead(narrowed) < cutter.estimator().rowsRead(scan)
         ? narrowed
         : scan;

@@ -174,8 +174,7 @@ public final class StoringStages {
 
   private Node withNewId(Node node) {
     return node instanceof Node.Scan scan
-        ? new Node.Scan(
-            cutter.ids().fresh(), scan.table(), scan.columns(), scan.filters(), scan.outputs())
+        ? scan.with(cutter.ids().fresh(), scan.columns(), scan.filters(), scan.outputs())
         : node;
   }
 

@@ -82,7 +82,8 @@ public final class TableUses {
   /** Its filters will see the rows that pruning would have skipped, so they must not fail. */
   private boolean suits(Node.Scan scan) {
     double rows = (double) estimator.table(scan).rows();
-    return scan.columns().stream().noneMatch(column -> RowPlace.isUnlisted(column.name()))
+    return scan.judged() == null
+        && scan.columns().stream().noneMatch(column -> RowPlace.isUnlisted(column.name()))
         && rows >= (double) MIN_LANES * (double) sizing.laneRows()
         && estimator.rowsRead(scan) >= MIN_READ_SHARE * rows
         && scan.filters().stream()

@@ -19,6 +19,7 @@ import dev.daybreak.sql.syntax.Origin;
 import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.Source;
 import dev.daybreak.sql.syntax.SqlText;
+import dev.daybreak.sql.tree.Mentions;
 import dev.daybreak.sql.tree.Trees;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -136,6 +137,17 @@ public final class FrameBinder implements Frames {
   }
 
   @Override
+  public Rows reading(Rows rows, List<Integer> columns, boolean surely) {
+    Table table = ((Step) rows).table;
+    return new Step(
+        table.over(
+            context.mentions.noted(
+                table.node(),
+                surely ? Mentions.Note.READ : Mentions.Note.MAYBE_READ,
+                columns.stream().map(table.values()::get).toList())));
+  }
+
+  @Override
   public boolean isAggregate(String function) {
     return context.dialect.aggregates().contains(function);
   }
@@ -144,6 +156,7 @@ public final class FrameBinder implements Frames {
     Node node = top;
     while (node instanceof Node.Project upper
         && upper.input() instanceof Node.Project lower
+        && Mentions.noteOf(lower) == null
         && onlyPassesOn(upper, lower)) {
       node =
           new Node.Project(

@@ -25,6 +25,7 @@ import dev.daybreak.sql.bind.select.SelectBinder;
 import dev.daybreak.sql.bind.select.SessionWindows;
 import dev.daybreak.sql.bind.select.TimeWindows;
 import dev.daybreak.sql.bind.subquery.Relation;
+import dev.daybreak.sql.rewrite.JudgedColumns;
 import dev.daybreak.sql.rewrite.NumberParameters;
 import dev.daybreak.sql.rewrite.SingleUses;
 import dev.daybreak.sql.rewrite.flags.FlagInlining;
@@ -40,6 +41,7 @@ import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.Source;
 import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.TableNames;
+import dev.daybreak.sql.tree.Mentions;
 import dev.daybreak.sql.tree.Trees;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -89,7 +91,7 @@ public final class QueryBinder {
                       context));
           var select =
               new Select(
-                  root,
+                  JudgedColumns.apply(root, columns, context.mentions),
                   columns,
                   context.spark
                       ? Names.distinctBesideOwn(table.names())
@@ -143,6 +145,30 @@ public final class QueryBinder {
 
   private Table bind(Query query, Query.@Nullable Ordered tail, Scope scope) {
     context.flags.doubts.noteText(text);
+    Table table = bindForm(query, tail, scope);
+    Node rows = table.node();
+    if (query instanceof Query.Ordered ordered && !ordered.order().isEmpty()) {
+      rows =
+          context.mentions.noted(
+              rows, Mentions.Note.SORTED, table.order().stream().map(SortKey::symbol).toList());
+    }
+    return placed(table.over(rows));
+  }
+
+  /** The syntax tree lacks DISTRIBUTE BY and hints, so any column that one names may be read. */
+  private Table placed(Table table) {
+    Set<String> names = context.mentions.placedBy(text);
+    return table.over(
+        context.mentions.noted(
+            table.node(),
+            Mentions.Note.MAYBE_READ,
+            table.columns().stream()
+                .filter(column -> names.contains(Names.fold(column.name())))
+                .map(Column::value)
+                .toList()));
+  }
+
+  private Table bindForm(Query query, Query.@Nullable Ordered tail, Scope scope) {
     return text.at(
         query,
         () ->
@@ -175,7 +201,7 @@ public final class QueryBinder {
     Table source =
         select.from() == null
             ? new Table(Trees.ONE_ROW, List.of())
-            : new FromBinder(context).bind(select.from(), scope);
+            : placed(new FromBinder(context).bind(select.from(), scope));
     return context.spark ? new TimeWindows(context).addTo(source, select, scope) : source;
   }
 

@@ -54,7 +54,7 @@ public final class FileSupply {
         "input_file_name() and _metadata need the rows of one table of files, before they are grouped or joined.");
   }
 
-  private static boolean isQuestion(Call call) {
+  static boolean isQuestion(Call call) {
     return call.function() == Function.SPARK && call.args().getFirst().equals(ASKS);
   }
 
@@ -84,8 +84,7 @@ public final class FileSupply {
     return switch (node) {
       case Node.Scan n -> {
         List<Symbol> columns = withNewFile(n.columns());
-        yield new Node.Scan(
-            n.id(), n.table(), columns, n.filters(), withFiles(n.outputs(), columns));
+        yield n.with(n.id(), columns, n.filters(), withFiles(n.outputs(), columns));
       }
       case Node.Filter n ->
           new Node.Filter(n.input(), n.conjuncts(), withFiles(n.outputs(), given));

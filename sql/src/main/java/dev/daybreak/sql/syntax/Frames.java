@@ -43,5 +43,8 @@ public interface Frames {
    */
   Rows asStored(Rows rows);
 
+  /** The same rows, of which Spark reads these columns for a step that changes none. */
+  Rows reading(Rows rows, List<Integer> columns, boolean surely);
+
   boolean isAggregate(String function);
 }

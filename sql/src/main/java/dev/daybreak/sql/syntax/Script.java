@@ -113,6 +113,9 @@ public record Script(
               || statement instanceof Statement.Command)) {
         throw text.unsupported(statement, "A statement after the job's query");
       }
+      if (query == null && statement instanceof Statement.Tuning tuning) {
+        definitions.replaceAll(definition -> cachedAs(tuning, definition));
+      }
       switch (statement) {
         case Query last -> query = last;
         case Statement.View view
@@ -183,6 +186,31 @@ public record Script(
         definitions.stream().map(each -> new Definition(origin, each)).toList(),
         Map.of(),
         query);
+  }
+
+  /** The definition once the statement has cached it, or ended its cache. */
+  private static Statement.Temporary cachedAs(
+      Statement.Tuning tuning, Statement.Temporary definition) {
+    if (!(definition instanceof Statement.View view
+            && tuning instanceof Statement.Tuning(var _, var action, var name))
+        || view.caching() == Statement.Caching.CHECKPOINT
+        || (name != null && !(name.isSimple() && NameCase.same(name.last(), view.name())))) {
+      return definition;
+    }
+    Statement.Caching caching =
+        switch (action) {
+          case CACHE, CACHE_LAZY -> Statement.Caching.LAZY;
+          case UNCACHE -> Statement.Caching.NONE;
+          default -> view.caching();
+        };
+    return new Statement.View(
+        view.at(),
+        view.name(),
+        view.replaces(),
+        view.columns(),
+        view.query(),
+        view.shape(),
+        caching);
   }
 
   private static boolean definesView(List<Statement.Temporary> definitions, String name) {

@@ -48,7 +48,7 @@ public final class Links {
   }
 
   /** The columns of a join's right side that its conditions equate to values from elsewhere. */
-  static List<Expr> rightKeys(Node.Join join) {
+  public static List<Expr> rightKeys(Node.Join join) {
     return join.residual().stream()
         .filter(Links::isEquality)
         .map(each -> ((Call) each).args())

@@ -19,6 +19,8 @@ public class TreeContext {
 
   public final SparkLists sparkLists = new SparkLists();
 
+  public final Mentions mentions = new Mentions(this);
+
   /** Of the trees that are {@linkplain Trees#stored stored}, by their ids. */
   public final Map<Integer, Integer> storedHeights = new HashMap<>();
 

@@ -218,8 +218,7 @@ public final class Trees {
         keys -> keys.stream().map(key -> key.on(one.apply(key.symbol()))).toList();
     List<Symbol> outputs = all.apply(node.outputs());
     return switch (mapExprs(node, expr -> replace(expr, renamed))) {
-      case Node.Scan n ->
-          new Node.Scan(context.ids.fresh(), n.table(), outputs, List.of(), outputs);
+      case Node.Scan n -> n.with(context.mentions.idOfCopy(n), outputs, List.of(), outputs);
       case Node.Values n -> new Node.Values(outputs, n.rows());
       case Node.Filter n -> new Node.Filter(in.getFirst(), n.conjuncts(), outputs);
       case Node.Project n -> new Node.Project(in.getFirst(), outputs, n.exprs());

@@ -77,7 +77,12 @@ public final class Windows {
   /** The rows with one more column, which numbers those of each partition from 1. */
   public static Node numberRows(
       Node rows, List<Symbol> partition, List<SortKey> order, TreeContext context) {
-    Symbol number = context.ids.symbol("row_number", Type.BIGINT);
+    return numberRows(rows, partition, order, context.ids.symbol("row_number", Type.BIGINT));
+  }
+
+  public static Node numberRows(
+      Node rows, List<Symbol> partition, List<SortKey> order, Symbol number) {
+
     return new Node.Window(
         rows,
         partition,

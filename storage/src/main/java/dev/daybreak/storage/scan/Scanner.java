@@ -143,7 +143,7 @@ public final class Scanner {
       List<Symbol> columns,
       List<FilePiece> pieces,
       TaskContext task) {
-    var request = new ScanRequest(schema, columns, List.of(), List.of(), columns);
+    var request = ScanRequest.of(schema, columns);
     TableFormat format = FileKind.in(schema, pieces.getFirst().file().url()).format();
     return format == TableFormat.ORC || format == TableFormat.AVRO
         ? new RecordSource(store, request, format, task)
@@ -193,7 +193,8 @@ public final class Scanner {
         request.filters().stream()
             .filter(filter -> Exprs.symbols(filter).stream().noneMatch(Scanner::isNumber))
             .toList(),
-        request.outputs());
+        request.outputs(),
+        request.judged());
   }
 
   private static ScanRequest requestOf(Node.Scan scan, TableSchema schema) {
@@ -206,6 +207,6 @@ public final class Scanner {
         scan.columns().stream()
             .filter(column -> schema.folderChecks().containsKey(column.name()))
             .toList();
-    return new ScanRequest(schema, inFiles, checked, scan.filters(), scan.outputs());
+    return new ScanRequest(schema, inFiles, checked, scan.filters(), scan.outputs(), scan.judged());
   }
 }

@@ -6,25 +6,34 @@ import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.table.Judged;
 import dev.daybreak.plan.table.SparkReader;
 import dev.daybreak.plan.table.TableFormat;
 import dev.daybreak.plan.table.TableSchema;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a scan wants from the inside of files.
  *
  * @param columns those that the scan uses, less the partition columns
  * @param checked the partition columns that it uses, of which a file must hold no other values
+ * @param judged null if a bad record is told by all the table's columns
  */
 public record ScanRequest(
     TableSchema schema,
     List<Symbol> columns,
     List<Symbol> checked,
     List<Expr> filters,
-    List<Symbol> outputs) {
+    List<Symbol> outputs,
+    @Nullable Judged judged) {
   public static final int MAX_COLUMNS = 10_000;
+
+  /** For these columns of every row. */
+  public static ScanRequest of(TableSchema schema, List<Symbol> columns) {
+    return new ScanRequest(schema, columns, List.of(), List.of(), columns, null);
+  }
 
   /** The form in which column names are matched: without regard to case. */
   public static String keyOf(String name) {

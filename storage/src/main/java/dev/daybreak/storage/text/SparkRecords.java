@@ -11,18 +11,14 @@ import dev.daybreak.engine.expr.Evaluator;
 import dev.daybreak.engine.expr.Projection;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.engine.spark.CsvColumns;
-import dev.daybreak.engine.spark.DocumentOptions;
 import dev.daybreak.engine.text.TextWriter;
-import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
-import dev.daybreak.plan.Field;
-import dev.daybreak.plan.Function;
-import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.BadRecords;
 import dev.daybreak.plan.table.FilePiece;
+import dev.daybreak.plan.table.Judged;
 import dev.daybreak.plan.table.SparkReader;
 import dev.daybreak.plan.table.TableFormat;
 import dev.daybreak.plan.table.TableSchema;
@@ -30,34 +26,17 @@ import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.source.RowSource;
 import dev.daybreak.storage.source.ScanRequest;
 import dev.daybreak.storage.store.ObjectStore;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.IntConsumer;
-import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads CSV or JSON a line at a time, through from_csv or from_json.
- *
- * <p>Invariant: a record is judged by all declared columns, so every query sees the same rows.
- * Spark judges only those that its plan happens to read.
- */
+/** Reads CSV or JSON a line at a time, and judges each by the scan's {@link Judged} columns. */
 final class SparkRecords implements RowSource {
   static final String ADVICE =
       "To set such records aside, give the option mode as PERMISSIVE or DROPMALFORMED";
-
-  private static final Symbol LINE = new Symbol(0, "line", Type.VARCHAR);
-
-  /** Options that play no part within a line. */
-  private static final Pattern OF_FILES =
-      Pattern.compile(
-          "daybreak.(fortypes|inferred)|mode|multiline|encoding|comment|linesep|inferschema|samplingratio|enforceschema|mergeschema|compression|codec"
-              + "|basepath|pathglobfilter|recursivefilelookup|may_be_empty|modified.*|ignore(corrupt|missing)files|maxcharspercolumn|maxcolumns"
-              + "|\\w+rebasemode|locale|preferdate|allownonnumericnumbers|unescapedquotehandling|\\w+inf|nanvalue|emptyvalue|quoteall|escapequotes"
-              + "|parserlib|treatemptyvaluesasnulls|quotemode|primitivesasstring|dropfieldifallnull|prefersdecimal|infertimestamp");
 
   private final TextSource lines;
   private final SparkReader.Mode mode;
@@ -66,8 +45,16 @@ final class SparkRecords implements RowSource {
   /** Whether each file is one text of JSON. */
   private final boolean whole;
 
-  private final Evaluator parser;
-  private final Evaluator corrupt;
+  private final LineParser parser;
+
+  /** For wanted columns that are not judged, such as those that only seed {@code rand()}. */
+  private final @Nullable LineParser ofOthers;
+
+  /** Makes one struct of what the two parsers give. */
+  private final @Nullable Evaluator merger;
+
+  private final @Nullable BrokenJson broken;
+  private final @Nullable DoubtedColumns doubted;
   private final List<Evaluator> fields;
 
   /** Takes the fields in one pass, if all rows are wanted. */
@@ -92,71 +79,59 @@ final class SparkRecords implements RowSource {
     TableSchema schema = request.schema();
     SparkReader reader = requireNonNull(schema.text().options().reader());
     mode = reader.mode();
-    whole = schema.format() == TableFormat.JSONL && reader.flag("multiline");
+    boolean json = schema.format() == TableFormat.JSONL;
+    whole = json && reader.flag("multiline");
     // No two scans have the same symbols.
     int scan = request.columns().isEmpty() ? -1 : request.columns().getFirst().id();
     SetAside counts = SetAside.of(task);
     setAside = records -> counts.add(new BadRecords(schema.url(), scan, records));
-    List<Field> all =
-        new ArrayList<>(
-            schema.columns().subList(0, schema.columns().size() - schema.partitionColumnCount()));
 
-    var marker = new Field(reader.corruptColumn(), Type.VARCHAR);
     List<String> asked = request.columns().stream().map(Symbol::name).toList();
-    if (reader.flag(SparkReader.INFERRED)
-        && mode == SparkReader.Mode.PERMISSIVE
-        && !asked.contains(marker.name())) {
-      // The other columns would change no row, and find no further bad record but by a "".
-      all.removeIf(field -> !asked.contains(field.name()));
-    }
-    List<Field> own = all.stream().filter(field -> !field.equals(marker)).toList();
-    if (!all.contains(marker)) {
-      all.add(marker);
-    }
-    Map<String, String> options = new TreeMap<>(reader.options());
-    options.keySet().removeIf(OF_FILES.asMatchPredicate());
-    if (schema.format() == TableFormat.JSONL && reader.option("encoding") == null) {
-      options.put(DocumentOptions.AS_WRITTEN, "true");
-    }
-    String zone = Objects.requireNonNullElse(schema.text().zone(), "UTC");
-    places =
-        request.columns().stream()
-            .map(Symbol::name)
-            .mapToInt(own.stream().map(Field::name).toList()::indexOf)
-            .toArray();
-    plain =
-        schema.format() == TableFormat.CSV && !reader.isHiveText()
-            ? CsvColumns.of(Type.struct(own), places, zone, DocumentOptions.pack(options))
+    Judged judged = request.judged();
+    // Inferred columns fit every line, so the others would change no row.
+    boolean allFit = reader.flag(SparkReader.INFERRED) && mode == SparkReader.Mode.PERMISSIVE;
+    parser = new LineParser(1, schema, judged != null ? judged.columns() : allFit ? asked : null);
+    broken =
+        judged != null && json && mode == SparkReader.Mode.PERMISSIVE
+            ? new BrokenJson(request, judged.columns())
             : null;
-    var record = new Symbol(1, "record", Type.struct(all));
-    parser =
-        Evaluator.of(
-            Call.of(
-                Function.SPARK,
-                record.type(),
-                Literal.of(
-                    reader.isHiveText()
-                        ? "from_hive"
-                        : schema.format() == TableFormat.CSV ? "from_csv" : "from_json"),
-                LINE,
-                Literal.of(zone),
-                Literal.of(DocumentOptions.pack(options))),
-            List.of(LINE));
-    List<String> names = all.stream().map(Field::name).toList();
-    corrupt = Evaluator.of(NestedExprs.field(record, all.indexOf(marker)), List.of(record));
-    List<Expr> wanted =
-        request.columns().stream()
-            .<Expr>map(column -> NestedExprs.field(record, names.indexOf(column.name())))
-            .toList();
-    fields = wanted.stream().map(field -> Evaluator.of(field, List.of(record))).toList();
-    allFields = request.filters().isEmpty() ? new Projection(wanted, List.of(record)) : null;
+    doubted =
+        judged == null || judged.sure().equals(judged.columns())
+            ? null
+            : new DoubtedColumns(request, judged, broken);
+
+    Symbol record = parser.record;
+    List<Expr> wanted = asked.stream().map(parser::field).toList();
+    if (judged == null || judged.columns().containsAll(asked)) {
+      ofOthers = null;
+      merger = null;
+    } else {
+      var all = new LineParser(2, schema, null);
+      Expr merged =
+          NestedExprs.struct(
+              asked,
+              asked.stream()
+                  .map(name -> (judged.columns().contains(name) ? parser : all).field(name))
+                  .toList());
+      ofOthers = all;
+      merger = Evaluator.of(merged, List.of(parser.record, all.record));
+      record = new Symbol(3, "merged", merged.type());
+      wanted = fieldsOf(record);
+    }
+    LineParser ofAll = Objects.requireNonNullElse(ofOthers, parser);
+    places = asked.stream().mapToInt(ofAll::placeOf).toArray();
+    plain = ofAll.plain(places);
+    List<Symbol> layout = List.of(record);
+    fields = wanted.stream().map(field -> Evaluator.of(field, layout)).toList();
+    allFields = request.filters().isEmpty() ? new Projection(wanted, layout) : null;
     gatherers = fields.stream().map(_ -> new Gatherer()).toList();
-    lines =
-        new TextSource(
-            store,
-            new ScanRequest(schema, List.of(LINE), List.of(), List.of(), List.of(LINE)),
-            pieces,
-            task);
+    lines = new TextSource(store, ScanRequest.of(schema, List.of(LineParser.LINE)), pieces, task);
+  }
+
+  private static List<Expr> fieldsOf(Symbol struct) {
+    return IntStream.range(0, struct.type().children().size())
+        .mapToObj(place -> NestedExprs.field(struct, place))
+        .toList();
   }
 
   @Override
@@ -177,37 +152,58 @@ final class SparkRecords implements RowSource {
       if (plainLines != null) {
         return rows;
       }
-      records = parser.evaluate(new Batch(rows, new Column[] {texts}));
-
-      Column bad = corrupt.evaluate(new Batch(rows, new Column[] {records}));
-      int count = 0;
-      for (int row = 0; row < rows; row++) {
-        if (bad.isNull(row)) {
-          kept[count++] = row;
-        } else if (whole || isOfArray(bad, row)) {
-          // Spark would set aside all the text around it, and keep what it had read until then.
-          throw lines.located(
-              new MalformedException(
-                  "an object does not fit the table's columns. A mode sets aside only a line that is one object, and nothing with multiLine"),
-              row);
-        } else if (mode == SparkReader.Mode.FAILFAST) {
-          throw lines.located(
-              new MalformedException("it does not fit the table's columns. " + ADVICE), row);
-        }
+      var batch = new Batch(rows, new Column[] {texts});
+      records = parser.parse(batch);
+      BitSet dropped = dropped(batch, parser.corrupt(records, rows));
+      if (ofOthers != null && merger != null) {
+        records = merger.evaluate(new Batch(rows, new Column[] {records, ofOthers.parse(batch)}));
       }
-      if (count < rows) {
-        setAside.accept(rows - count);
-      }
-      if (mode == SparkReader.Mode.PERMISSIVE) {
+      if (dropped.isEmpty()) {
         return rows;
       }
+      int count = 0;
+      for (int row = dropped.nextClearBit(0); row < rows; row = dropped.nextClearBit(row + 1)) {
+        kept[count++] = row;
+      }
       if (count > 0) {
-        hasDropped = count < rows;
-        records = hasDropped ? dropping.gather(records, kept, count) : records;
+        hasDropped = true;
+        records = dropping.gather(records, kept, count);
         return count;
       }
     }
     return 0;
+  }
+
+  /** Counts the bad records, or fails for the first. */
+  private BitSet dropped(Batch texts, Column corrupt) {
+    var bad = new BitSet();
+    for (int row = 0; row < texts.rows(); row++) {
+      if (corrupt.isNull(row)) {
+        continue;
+      }
+      if (whole || isOfArray(corrupt, row)) {
+        // Spark would set aside all the text around it, and keep what it had read until then.
+        throw lines.located(
+            new MalformedException(
+                "an object does not fit the table's columns. A mode sets aside only a line that is one object, and nothing with multiLine"),
+            row);
+      }
+      if (mode == SparkReader.Mode.FAILFAST) {
+        throw lines.located(
+            new MalformedException("it does not fit the table's columns. " + ADVICE), row);
+      }
+      bad.set(row);
+    }
+    if (bad.isEmpty()) {
+      return bad;
+    }
+    if (doubted != null && doubted.firstChanged(texts, bad) instanceof Integer row) {
+      throw lines.located(new MalformedException(doubted.refusal()), row);
+    }
+    setAside.accept(bad.cardinality());
+    return mode == SparkReader.Mode.DROPMALFORMED
+        ? bad
+        : broken == null ? new BitSet() : broken.skipped(texts);
   }
 
   private static boolean isOfArray(Column lines, int row) {

@@ -38,6 +38,7 @@ import java.util.Set;
  */
 public final class RowValues {
   private static final String HASH_NAME = "row hash";
+  private static final String NUMBER_NAME = "row id";
 
   /** A call's first argument. Its second tells it from other calls of that kind. */
   enum Kind {
@@ -77,6 +78,13 @@ public final class RowValues {
   public static boolean areIn(Expr value) {
     return value instanceof Call call
         && (call.function() == Function.PER_ROW || call.args().stream().anyMatch(RowValues::areIn));
+  }
+
+  /** Whether a column only tells rows apart. It is made of all the others, which Spark's is not. */
+  public static boolean namesRows(Symbol column) {
+    return column.name().equals(HASH_NAME)
+        || column.name().equals(RowPlace.ANY_NAME)
+        || column.name().equals(NUMBER_NAME);
   }
 
   static boolean isDraw(Call call) {
@@ -250,7 +258,12 @@ public final class RowValues {
         }
       }
       own.forEach(column -> order.putIfAbsent(column, SortKey.ascending(column)));
-      rows = Windows.numberRows(rows, List.of(), List.copyOf(order.values()), context);
+      rows =
+          Windows.numberRows(
+              rows,
+              List.of(),
+              List.copyOf(order.values()),
+              context.ids.symbol(NUMBER_NAME, Type.BIGINT));
       columns.put(call, rows.outputs().getLast());
     }
     return rows;

@@ -257,6 +257,7 @@ public final class FromBinder {
     List<Symbol> columns =
         fields.stream().map(field -> context.ids.symbol(field.name(), field.type())).toList();
     var scan = new Node.Scan(context.ids.fresh(), table, columns, List.of(), columns);
+    context.mentions.add(scan, schema);
     var unseen = new UnseenColumns(scan, schema, context);
     Map<Symbol, Expr> computed = new LinkedHashMap<>();
     List<Column> bound = new ArrayList<>();

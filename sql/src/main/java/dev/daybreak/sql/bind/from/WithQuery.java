@@ -10,6 +10,7 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.StoredRows;
 import dev.daybreak.sql.bind.Context;
 import dev.daybreak.sql.bind.QueryBinder;
+import dev.daybreak.sql.bind.expression.RowValues;
 import dev.daybreak.sql.bind.names.Column;
 import dev.daybreak.sql.bind.names.Scope;
 import dev.daybreak.sql.bind.names.Table;
@@ -19,11 +20,13 @@ import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.Statement;
 import dev.daybreak.sql.syntax.ViewRows;
+import dev.daybreak.sql.tree.Mentions;
 import dev.daybreak.sql.tree.Trees;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** A query that WITH names. All its uses share its rows. */
 public final class WithQuery {
@@ -37,6 +40,9 @@ public final class WithQuery {
 
   private final int id;
 
+  /** Whether Spark plans each use by itself. */
+  private final boolean inlined;
+
   /**
    * @param repeated whether it may be used more than once
    */
@@ -46,16 +52,30 @@ public final class WithQuery {
         context.ids.fresh(),
         new QueryBinder(context).bind(item.query(), scope),
         item.columns(),
-        repeated);
+        repeated,
+        rows -> !draws(rows));
   }
 
-  private WithQuery(Context context, int id, Table given, List<Name> names, boolean repeated) {
+  private static boolean draws(Node rows) {
+    return Nodes.find(rows, Node.Window.class).stream()
+        .flatMap(window -> window.outputs().stream())
+        .anyMatch(RowValues::namesRows);
+  }
+
+  private WithQuery(
+      Context context,
+      int id,
+      Table given,
+      List<Name> names,
+      boolean repeated,
+      Predicate<Node> inlines) {
     this.context = context;
     this.id = id;
     Table query = FromBinder.aliased(given, "", names, context);
     List<Expr> values =
         Nodes.concat(query.values(), query.order().stream().map(SortKey::symbol).toList());
     Node rows = context.project(query.node(), values);
+    inlined = context.mentions.areIn(rows) && inlines.test(rows);
     boolean copied = repeated && !Trees.freeSymbols(rows).isEmpty();
     this.table =
         new Table(copied ? Trees.withTiesSettled(rows) : rows, query.columns(), query.order());
@@ -66,6 +86,7 @@ public final class WithQuery {
     this.context = context;
     this.id = id;
     this.table = table;
+    inlined = false;
   }
 
   public static WithQuery of(Statement.View view, Scope scope, Context context) {
@@ -80,9 +101,12 @@ public final class WithQuery {
         id,
         view.caching() == Statement.Caching.NONE
             ? kept
-            : kept.over(context.flags.stoppingAll(kept.node())),
+            : kept.over(
+                context.mentions.noted(
+                    context.flags.stoppingAll(kept.node()), Mentions.Note.READ, kept.values())),
         view.columns(),
-        true);
+        true,
+        _ -> view.caching() == Statement.Caching.NONE);
   }
 
   /** A cached view. */
@@ -115,16 +139,19 @@ public final class WithQuery {
         UNSHARED,
         new Table(Nodes.extend(stored.node(), values), columns, order),
         List.of(),
-        true);
+        true,
+        _ -> false);
   }
 
   Table use() {
     Node node = table.node();
     Trees.charge(node, context);
     Node rows =
-        id != UNSHARED && Trees.freeSymbols(node).isEmpty()
-            ? new Node.Shared(id, node, context.symbolsLike(node.outputs()))
-            : Trees.copy(node, context);
+        inlined
+            ? context.mentions.anew(node)
+            : id != UNSHARED && Trees.freeSymbols(node).isEmpty()
+                ? new Node.Shared(id, node, context.symbolsLike(node.outputs()))
+                : Trees.copy(node, context);
     List<Symbol> keys = rows.outputs().subList(table.columns().size(), rows.outputs().size());
     return new Table(
             rows,
