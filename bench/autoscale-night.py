@@ -1,13 +1,15 @@
 """Runs a night under the example autoscaler, from no workers, and on the smallest fixed pool that meets its deadlines.
 
-    PYTHONPATH=clients/python/src python3 bench/autoscale-night.py FOLDER even|waves|new [TIMES_AS_LONG]
+    PYTHONPATH=clients/python/src python3 bench/autoscale-night.py FOLDER even|waves|new [TIMES_AS_LONG [SEED]]
 
 In `even`, like jobs come at once. In `waves`, unlike ones come in three waves, some after others. `new` is `even` with
-jobs that have never run. It needs 10 idle cores. A fixed pool counts only from the first submission to the last end.
-The autoscaler's workers count for as long as their processes live.
+jobs that have never run. A seed makes each job up to 40% smaller or larger. It needs 10 idle cores.
+A fixed pool counts only from the first submission to the last end. The autoscaler's workers count for as long as
+their processes live.
 """
 
 import os
+import random
 import subprocess
 import sys
 import threading
@@ -24,6 +26,7 @@ DAYBREAK = str(ROOT / "daybreak")
 FOLDER = Path(sys.argv[1]).resolve()
 SHAPE = sys.argv[2]
 TIMES = int(sys.argv[3]) if len(sys.argv) > 3 else 1
+DRAW = random.Random(int(sys.argv[4])) if len(sys.argv) > 4 else None
 MOST = 8
 # Each row takes the square of its size.
 SQL = "SELECT sum(levenshtein(repeat('a', size), repeat('b', size + id % 2))) AS n FROM t"
@@ -48,7 +51,12 @@ WAVES = [
     *(Job(f"late-{n}", files, 35, 50) for n, files in enumerate([2, 8, 16])),
 ]
 JOBS = [
-    replace(job, files=TIMES * job.files, comes_s=TIMES * job.comes_s, due_s=TIMES * job.due_s)
+    replace(
+        job,
+        files=round(TIMES * job.files * (DRAW.uniform(0.6, 1.4) if DRAW else 1)),
+        comes_s=TIMES * job.comes_s,
+        due_s=TIMES * job.due_s,
+    )
     for job in {"even": EVEN, "waves": WAVES, "new": EVEN}[SHAPE]
 ]
 
