@@ -128,3 +128,6 @@ It cannot be planned, so its other tables counted by what had been added to them
 
 That is an upper bound, and misses pruning through a subquery, a view or a join's keys. So a table that was pruned last time, and is not now, leaves the job with no forecast. It still counts for the workers that are needed.
 The same holds for a filter that may await `SET VAR`.
+
+That rule first had no test on a pool, and the first one found it wrong both ways. A variable with a default was trusted behind a temporary view, or once it was copied to another: three of five such scripts were forecast by the default's small partition.
+And a variable `d` was found in any statement with that letter, which left a script that did not use it with no forecast. A statement now awaits a variable if it, or any temporary definition, names it as a word, and a copy awaits too.

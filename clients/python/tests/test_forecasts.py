@@ -36,6 +36,17 @@ def table(night: Night, sizes: Sequence[int]) -> Path:
     return folder
 
 
+def table_by_day(night: Night, old_files: int) -> Path:
+    """Its partition `large` is 16 times `usual`."""
+    days = night.pool.folder / str(uuid.uuid4())
+    [file] = table(night, [1500]).iterdir()
+    for day, files in {"old": old_files, "usual": 1, "large": 16}.items():
+        (days / f"day={day}").mkdir(parents=True)
+        for number in range(files):
+            shutil.copy(file, days / f"day={day}" / f"{number}.parquet")
+    return days
+
+
 def submit(night: Night, name: str, source: Path, **options: Any) -> str:
     output = night.pool.folder / "out" / f"{uuid.uuid4()}.csv"
     return night.client.submit(COSTLY, tables={"t": source}, output=output, name=name, **options).id
@@ -112,12 +123,7 @@ def test_a_waiting_job_is_forecast_by_the_input_that_is_already_there(night: Nig
 
 
 def test_a_large_partition_makes_late_whatever_will_read_it(night: Night, tab: Tab) -> None:
-    days = night.pool.folder / str(uuid.uuid4())
-    [file] = table(night, [1500]).iterdir()
-    for day, files in {"old": 100, "usual": 1, "large": 16}.items():
-        (days / f"day={day}").mkdir(parents=True)
-        for number in range(files):
-            shutil.copy(file, days / f"day={day}" / f"{number}.parquet")
+    days = table_by_day(night, old_files=100)
     query = f"{COSTLY} WHERE day = $day"
 
     def run(name: str, day: str, **options: Any) -> str:
@@ -152,12 +158,8 @@ def test_a_large_partition_makes_late_whatever_will_read_it(night: Night, tab: T
 
 
 def test_a_filter_beside_a_table_that_is_yet_to_be_made_is_measured_or_unknown(night: Night) -> None:
-    days = night.pool.folder / str(uuid.uuid4())
-    [file] = table(night, [1500]).iterdir()
-    for day, files in {"old": 20, "usual": 1, "large": 16}.items():
-        (days / f"day={day}").mkdir(parents=True)
-        for number in range(files):
-            shutil.copy(file, days / f"day={day}" / f"{number}.parquet")
+    days = table_by_day(night, old_files=20)
+    file = days / "day=usual" / "0.parquet"
     costly = f"{COSTLY}, (SELECT id AS own FROM other) AS o"
     queries = {
         "plain": f"{costly} WHERE t.day = $day AND own = 0",
@@ -180,6 +182,45 @@ def test_a_filter_beside_a_table_that_is_yet_to_be_made_is_measured_or_unknown(n
 
     until(lambda: all(ends := [night.job(job)["forecast"] for job in (usual, large)]) and ends[0] < ends[1])
     assert night.job(nested)["forecast"] is None
+
+
+def test_a_script_has_no_forecast_while_its_filter_awaits_a_variable(night: Night, tab: Tab) -> None:
+    days = table_by_day(night, old_files=20)
+    declare = "DECLARE VARIABLE d = 'usual'; DECLARE VARIABLE e = 'usual';"
+    look_up = "SET VAR d = (SELECT max(day) FROM t WHERE day = '${day}' AND id = 0);"
+    view = "CREATE TEMPORARY VIEW tonight AS SELECT * FROM t WHERE day = d;"
+    of_view = COSTLY.replace("FROM t", "FROM tonight")
+    awaiting = {
+        "with no default": f"DECLARE VARIABLE d STRING; {look_up} {COSTLY} WHERE day = d",
+        "with a default": f"{declare} {look_up} {COSTLY} WHERE day = d",
+        "copied": f"{declare} {look_up} SET VAR e = d; {COSTLY} WHERE day = e",
+        "in a later view": f"{declare} {look_up} {view} {of_view}",
+        "in an earlier view": f"{declare} {view} {look_up} {of_view}",
+    }
+    measurable = {
+        "constant": f"{declare} SET VAR d = '${{day}}'; {COSTLY} WHERE day = d",
+        "unrelated": f"{declare} {look_up} {COSTLY} WHERE day = '${{day}}'",
+    }
+
+    def run(name: str, day: str, **options: Any) -> str:
+        given: dict[str, Any] = {"tables": {"t": days}, "parameters": {"day": day}, "dialect": "spark"}
+        return night.client.submit((awaiting | measurable)[name], name=name, team="daily", **given, **options).id
+
+    for name in awaiting | measurable:
+        night.client.wait(run(name, "usual")).check()
+    later: dict[str, Any] = {"after": [night.submit("held", ENDLESS)], "deadline": soon(hours=1)}
+    jobs = {name: run(name, "large", **later) for name in awaiting | measurable}
+
+    def forecast() -> set[str]:
+        return {name for name, job in jobs.items() if night.job(job)["forecast"]}
+
+    for _ in ("this leader", "the next"):
+        until(lambda: forecast() >= set(measurable))
+        tab.refreshes()
+        assert forecast() == set(measurable)
+        assert tab.verdict() == AMBER
+        night.pool.kill(night.pool.leader())
+        night.pool.start()
 
 
 def test_a_job_that_will_run_for_days_is_a_warning_without_a_deadline(night: Night, tab: Tab) -> None:

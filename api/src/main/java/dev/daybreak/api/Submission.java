@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -219,16 +218,13 @@ public record Submission(
    *     them. A table {@code t} would hide what was found as {@code default.t}
    */
   public Optional<String> changedSince(Submission earlier, String text, List<String> lookedUp) {
-    Predicate<String> isInText =
-        name ->
-            Pattern.compile("(?iU)(?<!\\w)" + Pattern.quote(name) + "(?!\\w)").matcher(text).find();
     Predicate<String> wasLookedUp =
         name ->
             lookedUp.stream()
                 .map(each -> "." + NameCase.fold(AsOf.without(each)))
                 .anyMatch(each -> each.endsWith("." + NameCase.fold(name)));
     return Stream.concat(
-            differing(parameters, earlier.parameters).filter(isInText),
+            differing(parameters, earlier.parameters).filter(name -> NameCase.isWordOf(name, text)),
             differing(tables, earlier.tables).filter(wasLookedUp))
         .findFirst();
   }

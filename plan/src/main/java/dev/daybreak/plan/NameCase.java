@@ -3,6 +3,7 @@ package dev.daybreak.plan;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /**
  * The one way in which the names of tables and columns match without regard to case. {@code
@@ -26,6 +27,11 @@ public final class NameCase {
 
   public static Predicate<String> sameAs(String name) {
     return other -> same(name, other);
+  }
+
+  /** Whether a text has the name in any case, and not only as a part of a longer one. */
+  public static boolean isWordOf(String name, String text) {
+    return Pattern.compile("(?iU)(?<!\\w)" + Pattern.quote(name) + "(?!\\w)").matcher(text).find();
   }
 
   /** A query over wide tables compares millions of names, and these need no copy. */

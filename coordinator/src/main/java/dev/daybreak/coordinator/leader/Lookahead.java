@@ -6,12 +6,12 @@ import com.google.common.collect.Maps;
 import dev.daybreak.api.Submission;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.script.Bound;
 import dev.daybreak.script.Discarded;
 import dev.daybreak.script.SessionState;
-import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.storage.store.HeapBudget;
 import java.util.ArrayList;
@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,7 @@ final class Lookahead {
 
   private final Set<InputSize> fills = new HashSet<>();
 
-  /** The variables that earlier statements are to set by queries. */
+  /** The variables that earlier statements are to set by queries, or from such variables. */
   private final Set<String> unset = new HashSet<>();
 
   Lookahead(BlockingCall.Size call) {
@@ -84,18 +85,20 @@ final class Lookahead {
           n,
           orWholeTables(
               () -> {
+                boolean awaits = awaitsVariable(statement, session[0]);
                 Bound bound = planning.bind(job, statement, session[0]);
                 if (bound instanceof Bound.SessionChange(SessionState next)) {
                   // As in a real run, it may not outgrow what the log could hold.
                   var _ = ScriptCalls.pack(next);
                   session[0] = next;
                 }
-                InputSize size =
-                    withoutGuesses(sizeOf(Discarded.rowsOf(bound, session[0])), statement);
                 if (bound instanceof Bound.Assignment assignment) {
                   unset.add(assignment.variable());
+                } else if (awaits && bound instanceof Bound.SessionChange) {
+                  unset.addAll(namedIn(statement, session[0].variables().keySet()));
                 }
-                return size;
+                InputSize size = sizeOf(Discarded.rowsOf(bound, session[0]));
+                return awaits ? withoutPruned(size) : size;
               },
               () -> planning.tableBytes(job, lastRead),
               () -> planning.filteredScans(job, statement, session[0])));
@@ -115,17 +118,22 @@ final class Lookahead {
         : new InputSize(whole.get(), unlessRefused(() -> partsOf(scans.get())).orElse(Map.of()));
   }
 
-  /** What a filter leaves says nothing while it may await a variable, also through a view. */
-  private InputSize withoutGuesses(InputSize size, StatementText statement) {
-    boolean named = unset.stream().map(Names::fold).anyMatch(Names.fold(statement.sql())::contains);
-    return unset.isEmpty()
-        ? size
-        : new InputSize(
-            size.whole(),
-            new TreeMap<>(
-                Maps.filterEntries(
-                    size.read(),
-                    read -> read.getValue() > 0 && !(named && size.isPruned(read.getKey())))));
+  /** Whether it may use a variable that has yet to get its value, also through a view. */
+  private boolean awaitsVariable(StatementText statement, SessionState session) {
+    return Stream.concat(
+            Stream.of(statement),
+            session.definitions().stream().map(SessionState.Definition::source))
+        .anyMatch(text -> !namedIn(text, unset).isEmpty());
+  }
+
+  private static List<String> namedIn(StatementText text, Set<String> names) {
+    return names.stream().filter(name -> NameCase.isWordOf(name, text.sql())).toList();
+  }
+
+  /** What a filter leaves says nothing while it awaits a variable. */
+  private static InputSize withoutPruned(InputSize size) {
+    return new InputSize(
+        size.whole(), new TreeMap<>(Maps.filterKeys(size.read(), table -> !size.isPruned(table))));
   }
 
   /** A scan that prunes nothing tells nothing, since the whole query may prune by other means. */
