@@ -30,6 +30,20 @@ The clock was the first candidate for a seed, since it is logged. But two script
 One seed is often used throughout a program. A sample of a sample would then keep every row, and `rand(42)` of a sample with the seed 42 would be small. So samples draw from a stream of their own,
 and the hash includes how many draws lie below. A sample of a *stored* sample still repeats its choice, which the manual says.
 
+## Which columns name a row
+
+"All its columns" was wrong in three ways, each of which Spark 4.1.2 gets right. The [check of PySpark](pyspark-promises.md) showed the last, and probes around it the others.
+
+| The frame | What went wrong | Now |
+|---|---|---|
+| Has `current_timestamp()` or an unseeded draw, and is then split | Each action has its own clock. Of 300 rows, `randomSplit`'s halves held 233, and 75 were in both | Columns that are made of those are left out of the hash |
+| Carries a dropped column for a later filter, or loses it to a cache | `uuid()` gave other keys to the same rows in two uses of one frame | Only the columns that it shows count, in their order |
+| Has `expr("uuid()")`, which the client does not seed | A join with its own totals lost rows | The server seeds it from the session and the step's id (`Seeds`) |
+
+Leaving out every constant, or every computed column, would need no tracing. But a cache turns those into stored columns, so `cache()` would then move rows between the halves.
+Rows that differ only in a column that is left out get their places by it, so work that is done again still draws the same.
+Spark Connect keeps the values of `expr("uuid()")` only while its cache of plans has the frame, and classic Spark always. Daybreak follows the latter, at the cost of a seeded draw.
+
 ## Cost
 
 All columns are read and hashed, and the needed ones move once. A `uuid()` for each row took 3.5 times DuckDB's CPU.

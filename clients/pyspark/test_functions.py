@@ -275,6 +275,27 @@ def test_each_row_counts_once_though_workers_and_the_leader_die(pool, spark):
     until(lambda: not list(pool.file.parent.glob("state/rows/*")))
 
 
+def test_a_frame_draws_the_same_in_each_of_its_uses(spark):
+    given = spark.range(200).withColumns({"hub": F.col("id") % 3, "spare": F.col("id") * 7})
+    stamped = given.select("id", (F.col("hub") + 1).alias("hub"), F.current_timestamp().alias("loaded"))
+    halves = [rows(half.select("id")) for half in stamped.randomSplit([1.0, 1.0], 3)]
+    assert sorted(halves[0] + halves[1]) == rows(given.select("id"))
+
+    for key in (F.uuid(), F.expr("uuid()"), F.expr("concat('rand()', rand ( ))")):
+        keyed = stamped.withColumn("key", key)
+        keys = rows(keyed.select("id", "key"))
+        assert keyed.join(keyed, "key").count() == 200
+        assert rows(keyed.filter("hub > 0 AND spare >= 0").select("id", "key")) == keys
+        assert keyed.join(stamped.withColumn("key", F.expr("uuid()")), "key").count() == 0
+
+    some = given.drop("spare").filter(F.rand(1) < 0.5)
+    before = rows(some)
+    assert rows(some.filter("spare >= 0")) == before
+    given.cache()
+    assert rows(some) == before
+    assert given.selectExpr("rand()", "uuid() AS key").columns == ["rand()", "key"]
+
+
 def test_random_values_are_the_references_though_workers_die(pool):
     # The digests keep the job running for some seconds.
     query = """SELECT left(uuid(), 3) u, count(*) n, sum(rand()) r, max(sha2(repeat(uuid(), 30), 512)) d

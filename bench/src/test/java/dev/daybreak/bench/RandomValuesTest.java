@@ -3,6 +3,7 @@ package dev.daybreak.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.reference.Reference;
 import dev.daybreak.reference.ReferenceScript;
 import dev.daybreak.sql.Environment;
@@ -107,6 +108,25 @@ class RandomValuesTest {
       })
   void holds(String sql) throws IOException {
     assertThat(run(sql, "a", 4)).containsExactly("true");
+  }
+
+  /** Each half is a statement of its own, with another clock and other unseeded draws. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, now() FROM range(50)",
+        "SELECT id, uuid() FROM range(50)",
+        "SELECT id, max(unix_micros(now()) - id) FROM range(50) GROUP BY id",
+        "SELECT id, string(now()) FROM range(25) UNION ALL SELECT id, '' FROM range(25, 50)",
+        "WITH w AS (SELECT id, now() t FROM range(50)) SELECT id, a.t FROM w a JOIN w b USING (id)",
+        "SELECT id, t FROM range(50), (VALUES (now() - INTERVAL 1 DAY)) v(t)"
+      })
+  void aSeedPicksTheSameRowsBesideValuesOfTheMoment(String rows) throws IOException {
+    String half = "SELECT id FROM (%s) AS r(id, x) WHERE rand(3) %s 0.5";
+    List<String> first = run(half.formatted(rows, "<"), "a", 2);
+    assertThat(Nodes.concat(first, run(half.formatted(rows, ">="), "b", 2)))
+        .hasSize(50)
+        .doesNotHaveDuplicates();
   }
 
   /** Two files are alike, and so are many rows in each. */

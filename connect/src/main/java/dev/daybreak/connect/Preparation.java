@@ -55,7 +55,9 @@ record Preparation(Statements statements) {
                       new Persistence(statements)
                           .reading(new Transposition(statements).of(relation));
                   case Relation relation when relation.hasCrosstab() -> crosstab(relation);
-                  case Relation relation -> new Persistence(statements).reading(relation);
+                  case Relation relation ->
+                      new Persistence(statements)
+                          .reading(Seeds.givenTo(relation, statements.session.id));
                   default -> part;
                 });
   }

@@ -124,7 +124,11 @@ final class Frame {
         column ->
             labels.add(
                 new Source.Label(
-                    column.place(), tableOf(column), column.name(), !bare.test(column))));
+                    column.place(),
+                    tableOf(column),
+                    column.name(),
+                    !bare.test(column),
+                    column.isShown())));
     rows.order()
         .forEach(
             key -> labels.add(new Source.Label(key.place(), keyTable(), "#" + key.place(), true)));

@@ -11,6 +11,7 @@ import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.FieldIds;
 import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.sql.bind.expression.NamingColumns;
 import dev.daybreak.sql.bind.expression.RandomFunctions;
 import dev.daybreak.sql.bind.expression.RowValues;
 import dev.daybreak.sql.bind.names.Column;
@@ -104,6 +105,8 @@ public final class Context extends TreeContext {
 
   public int expressionsBound;
 
+  public final NamingColumns naming = new NamingColumns();
+
   /** In Spark's dialect, the value of each node, since a column's name can depend on types. */
   public final IdentityHashMap<Expression, Expr> boundParts = new IdentityHashMap<>();
 
@@ -159,6 +162,10 @@ public final class Context extends TreeContext {
 
   /** The value of a function without arguments, if it reads the pinned clock or the session. */
   public Optional<Expr> clock(String name) {
+    return ofStatement(name).map(naming::fleeting);
+  }
+
+  private Optional<Expr> ofStatement(String name) {
     if (!spark) {
       return TimeFunctions.clock(name, now.toLocalDateTime());
     }

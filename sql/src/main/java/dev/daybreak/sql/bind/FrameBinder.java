@@ -69,12 +69,19 @@ public final class FrameBinder implements Frames {
     return ((Step) binder.bind(frame.steps().apply(binder))).table;
   }
 
-  public static Table read(Source.Bound source) {
+  public static Table read(Source.Bound source, Context context) {
     Table table = ((Step) source.rows()).table;
     List<Column> all =
         Nodes.concat(
             table.columns(),
             table.order().stream().map(key -> Column.of("", key.symbol())).toList());
+    context.naming.show(
+        table.node(),
+        source.columns().stream()
+            .filter(Source.Label::shown)
+            .map(label -> all.get(label.place()).value())
+            .filter(Symbol.class::isInstance)
+            .toList());
     return new Table(
         table.node(),
         source.columns().stream()

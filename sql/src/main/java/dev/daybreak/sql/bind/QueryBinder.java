@@ -311,7 +311,10 @@ public final class QueryBinder {
             .map(
                 row ->
                     row.stream()
-                        .map(value -> Literals.constant(value, "A value in VALUES"))
+                        .map(
+                            value ->
+                                context.naming.folded(
+                                    value, Literals.constant(value, "A value in VALUES")))
                         .toList())
             .toList();
     return new Table(

@@ -60,7 +60,11 @@ public sealed interface Source extends Syntax {
   record Bound(Position at, Frames.Rows rows, List<Label> columns) implements Source {}
 
   /** The names by which the column at one place is known. */
-  record Label(int place, String table, String name, boolean qualifiedOnly) {
+  record Label(int place, String table, String name, boolean qualifiedOnly, boolean shown) {
+    public Label(int place, String table, String name, boolean qualifiedOnly) {
+      this(place, table, name, qualifiedOnly, !qualifiedOnly);
+    }
+
     /** The same for all tables of one step, which are as {@code #STEP_COLUMN}. Any other stays. */
     public static String sourceOf(String table) {
       return table.replaceFirst("(?s)^(#\\d+)_.*", "$1");

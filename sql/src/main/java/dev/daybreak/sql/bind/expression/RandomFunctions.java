@@ -112,7 +112,8 @@ public final class RandomFunctions {
     }
     long site = nextSite();
     boolean seeded = args.size() > fixed;
-    var draw = new Draw(seeded ? seedOf(args.getLast()) : ownSeed(site), seeded, site);
+    Expr seed = Build.bigint(seeded ? seedOf(args.getLast()) : ownSeed(site));
+    var draw = new Draw(seeded ? seed : context.naming.fleeting(seed), seeded, site);
     return switch (name) {
       case "rand", "random" -> draw.fraction(0);
       // A sample and a rand() of its rows may well have the same seed.
@@ -148,11 +149,11 @@ public final class RandomFunctions {
   }
 
   /** One call's random bits. */
-  private record Draw(long seed, boolean seeded, long site) {
+  private record Draw(Expr seed, boolean seeded, long site) {
     /** Each stream has 64 bits of its own for each row. */
     Expr bits(Expr stream) {
       return hash(
-          Build.bigint(seed),
+          seed,
           stream,
           RowValues.of(RowValues.Kind.HASH, site, List.of(Literal.of(seeded)), Type.BIGINT),
           RowValues.of(RowValues.Kind.COPY, site, List.of(), Type.BIGINT));

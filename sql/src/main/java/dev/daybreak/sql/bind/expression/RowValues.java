@@ -222,7 +222,7 @@ public final class RowValues {
             .count();
     boolean seeded =
         ofKind(Kind.HASH, calls).stream().anyMatch(call -> argsOf(call).contains(Exprs.TRUE));
-    List<Expr> all = List.copyOf(rows.outputs());
+    List<Expr> all = seeded ? context.naming.of(rows) : List.copyOf(rows.outputs());
     Expr bytes =
         all.isEmpty()
             ? Literal.of("")

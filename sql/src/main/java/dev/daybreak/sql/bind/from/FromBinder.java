@@ -199,7 +199,7 @@ public final class FromBinder {
         }
         yield aliased(inDialectsTypes(scan(table)), "", List.of(), context);
       }
-      case Source.Bound step -> FrameBinder.read(step);
+      case Source.Bound step -> FrameBinder.read(step, context);
       case Source.Pivot pivot ->
           text.at(item, () -> new Pivots(context).pivot(item(pivot.source(), scope), pivot, scope));
       case Source.Unpivot unpivot ->

@@ -1,0 +1,110 @@
+package dev.daybreak.sql.bind.expression;
+
+import com.google.common.collect.Sets;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Symbol;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The columns by which a draw with a seed knows a row.
+ *
+ * <p>Invariant: every statement finds the same ones, with the same values. Otherwise the halves of
+ * a split would overlap. So two kinds are left out. Fleeting ones are made of the clock, or of a
+ * draw with no seed. Hidden ones are those that a DataFrame carries unseen, which depends on its
+ * later steps and its caches.
+ */
+public final class NamingColumns {
+  /** By identity, since a written constant may equal today's date. */
+  private final Set<Expr> constants = Sets.newIdentityHashSet();
+
+  private final Map<Node, List<Expr>> shown = new IdentityHashMap<>();
+
+  /** Notes a constant that is this statement's own. */
+  public Expr fleeting(Expr constant) {
+    constants.add(constant);
+    return constant;
+  }
+
+  /** Notes that a constant has been worked out from a value. */
+  public Literal folded(Expr value, Literal constant) {
+    if (isFleeting(value, Set.of())) {
+      constants.add(constant);
+    }
+    return constant;
+  }
+
+  /** Notes the columns that a DataFrame with these rows shows. */
+  public void show(Node rows, List<Expr> columns) {
+    shown.put(rows, columns);
+  }
+
+  List<Expr> of(Node rows) {
+    Set<Symbol> fleeting = new HashSet<>();
+    if (!constants.isEmpty()) {
+      gather(rows, fleeting, new HashSet<>());
+    }
+    return shownOf(rows).stream().filter(column -> !isFleeting(column, fleeting)).toList();
+  }
+
+  /** A step may add windows or other columns to its input before it draws. */
+  private List<Expr> shownOf(Node rows) {
+    Node input = rows;
+    while (!shown.containsKey(input) && input instanceof Node.Unary step) {
+      input = step.input();
+    }
+    return shown.get(input) instanceof List<Expr> columns
+            && rows.outputs().containsAll(input.outputs())
+        ? columns
+        : List.copyOf(rows.outputs());
+  }
+
+  private void gather(Node node, Set<Symbol> fleeting, Set<Integer> shared) {
+    if (!(node instanceof Node.Shared use) || shared.add(use.id())) {
+      Nodes.inputs(node).forEach(input -> gather(input, fleeting, shared));
+    }
+    switch (node) {
+      case Node.Project project -> pass(project.exprs(), node, fleeting);
+      case Node.Values values -> values.rows().forEach(row -> pass(row, node, fleeting));
+      case Node.Expand expand -> expand.projections().forEach(row -> pass(row, node, fleeting));
+      case Node.Union _, Node.Shared _, Node.Recursion _ ->
+          Nodes.inputs(node).forEach(input -> pass(input.outputs(), node, fleeting));
+      case Node.Unnest parts -> pass(List.of(parts.text()), parts.part(), fleeting);
+      case Node.Aggregate group ->
+          group.calls().forEach(call -> pass(call.args(), call.output(), fleeting));
+      case Node.Window window ->
+          window.calls().forEach(call -> pass(call.args(), call.output(), fleeting));
+      case Node.Foreign python ->
+          python.calls().forEach(call -> pass(call.args(), call.output(), fleeting));
+      default -> {}
+    }
+  }
+
+  private void pass(List<? extends Expr> values, Node node, Set<Symbol> fleeting) {
+    List<Symbol> outputs = node.outputs();
+    for (int i = 0; i < values.size(); i++) {
+      pass(List.of(values.get(i)), outputs.get(i), fleeting);
+    }
+  }
+
+  private void pass(List<? extends Expr> values, Symbol output, Set<Symbol> fleeting) {
+    if (values.stream().anyMatch(value -> isFleeting(value, fleeting))) {
+      fleeting.add(output);
+    }
+  }
+
+  private boolean isFleeting(Expr value, Set<Symbol> fleeting) {
+    return switch (value) {
+      case Symbol column -> fleeting.contains(column);
+      case Call call -> call.args().stream().anyMatch(arg -> isFleeting(arg, fleeting));
+      default -> constants.contains(value);
+    };
+  }
+}
