@@ -5,7 +5,7 @@
 In `even`, like jobs come at once. In `waves`, unlike ones come in three waves, some after others. `new` is `even` with
 jobs that have never run. A seed makes each job up to 40% smaller or larger. It needs 10 idle cores.
 A fixed pool counts only from the first submission to the last end. The autoscaler's workers count for as long as
-their processes live.
+their processes live. `AUTOSCALERS` may name other files than the example, to run in turn.
 """
 
 import os
@@ -27,6 +27,7 @@ FOLDER = Path(sys.argv[1]).resolve()
 SHAPE = sys.argv[2]
 TIMES = int(sys.argv[3]) if len(sys.argv) > 3 else 1
 DRAW = random.Random(int(sys.argv[4])) if len(sys.argv) > 4 else None
+AUTOSCALERS = os.environ.get("AUTOSCALERS", "").split() or [str(ROOT / "clients/python/examples/autoscale.py")]
 MOST = 8
 # Each row takes the square of its size.
 SQL = "SELECT sum(levenshtein(repeat('a', size), repeat('b', size + id % 2))) AS n FROM t"
@@ -122,9 +123,8 @@ def on_fixed_pool(client: Client, count: int, jobs: list[Job]) -> Night:
             time.sleep(0.2)
 
 
-def autoscaled(client: Client, jobs: list[Job]) -> tuple[Night, list[int]]:
+def autoscaled(client: Client, example: str, jobs: list[Job]) -> tuple[Night, list[int]]:
     """Also return the number of workers' processes at each tenth of a second."""
-    example = str(ROOT / "clients/python/examples/autoscale.py")
     command = [sys.executable, example, str(MOST), *WORKER, "--name={name}", f"--dir={FOLDER}/{{name}}"]
     counts: list[int] = []
     over = threading.Event()
@@ -167,14 +167,16 @@ def main() -> None:
     os.environ["DAYBREAK_CLUSTER"] = str(FOLDER / "pool/cluster.json")
     try:
         client = Client.from_file()
-        last = on_fixed_pool(client, MOST, [replace(job, comes_s=0) for job in JOBS])
-        print(f"last night, all at once: {MOST} workers, {last.took_s:.1f} s", flush=True)
-        tonight = [replace(job, name=f"new-{job.name}") for job in JOBS] if SHAPE == "new" else JOBS
-        scaled, counts = autoscaled(client, tonight)
-        used_s = sum(counts) / 10
-        print(f"autoscaled: {scaled}, {used_s:.0f} worker-s; every 3 s: {counts[::30]}", flush=True)
+        used_s: list[float] = []
+        for number, example in enumerate(AUTOSCALERS):
+            last = on_fixed_pool(client, MOST, [replace(job, comes_s=0) for job in JOBS])
+            print(f"last night, all at once: {MOST} workers, {last.took_s:.1f} s", flush=True)
+            tonight = [replace(job, name=f"new-{number}-{job.name}") for job in JOBS] if SHAPE == "new" else JOBS
+            scaled, counts = autoscaled(client, example, tonight)
+            used_s.append(sum(counts) / 10)
+            print(f"autoscaled: {scaled}, {used_s[-1]:.0f} worker-s; every 3 s: {counts[::30]}", flush=True)
         if best_s := best_fixed(client, round(MOST * last.took_s / max(job.due_s for job in JOBS))):
-            print(f"ratio {used_s / best_s:.3f}")
+            print("ratio", *(f"{each / best_s:.3f}" for each in used_s))
     finally:
         subprocess.run([DAYBREAK, "down", "--dir", str(FOLDER / "pool")], check=True)
 

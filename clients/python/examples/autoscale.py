@@ -17,20 +17,25 @@ from contextlib import suppress
 from daybreak import Client, Unreachable
 
 EVERY_S = 1
-# It grows at once, and shrinks only to the most that any of this many readings asked for. Until then a spare worker
-# still does work that is due later. Once no job is left it could only stand idle, so all go at once.
-READINGS = 5
+# What a start and a stop cost is wasted, but a spare worker is not: it does work that is due later. So a pool that has
+# workers grows only to what this many readings in a row ask for, since the number leaps as a deadline gets near.
+READINGS_TO_GROW = 2
+# And it shrinks only to the most that was so asked for in this many. Once no job is left, all go at once.
+READINGS_TO_SHRINK = 15
 
 
 def follow(most: int, command: list[str], added: list[subprocess.Popen[bytes]]) -> None:
     client = Client.from_file()
     permanent = client.pool().workers
-    asked: deque[int] = deque(maxlen=READINGS)
+    readings: deque[int] = deque(maxlen=READINGS_TO_GROW)
+    asked: deque[int] = deque(maxlen=READINGS_TO_SHRINK)
     while True:
         with suppress(Unreachable):
-            asked.append(client.pool().workers_needed)
-        if asked and not asked[-1]:
-            asked.clear()
+            readings.append(client.pool().workers_needed)
+            asked.append(min(readings))
+            if not readings[-1]:
+                readings.clear()
+                asked.clear()
         wanted = min(most, max([permanent, *asked]) - permanent)
         added[:] = [worker for worker in added if worker.poll() is None]
         while len(added) < wanted:
