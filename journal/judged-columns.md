@@ -20,6 +20,7 @@ Tables whose rows cannot depend on it, such as `PERMISSIVE` CSV with no corrupt 
 The first version copied Spark's simplifications one at a time, and each new batch of shapes found more: constants from a subquery, `count` of a value that is never null, a map that is built and then read.
 
 So the tree is walked twice, for the columns that Spark surely reads and for those that it may. A record for which the two differ fails the job, with the advice to cache the view. That also covers subqueries of one value that Spark merges, and a Python function's rows that two branches read.
+22 of the 690 are refused so, most of them written to provoke it. Spark fails 34, two differ in the last digits of a deviation, and the rest agree.
 The sure columns are an estimate: a simplification of Spark's that none of `UsedValues`' traits foresees would still give other rows.
 
 A surprise was that Spark tests simple filters while it parses JSON. A line that has an `id` and is then cut short is a row of nulls, but not one of `WHERE id IS NULL`. `BrokenJson` does the same.

@@ -125,7 +125,9 @@ public final class JudgedColumns {
       case Node.Join n -> {
         values.addAll(n.residual(), below);
         noteTotal(n);
-        next = Ignored.ORDER;
+        // A subquery or a generator is no join to Spark, and leaves a sort in place.
+        boolean written = n.kind() == JoinKind.INNER && !n.residual().isEmpty();
+        next = surely || written || ignored != Ignored.NOTHING ? Ignored.ORDER : ignored;
       }
       case Node.Filter n -> {
         values.addAll(n.conjuncts(), below);
