@@ -172,6 +172,28 @@ def test_racing_first_appends_all_land(pool, spark, form):
     assert rows(spark.table("raced_" + form)) == [(n, "mon") for n in range(3)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue: first-appends-race-at-path")
+def test_racing_first_appends_at_a_path_all_land(pool, spark):
+    def append(n):
+        spark.range(n, n + 1).write.saveAsTable("raced_at_path", mode="append", path=str(pool.folder / "raced"))
+
+    pool.command("team", "set", "default", "--folder-outputs")
+    pool.hold_work()
+    try:
+        with ThreadPoolExecutor() as threads:
+            writes = [threads.submit(append, n) for n in range(2)]
+            try:
+                until(lambda: sum(job["state"] == "running" and "#" not in job["name"] for job in jobs(pool)) == 2)
+            finally:
+                pool.release_work()
+    finally:
+        pool.command("team", "set", "default", "--no-folder-outputs")
+    failed = [n for n in range(2) if writes[n].exception()]
+    if sorted(rows(spark.table("raced_at_path"))) != [(n,) for n in range(2) if n not in failed]:
+        pytest.fail("The table must have just the rows of the appends that succeeded.")
+    assert not failed
+
+
 def test_large_local_frames_are_uploaded_and_keep_their_order(spark):
     sent = [(n, f"é{n}", Decimal(n) / 100, [Row(a=n), None], {"k": None}) for n in range(20_000, 0, -1)]
     schema = "n int, text string, cents decimal(30,2), parts array<struct<a: int>>, map map<string, int>"
