@@ -23,6 +23,7 @@ The time of a large commit has not been measured. The leader still makes two req
 At a7b993d6, real processes wrote six large files a job to MinIO. Leaders were killed between completions and workers after their parts, jobs were cancelled, overwrites raced, and completions lost their replies or came late. No row was lost or doubled, and `_SUCCESS` was true at each look.
 
 Uploads that opened after the sweep stayed open. Workers that were paused through a cancellation left six, so a worker now aborts an upload whose part is no longer wanted, and they leave none.
-A request to open one that the store takes after the worker has given up on it still leaves an empty upload. Holding such requests for 6 s during a cancellation left four, before and after that change.
+A request to open one that the store took after the worker had given up on it still left an empty upload. Holding such requests for 6 s during a cancellation left four, before and after that change.
+The job was swept again for 15 minutes, but the first sweep had deleted the marks that name its keys. The leader now remembers those keys (`LateUploads`). Keeping the marks would also outlast a change of leader, but would leave a hidden folder in every cancelled output for that long.
 
 Seeds 4171 and 5303 of the check of scripts, with a REST catalog and 60 s of load, made 34 writes of folders and 81 changes of external tables. All 14 breaches came of `lost-schema-request-waits`: four jobs waited, each with two hidden namespaces, and held up both runs.

@@ -100,7 +100,7 @@ class JudgedColumnsTest extends TextTableTests {
         "SELECT count(m['x']) FROM (SELECT map('x', a, 'y', b) m FROM v)",
         "SELECT count(a) FROM (SELECT *, 1 k FROM v) WHERE k = 1 OR b > 0",
         "SELECT a, explode(array(1, 2)) FROM (SELECT * FROM v ORDER BY c)",
-"SELECT count(coalesce(b, 0)) FROM v"
+        "SELECT count(coalesce(b, 0)) FROM v"
       })
   void aRowThatDependsOnSparksOptimizerFailsTheJobUntilTheViewIsCached(String sql)
       throws IOException {

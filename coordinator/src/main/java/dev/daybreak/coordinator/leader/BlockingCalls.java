@@ -56,6 +56,7 @@ public final class BlockingCalls {
   private final Planning planning;
   private final Consumer<String> outputCheck;
   private final SharedDisks disks;
+  private final LateUploads lateUploads = new LateUploads();
   private @Nullable ScriptCalls scripts;
 
   /** Takes a check that throws {@link JobException} for an output that may no longer be written. */
@@ -204,7 +205,7 @@ public final class BlockingCalls {
   }
 
   private FolderPublisher folders(HeldDisks held) {
-    return new FolderPublisher(store, plans, checkOn(held));
+    return new FolderPublisher(store, plans, lateUploads, checkOn(held));
   }
 
   /** Each write or delete rests on earlier calls, none of which may have met a bare mount point. */

@@ -14,7 +14,8 @@ import java.util.function.Consumer;
  * The store calls of the {@link Commit} protocol, for an output that is a folder. The upload's id
  * is the job's, its parts are files that wait in a hidden folder, and completing it moves them in.
  */
-record FolderPublisher(ObjectStore store, StoredPlans plans, Consumer<String> outputCheck)
+record FolderPublisher(
+    ObjectStore store, StoredPlans plans, LateUploads late, Consumer<String> outputCheck)
     implements Publisher {
   @Override
   public BlockingCall.Opened open(BlockingCall.Open open) {
@@ -57,7 +58,8 @@ record FolderPublisher(ObjectStore store, StoredPlans plans, Consumer<String> ou
   @Override
   public BlockingCall.Cleaned clean(BlockingCall.Clean clean, BooleanSupplier stillLeads) {
     if (clean.published() != null || !clean.uploadIds().isEmpty() || clean.mayHaveStrays()) {
-      folder(clean.url(), clean.job()).sweep();
+      folder(clean.url(), clean.job())
+          .sweep(marked -> late.keysOf(clean.job(), clean.published() != null, marked));
     }
     return new BlockingCall.Cleaned();
   }

@@ -26,6 +26,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -262,6 +263,11 @@ public record OutputFolder(ObjectStore store, String url, String job, Consumer<S
 
   /** Deletes whatever still waits, after which no commit of the job can go on. */
   public void sweep() {
+    sweep(marked -> marked);
+  }
+
+  /** The same. Of the keys that marks name, the function makes those whose uploads are aborted. */
+  public void sweep(Function<List<String>, Collection<String>> keys) {
     List<ObjectInfo> all = store.list(staging(), Integer.MAX_VALUE);
     List<String> left = all.stream().map(ObjectInfo::url).toList();
     if (!left.isEmpty()) {
@@ -275,7 +281,8 @@ public record OutputFolder(ObjectStore store, String url, String job, Consumer<S
     if (ObjectStores.isLocal(url)) {
       SideBySide.each(own, files()::delete);
     } else {
-      abortUploadsOf(all.stream().filter(file -> file.size() == 0).map(ObjectInfo::url));
+      abortUploadsTo(
+          keys.apply(keysOf(all.stream().filter(file -> file.size() == 0).map(ObjectInfo::url))));
       store.deleteAll(staging(), own.stream().map(this::nameOf).toList());
     }
     // Some stores list the folders that they keep objects in.
@@ -297,12 +304,19 @@ public record OutputFolder(ObjectStore store, String url, String job, Consumer<S
    * every upload to it is that job's.
    */
   void abortUploadsOf(Stream<String> files) {
+    abortUploadsTo(keysOf(files));
+  }
+
+  private static List<String> keysOf(Stream<String> marks) {
+    return marks
+        .filter(file -> !ObjectStores.isLocal(file))
+        .flatMap(file -> FolderOutput.placeOf(file).stream())
+        .toList();
+  }
+
+  private void abortUploadsTo(Collection<String> keys) {
     SideBySide.each(
-        files
-            .filter(file -> !ObjectStores.isLocal(file))
-            .flatMap(file -> FolderOutput.placeOf(file).stream())
-            .distinct()
-            .toList(),
+        keys.stream().distinct().toList(),
         CALLS_AT_ONCE,
         key -> store.listUploads(key).forEach(id -> store.abortUpload(key, id)));
   }
