@@ -96,7 +96,7 @@ function details(main) {
     Took: ({ started_at: start, finished_at: end }) =>
       start && end ? seconds((Date.parse(end) - Date.parse(start)) / 1000) : "",
     Job: ({ jobs }) => jobs.flatMap((job) => [jobLink(job), jobs.length > 1 ? ` (${job.state}) ` : ""]),
-    SQL: (statement) => cut(statement.sql.replaceAll(/\s+/g, " "), SHOWN_SQL),
+    SQL: (statement) => cut(withoutPlans(statement.sql).replaceAll(/\s+/g, " "), SHOWN_SQL),
   });
   const showRedone = table(main, "What losses made it redo", (/** @type {Redo} */ redo) => redo.at + redo.text, {
     Time: (redo) => clock(redo.at),
@@ -164,11 +164,20 @@ function details(main) {
     showStages(profile.stages);
     showAccounts(/** @type {Accounted[]} */ (profile.stages.filter((stage) => stage.account)));
     showTables(Object.entries(submission.tables));
-    showParameters(Object.entries(submission.parameters));
-    write(sql, submission.sql);
+    // A night that can be resumed notes there how it has defined the job.
+    showParameters(Object.entries(submission.parameters).filter(([name]) => !name.startsWith("night.")));
+    write(sql, withoutPlans(submission.sql));
     planned.property("hidden", !profile.plan);
     write(plan, profile.plan);
   };
+}
+
+/**
+ * A DataFrame's plan stands in its statement as Base64, which tells a person nothing.
+ * @param {string} sql
+ */
+function withoutPlans(sql) {
+  return sql.replaceAll(/(dataframe(?:_column)?\()'[A-Za-z0-9+/=]+'/g, "$1…");
 }
 
 /** @param {Floor} floor */
