@@ -779,6 +779,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A worker under another uid uploaded anew for ever](other-uid-never-uploads.md)
 - [Nothing in the `ON` of an outer join guarded its subquery](outer-on-unguards-subquery.md)
 - [A warehouse's `DROP VIEW` gave `OUTCOME_UNKNOWN` if it got no reply and another dropped the view](overtaken-view-drop-is-unknown.md)
+- [In a REST catalog, an `ALTER SCHEMA` that had been answered could end as `OUTCOME_UNKNOWN`, or act again](answered-schema-change-is-unknown.md)
 - [A job with `overwrite` failed for an output that was written before it was accepted](overwrite-after-409-fails.md)
 - [A job that was accepted just as its output's last job ended failed as `OUTPUT_EXISTS`](overwrite-race-fails.md)
 - [A script's own ALTER counted as a change of its input](own-alter-counts-as-change.md)

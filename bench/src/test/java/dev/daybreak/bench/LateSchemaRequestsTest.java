@@ -16,14 +16,17 @@ import dev.daybreak.storage.iceberg.rest.LateRequests;
 import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.iceberg.catalog.Namespace;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A schema's request gets no reply from a REST catalog that ignores Idempotency-Key. */
 class LateSchemaRequestsTest {
@@ -181,5 +184,44 @@ class LateSchemaRequestsTest {
         "overtaken-schema-drop-lands-late",
         "to raise a throwable",
         () -> assertThatThrownBy(this::tryAgain).hasMessageContaining("got no reply"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAnsweredChangeSucceedsThoughItsSchemaIsThenDropped(boolean madeAgain) {
+    rig.run("ALTER SCHEMA lake SET DBPROPERTIES ('a' = 'billing')");
+    change = rig.intent("ALTER SCHEMA lake SET DBPROPERTIES ('a' = 'pricing')");
+    rig.proxy.follow(
+        request -> {
+          byte[] reply = ScriptRig.passWithoutKey(request);
+          if (new String(request.body(), UTF_8).contains("pricing")) {
+            rig.server.tables().dropNamespace(Namespace.of("lake"));
+            if (madeAgain) {
+              rig.server.tables().createNamespace(Namespace.of("lake"));
+            }
+          }
+          return reply;
+        });
+    CatalogChanges.apply(change, "job", false, leader);
+    assertThat(namespaces()).isEqualTo(madeAgain ? "[lake]" : "[]");
+  }
+
+  @Test
+  void anAnsweredChangeIsNotSentAgainOverARivals() {
+    Map<String, String> rivals = Map.of("a", "billing", "daybreak.receipts", "rival");
+    change = rig.intent("ALTER SCHEMA lake SET DBPROPERTIES ('a' = 'pricing')");
+    rig.proxy.follow(
+        request -> {
+          byte[] reply = ScriptRig.passWithoutKey(request);
+          if (new String(request.body(), UTF_8).contains("pricing")
+              && held.add(request)
+              && held.size() == 1) {
+            rig.server.tables().setProperties(Namespace.of("lake"), rivals);
+          }
+          return reply;
+        });
+    CatalogChanges.apply(change, "job", false, leader);
+    assertThat(held).hasSize(1);
+    assertThat(rig.run("DESCRIBE SCHEMA EXTENDED lake")).anyMatch(row -> row.contains("billing"));
   }
 }

@@ -56,6 +56,9 @@ public final class RestSchema implements Slot<Map<String, String>> {
 
   private boolean creationSent;
 
+  /** A change of properties has no condition, so its answer shows more than any later look can. */
+  private boolean updateAnswered;
+
   /** For one that no statement drops. */
   RestSchema(CatalogClient client, Namespace name) {
     this(client, name, null);
@@ -93,6 +96,9 @@ public final class RestSchema implements Slot<Map<String, String>> {
         attempt,
         base,
         found -> {
+          if (updateAnswered) {
+            return found;
+          }
           if (valueOf(SENT + attempt.job()) == null
               && client.lateRequests.mayArriveFrom(attempt.job())) {
             throw new JobException(
@@ -126,6 +132,7 @@ public final class RestSchema implements Slot<Map<String, String>> {
         key -> {
           var _ = update(request.updateAll(properties).remove(SENT + attempt.job()), key);
         });
+    updateAnswered = true;
     client.awaitSight(
         () -> look().receipts().has(attempt.job()) || valueOf(SENT + attempt.job()) == null);
   }
