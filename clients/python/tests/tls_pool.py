@@ -69,16 +69,19 @@ class TlsPool(Cluster):
         """Start the nodes that are not running, and wait until all are up."""
         for name in COORDINATORS + WORKERS:
             if name not in self.processes:
-                role = ["worker", "--host", "127.0.0.1"] if name in WORKERS else ["coordinator"]
-                arguments = [*role, "--config", self.config, "--name", name, "--dir", self.folder / name]
-                with (self.folder / f"{name}.log").open("ab") as log:
-                    self.processes[name] = subprocess.Popen(
-                        [DAYBREAK, *map(str, arguments)],
-                        env=os.environ | {"AWS_EC2_METADATA_DISABLED": "true"},
-                        stdout=log,
-                        stderr=log,
-                    )
+                self.launch(name)
         until(self.is_whole)
+
+    def launch(self, name: str) -> None:
+        role = ["worker", "--host", "127.0.0.1"] if name in WORKERS else ["coordinator"]
+        arguments = [*role, "--config", self.config, "--name", name, "--dir", self.folder / name]
+        with (self.folder / f"{name}.log").open("ab") as log:
+            self.processes[name] = subprocess.Popen(
+                [DAYBREAK, *map(str, arguments)],
+                env=os.environ | {"AWS_EC2_METADATA_DISABLED": "true"},
+                stdout=log,
+                stderr=log,
+            )
 
     def is_whole(self) -> bool:
         ended = [name for name, process in self.processes.items() if process.poll() is not None]
