@@ -8,7 +8,9 @@ import dev.daybreak.connect.plan.Messages;
 import dev.daybreak.sql.scalar.spark.SparkTypes;
 import dev.daybreak.sql.syntax.Names;
 import java.util.HashMap;
+import dev.daybreak.api.Api;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.spark.connect.proto.AnalyzePlanRequest;
@@ -72,21 +74,7 @@ record Analysis(Statements statements) {
           response
               .getJsonToDdlBuilder()
               .setDdlString(
-                  DataTypes.parse(request.getJsonToDdl().getJsonString())
-                      .getStruct()
-                      .getFieldsList()
-                      .stream()
-                      .map(
-                          field ->
-                              (field.getName().matches("[A-Za-z_]\\w*")
-                                      ? field.getName()
-                                      : Sql.word(field.getName()))
-                                  + " "
-                                  + DataTypes.sqlOf(DataTypes.nameOf(field.getDataType()))
-                                      .replace("INTEGER", "INT")
-                                      .replace("LONG", "BIGINT")
-                                  + (field.getNullable() ? "" : " NOT NULL"))
-                      .collect(Collectors.joining(",")));
+ddlOfFields(DataTypes.parse(request.getJsonToDdl().getJsonString()), " ", ","));
       case SAME_SEMANTICS ->
           response
               .getSameSemanticsBuilder()
@@ -224,5 +212,33 @@ record Analysis(Statements statements) {
       text.append("%s-- %s: %s%s\n".formatted(indent, part.name, name, part.note));
       print(part.type, indent + "    |", levels - 1, text);
     }
+  }
+
+  private static String ddlOfFields(DataType struct, String afterName, String between) {
+    return struct.getStruct().getFieldsList().stream()
+        .map(
+            field ->
+                (field.getName().matches("[A-Za-z_]\\w*") ? field.getName() : Sql.word(field.getName()))
+                    + afterName
+                    + ddlOf(field.getDataType())
+                    + (field.getNullable() ? "" : " NOT NULL")
+                    + commentOf(field))
+        .collect(Collectors.joining(between));
+  }
+
+  private static String commentOf(DataType.StructField field) {
+    var comment = Api.JSON.readTree(field.getMetadata()).path("comment");
+    return comment.isString() ? " COMMENT '%s'".formatted(comment.asString().replace("'", "\\'")) : "";
+  }
+
+  private static String ddlOf(DataType type) {
+    return switch (type.getKindCase()) {
+      case STRUCT -> "STRUCT<%s>".formatted(ddlOfFields(type, ": ", ", "));
+      case ARRAY -> "ARRAY<%s>".formatted(ddlOf(type.getArray().getElementType()));
+      case MAP -> "MAP<%s, %s>".formatted(ddlOf(type.getMap().getKeyType()), ddlOf(type.getMap().getValueType()));
+      case CHAR -> "CHAR(%d)".formatted(type.getChar().getLength());
+      case VAR_CHAR -> "VARCHAR(%d)".formatted(type.getVarChar().getLength());
+      default -> SparkTypes.name(DataTypes.typeOf(type)).toUpperCase(Locale.ROOT);
+    };
   }
 }

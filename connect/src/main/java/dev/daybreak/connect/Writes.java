@@ -64,6 +64,10 @@ record Writes(Statements statements, String operation) {
     boolean inserts =
         write.getTable().getSaveMethod()
             == WriteOperation.SaveTable.TableSaveMethod.TABLE_SAVE_METHOD_INSERT_INTO;
+    boolean savesIceberg =
+        !write.hasTable() && format.equals("iceberg") && path != null && !path.contains("/");
+    boolean icebergDynamic =
+        (inserts || savesIceberg) && "dynamic".equalsIgnoreCase(options.remove("overwrite-mode"));
     boolean byPosition =
         inserts
             || format.equals("noop")
@@ -86,8 +90,7 @@ record Writes(Statements statements, String operation) {
       sql = saveAsTable(write, options, rows);
     } else if (path == null) {
       throw Messages.unsupported("A write in the format %s with no path".formatted(format));
-    } else if (format.equals("iceberg")
-        && !path.contains("/")
+    } else if (savesIceberg
         && (overwrites(write) || write.getMode() == WriteOperation.SaveMode.SAVE_MODE_APPEND)) {
       options.remove("path");
       requireNone(options);
@@ -99,12 +102,10 @@ record Writes(Statements statements, String operation) {
       options.remove("path");
       sql = export(write, path, options, rows);
     }
-    // For a table, Spark heeds only the session's mode.
-    boolean toFolder = !write.hasTable() && !format.equals("iceberg");
-    return new Statements.Order(
-        sql,
-        overwriteMode == null || !toFolder ? Map.of() : Map.of(OVERWRITE_MODE, overwriteMode),
-        null);
+    // A table has Iceberg's option in place of Spark's, and only insertInto heeds the session.
+    String mode =
+        icebergDynamic ? "dynamic" : savesIceberg ? "static" : write.hasTable() ? null : overwriteMode;
+    return new Statements.Order(sql, mode == null ? Map.of() : Map.of(OVERWRITE_MODE, mode), null);
   }
 
   private static boolean overwrites(WriteOperation write) {
@@ -262,7 +263,8 @@ record Writes(Statements statements, String operation) {
           case MODE_UNSPECIFIED, UNRECOGNIZED -> throw Messages.unsupported(write.getMode());
         };
     if (sql.startsWith("INSERT")) {
-      requireNone(write.getOptionsMap());
+      boolean dynamic = write.getMode() == WriteOperationV2.Mode.MODE_OVERWRITE_PARTITIONS;
+      requireNone(Maps.filterKeys(write.getOptionsMap(), name -> !(dynamic && name.equalsIgnoreCase("overwrite-mode"))));
       sql = widening(write.getTableName(), write.getInput(), write.getOptionsMap()) + sql;
     }
     return new Statements.Order(

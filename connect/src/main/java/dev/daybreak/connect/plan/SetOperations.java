@@ -38,7 +38,8 @@ record SetOperations(Steps steps) {
     List<Frame> sides = new ArrayList<>(List.of(bind.apply(links.getFirst().getLeftInput())));
     links.forEach(link -> sides.add(bind.apply(link.getRightInput())));
     boolean local = sides.stream().allMatch(side -> side.local);
-    boolean numbered = local && appends;
+    // A report is often sorted, and then given a row of totals.
+    boolean numbered = appends && (local || !sides.getFirst().order().isEmpty());
 
     List<Attribute> columns = new ArrayList<>(sides.getFirst().shown());
     for (Frame side : last.getAllowMissingColumns() ? sides : List.<Frame>of()) {
