@@ -31,6 +31,10 @@
       <artifactId>commons-codec</artifactId>
       <version>1.19.0</version>
     </dependency>
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-lang3</artifactId>
+    </dependency>
     <!-- Only for the measured biases of HyperLogLog++, which need none of its dependencies. -->
     <dependency>
       <groupId>com.clearspring.analytics</groupId>

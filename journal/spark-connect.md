@@ -57,7 +57,7 @@ Nearly every function and relation agreed. What failed was around the files: rec
 | JDBC; streaming | 3 each |
 | XML files; `foreach` | 2 each |
 
-None of the 20 sets `timeParserPolicy=LEGACY`, but two of twelve other samples did. It also changes what CSV and JSON read and infer, so following it in `to_date` alone would be half right.
+None of the 20 sets `timeParserPolicy=LEGACY`, but two of twelve other samples did. It also changes what CSV and JSON read and infer, so following it in `to_date` alone would be half right. It [is now followed](legacy-times.md).
 
 CSV first had a mode of its own: the quick reader, with nulls for fields that do not fit. Ragged lines would have been a second special case, and stray quotes a third. So the default is now Spark's `PERMISSIVE`.
 That went through `from_csv`, and took 0.87 s of CPU to count 126 MB where the quick reader took 0.42, and 1.42 s against 1.34 for all columns. `CsvColumns` therefore fills columns straight from a batch of plain lines.
@@ -79,7 +79,7 @@ The largest group was the order of a file's rows, which has its own section. The
 Then 26 of the 30 jobs agreed at first try. Two more agree since a declared schema keeps its metadata, and errors have a SQLSTATE. One sets `timeParserPolicy=LEGACY`.
 One prints `SHOW TABLES`, which here has the temporary views, as in Spark's own catalog but not in Iceberg's. The jobs were written by someone who knew the server, so they flatter it.
 
-Still refused: Python's table functions, XML and binary files, `current_user`, a stored `VARIANT`, a window of windows, Iceberg's `partitions` table and incremental reads.
+Still refused: Python's table functions, XML and binary files, a stored `VARIANT`, a window of windows, Iceberg's `partitions` table and incremental reads.
 
 ## The differences that remained
 

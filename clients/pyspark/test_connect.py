@@ -530,3 +530,57 @@ def test_a_pool_with_certificates_serves_tls(tmp_path):
         assert subprocess.check_output([sys.executable, "-c", job], env=environment, text=True) == "['namespace']\n"
     finally:
         pool.kill(*pool.processes)
+
+
+def test_the_old_parser_of_times_also_reads_files(spark, pool):
+    (folder := pool.folder / "old_times" / "night=2026-03-29").mkdir(parents=True)
+    (folder / "a.csv").write_text("due,seen\n2026-02-30,2026-03-29\n")
+    declared = spark.read.csv(str(folder.parent), "due date, seen date", header=True).select("due")
+    assert rows(declared) == [(None,)]
+    spark.conf.set("spark.sql.legacy.timeParserPolicy", "LEGACY")
+    assert rows(declared) == [(date(2026, 3, 2),)]
+    inferred = spark.read.csv(str(folder.parent), header=True, inferSchema=True)
+    assert inferred.dtypes == [("due", "string"), ("seen", "string"), ("night", "date")]
+    folder.rename(folder.with_name("night=2026-3-9"))
+    with pytest.raises(UnsupportedOperationException, match="timeParserPolicy=LEGACY.*night=2026-3-9"):
+        spark.read.csv(str(folder.parent)).count()
+
+
+def test_the_user_is_the_team(pool, balancer):
+    pool.command("token", "create", "audit", "--output", file := pool.folder / "audit.json")
+    spark = connect(balancer.port, json.loads(file.read_text())["token"])
+    spark.range(1).select(F.current_user().alias("who")).createTempView("stamped")
+    spark.sql("DECLARE who = session_user()")
+    assert rows(spark.table("stamped").cache()) == rows(spark.sql("SELECT session.who")) == [("audit",)]
+
+
+def test_a_schema_is_spelt_as_in_spark(spark):
+    ddl = "`a b` STRUCT<LONGITUDE: DECIMAL(5,1), n: ARRAY<SMALLINT>>,m MAP<STRING, BIGINT>"
+    assert spark.createDataFrame([], ddl).schema.toDDL() == ddl
+
+
+def test_a_job_shows_its_steps(spark, pool):
+    spark.range(3).createTempView("few")
+    spark.range(9).filter("id > 1").join(spark.sql("SELECT id, '$' FROM few"), "id").count()
+    sql = pool.client._leader.send("GET", f"/v1/jobs/{jobs(pool)[0]['id']}/detail")["submission"]["sql"]
+    assert "'range > filter > join(sql(SELECT id, FROM few)) > aggregate'" in sql
+
+
+def test_icebergs_own_option_chooses_what_an_overwrite_replaces(spark):
+    def kept(write):
+        spark.createDataFrame([(1, "a"), (2, "b")], "n int, p string").writeTo("modes").partitionedBy(
+            "p"
+        ).createOrReplace()
+        write(spark.createDataFrame([(3, "b")], "n int, p string").write.mode("overwrite"))
+        return rows(spark.table("modes").select("n"))
+
+    assert kept(lambda writer: writer.option("overwrite-mode", "dynamic").insertInto("modes")) == [(1,), (3,)]
+    assert kept(lambda writer: writer.option("overwrite-mode", "dynamic").save("modes", "iceberg")) == [(1,), (3,)]
+    spark.conf.set("spark.sql.sources.partitionOverwriteMode", "dynamic")
+    assert kept(lambda writer: writer.save("modes", "iceberg")) == [(3,)]
+
+
+def test_totals_follow_a_sorted_report(spark):
+    counts = spark.range(20_000).groupBy((F.col("id") % 3).alias("hub")).count().orderBy(F.desc("hub"))
+    report = counts.union(counts.agg(F.lit(-1), F.sum("count"))).union(counts.agg(F.lit(7), F.max("count")))
+    assert [row.hub for row in report.collect()] == [2, 1, 0, -1, 7]

@@ -3,12 +3,12 @@ package dev.daybreak.connect;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.Message;
+import dev.daybreak.api.Api;
 import dev.daybreak.connect.arrow.DataTypes;
 import dev.daybreak.connect.plan.Messages;
 import dev.daybreak.sql.scalar.spark.SparkTypes;
 import dev.daybreak.sql.syntax.Names;
 import java.util.HashMap;
-import dev.daybreak.api.Api;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -74,7 +74,7 @@ record Analysis(Statements statements) {
           response
               .getJsonToDdlBuilder()
               .setDdlString(
-ddlOfFields(DataTypes.parse(request.getJsonToDdl().getJsonString()), " ", ","));
+                  ddlOfFields(DataTypes.parse(request.getJsonToDdl().getJsonString()), " ", ","));
       case SAME_SEMANTICS ->
           response
               .getSameSemanticsBuilder()
@@ -218,7 +218,9 @@ ddlOfFields(DataTypes.parse(request.getJsonToDdl().getJsonString()), " ", ","));
     return struct.getStruct().getFieldsList().stream()
         .map(
             field ->
-                (field.getName().matches("[A-Za-z_]\\w*") ? field.getName() : Sql.word(field.getName()))
+                (field.getName().matches("[A-Za-z_]\\w*")
+                        ? field.getName()
+                        : Sql.word(field.getName()))
                     + afterName
                     + ddlOf(field.getDataType())
                     + (field.getNullable() ? "" : " NOT NULL")
@@ -228,14 +230,18 @@ ddlOfFields(DataTypes.parse(request.getJsonToDdl().getJsonString()), " ", ","));
 
   private static String commentOf(DataType.StructField field) {
     var comment = Api.JSON.readTree(field.getMetadata()).path("comment");
-    return comment.isString() ? " COMMENT '%s'".formatted(comment.asString().replace("'", "\\'")) : "";
+    return comment.isString()
+        ? " COMMENT '%s'".formatted(comment.asString().replace("'", "\\'"))
+        : "";
   }
 
   private static String ddlOf(DataType type) {
     return switch (type.getKindCase()) {
       case STRUCT -> "STRUCT<%s>".formatted(ddlOfFields(type, ": ", ", "));
       case ARRAY -> "ARRAY<%s>".formatted(ddlOf(type.getArray().getElementType()));
-      case MAP -> "MAP<%s, %s>".formatted(ddlOf(type.getMap().getKeyType()), ddlOf(type.getMap().getValueType()));
+      case MAP ->
+          "MAP<%s, %s>"
+              .formatted(ddlOf(type.getMap().getKeyType()), ddlOf(type.getMap().getValueType()));
       case CHAR -> "CHAR(%d)".formatted(type.getChar().getLength());
       case VAR_CHAR -> "VARCHAR(%d)".formatted(type.getVarChar().getLength());
       default -> SparkTypes.name(DataTypes.typeOf(type)).toUpperCase(Locale.ROOT);

@@ -46,6 +46,7 @@ record Settings(Statements statements) {
               """
       spark.app.name=pyspark
       spark.python.sql.dataFrameDebugging.enabled=false
+      spark.sql.adaptive.advisoryPartitionSizeInBytes=67108864b
       spark.sql.adaptive.coalescePartitions.enabled=true
       spark.sql.adaptive.enabled=true
       spark.sql.adaptive.skewJoin.enabled=true
@@ -53,7 +54,10 @@ record Settings(Statements statements) {
       spark.sql.autoBroadcastJoinThreshold=10485760b
       spark.sql.broadcastTimeout=300000ms
       spark.sql.caseSensitive=false
+      spark.sql.cbo.enabled=false
+      spark.sql.columnNameOfCorruptRecord=_corrupt_record
       spark.sql.connect.serverStacktrace.enabled=false
+      spark.sql.crossJoin.enabled=true
       spark.sql.defaultCatalog=spark_catalog
       spark.sql.execution.arrow.maxRecordsPerBatch=10000
       spark.sql.execution.arrow.pyspark.enabled=false
@@ -65,10 +69,14 @@ record Settings(Statements statements) {
       spark.sql.execution.pyspark.binaryAsBytes=true
       spark.sql.execution.pythonUDF.arrow.enabled=false
       spark.sql.execution.pythonUDTF.arrow.enabled=false
+      spark.sql.files.ignoreCorruptFiles=false
+      spark.sql.files.ignoreMissingFiles=false
       spark.sql.files.maxPartitionBytes=134217728b
+      spark.sql.files.maxRecordsPerFile=0
       spark.sql.legacy.timeParserPolicy=CORRECTED
       spark.sql.mapKeyDedupPolicy=EXCEPTION
       spark.sql.parquet.compression.codec=zstd
+      spark.sql.parquet.filterPushdown=true
       spark.sql.pyspark.inferNestedDictAsStruct.enabled=false
       spark.sql.pyspark.jvmStacktrace.enabled=false
       spark.sql.pyspark.legacy.inferArrayTypeFromFirstElement.enabled=false

@@ -104,7 +104,9 @@ record Writes(Statements statements, String operation) {
     }
     // A table has Iceberg's option in place of Spark's, and only insertInto heeds the session.
     String mode =
-        icebergDynamic ? "dynamic" : savesIceberg ? "static" : write.hasTable() ? null : overwriteMode;
+        icebergDynamic
+            ? "dynamic"
+            : savesIceberg ? "static" : write.hasTable() ? null : overwriteMode;
     return new Statements.Order(sql, mode == null ? Map.of() : Map.of(OVERWRITE_MODE, mode), null);
   }
 
@@ -264,7 +266,10 @@ record Writes(Statements statements, String operation) {
         };
     if (sql.startsWith("INSERT")) {
       boolean dynamic = write.getMode() == WriteOperationV2.Mode.MODE_OVERWRITE_PARTITIONS;
-      requireNone(Maps.filterKeys(write.getOptionsMap(), name -> !(dynamic && name.equalsIgnoreCase("overwrite-mode"))));
+      requireNone(
+          Maps.filterKeys(
+              write.getOptionsMap(),
+              name -> !(dynamic && name.equalsIgnoreCase("overwrite-mode"))));
       sql = widening(write.getTableName(), write.getInput(), write.getOptionsMap()) + sql;
     }
     return new Statements.Order(

@@ -206,8 +206,12 @@ public final class Binding {
                 partitioned.put(name, wanted.spec());
                 tables.put(name, pinPart(name, wanted.spec().wanting(List.of())));
               } else {
-                tables.put(
-                    name, pinned.computeIfAbsent(name, _ -> PathReads.pin(name, wanted, this)));
+                PinnedTable whole =
+                    pinned.computeIfAbsent(name, _ -> PathReads.pin(name, wanted, this));
+                if (script.origin().hasLegacyTimes()) {
+                  PathReads.requireNoLooseDates(wanted.spec(), whole);
+                }
+                tables.put(name, whole);
               }
             });
     if (!partitioned.isEmpty()) {

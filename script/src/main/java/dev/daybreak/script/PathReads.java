@@ -1,16 +1,25 @@
 package dev.daybreak.script;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.engine.spark.LegacyTimes;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.SparkReader;
 import dev.daybreak.plan.table.StoredRows;
+import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.sql.FileTables;
 import dev.daybreak.sql.syntax.Source;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -22,6 +31,9 @@ import java.util.stream.Stream;
  */
 final class PathReads {
   private static final String PREFIX = "files:";
+  private static final Pattern LOOSE_DATE =
+      Pattern.compile(
+          "(?<=/)([^/=]+)=(?!\\d{4}-\\d\\d-\\d\\d/)\\d{4,7}-\\d\\d?-\\d\\d?(([ T]|%20)[^/]*)?(?=/)");
 
   private PathReads() {}
 
@@ -38,9 +50,15 @@ final class PathReads {
     if (!(wanted.keptAs() instanceof String keptAs)) {
       return resources.pinFiles(name, wanted.spec());
     }
+    // What is kept has the reader's options too.
+    boolean legacy =
+        wanted.spec().options().reader() instanceof SparkReader reader
+            && reader.flag(LegacyTimes.OPTION);
     PinnedTable kept =
         resources.pinFilesOnce(
-            name, wanted.spec(), keptAs + "-" + refreshesOf(keptAs, binding.session()));
+            name,
+            wanted.spec(),
+            keptAs + (legacy ? "-legacy-" : "-") + refreshesOf(keptAs, binding.session()));
     if (binding.overwritten instanceof String folder
         && kept.files().stream().anyMatch(file -> file.url().startsWith(folder))
         && !kept.files().equals(resources.pinFiles(name, wanted.spec()).files())) {
@@ -50,6 +68,25 @@ final class PathReads {
               .formatted(folder));
     }
     return kept;
+  }
+
+  /** Under timeParserPolicy=LEGACY, Spark takes these folders for dates, and drops any time. */
+  static void requireNoLooseDates(TableSpec spec, PinnedTable table) {
+    for (PinnedFile file : table.files()) {
+      Matcher folder = LOOSE_DATE.matcher(file.url());
+      while (folder.find()) {
+        String column = requireNonNull(folder.group(1));
+        if (table.schema().columns().stream().map(Field::name).anyMatch(NameCase.sameAs(column))
+            && Stream.concat(spec.columns().stream(), spec.partitionColumns().stream())
+                .map(Field::name)
+                .noneMatch(NameCase.sameAs(column))) {
+          throw new JobException(
+              ErrorCode.NOT_SUPPORTED,
+              "Under timeParserPolicy=LEGACY, inferring the type of the folder %s is not supported. Declare the column."
+                  .formatted(folder.group()));
+        }
+      }
+    }
   }
 
   /** As in Spark, a write below a path that was read does not count, unless that is a glob. */

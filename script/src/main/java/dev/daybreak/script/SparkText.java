@@ -9,8 +9,10 @@ import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.scalar.spark.ClientJson;
+import dev.daybreak.sql.scalar.spark.JsonFieldOrder;
 import dev.daybreak.sql.scalar.spark.SparkDialect;
 import dev.daybreak.sql.syntax.SparkSettings;
+import java.time.LocalDate;
 import java.util.List;
 
 /** Makes text of the values whose form in CSV Spark's clients would not understand. */
@@ -26,7 +28,13 @@ public final class SparkText {
     SparkSettings settings =
         requireNonNullElse(
             Settings.spark(session, environment), new SparkSettings(true, environment.zone()));
-    return new SparkDialect(settings.ansi(), settings.zone());
+    LocalDate today = LocalDate.ofInstant(environment.now(), settings.zone());
+    return new SparkDialect(
+        settings.ansi(),
+        settings.zone(),
+        false,
+        settings.legacyTimes() ? today : null,
+        JsonFieldOrder.NONE);
   }
 
   private static Expr textOf(Symbol column, SparkDialect spark) {

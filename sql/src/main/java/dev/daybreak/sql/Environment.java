@@ -18,6 +18,11 @@ public record Environment(
   /** The parameter from which random values follow. A pool gives it the job's id. */
   public static final String SEED = "daybreak_seed";
 
+  /** The parameter that {@code current_user} gives. A pool sets it to the job's team. */
+  public static final String USER = "daybreak_user";
+
+  public static final String DEFAULT_USER = "default";
+
   /** In DuckDB's dialect. */
   public Environment(Instant now, ZoneId zone, Map<String, String> parameters) {
     this(now, zone, parameters, Language.DUCKDB);
@@ -35,6 +40,10 @@ public record Environment(
 
   public String seed() {
     return parameters.getOrDefault(SEED, now.toString());
+  }
+
+  public String user() {
+    return parameters.getOrDefault(USER, DEFAULT_USER);
   }
 
   /** Reads the text of a job that has an output. */

@@ -8,6 +8,7 @@ import com.google.common.collect.Maps;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.daybreak.engine.spark.DatePatterns;
+import dev.daybreak.engine.spark.LegacyTimes;
 import dev.daybreak.engine.spark.SparkTimes;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
@@ -153,6 +154,7 @@ public final class FileTables {
         json);
     define(SparkReader.HIVE_SEPARATORS, ONE_CHARACTER + "{3}", true, csv);
     define(SparkReader.FOR_TYPES, FLAG, true, csv, json);
+    define(LegacyTimes.OPTION, "true", true);
     define(SparkReader.INFERRED, FLAG, false, json);
     define(SparkReader.ANY_CASE, FLAG, false, json);
     define("wholetext", FLAG, false, TableFormat.TEXT);
@@ -185,7 +187,9 @@ public final class FileTables {
                         tables.put(
                             nameOf(files, origin),
                             new Wanted(
-                                specOf(inZoneOf(origin, files), origin.text()),
+                                specOf(
+                                    readBy(script.origin(), inZoneOf(origin, files)),
+                                    origin.text()),
                                 files.options().get(KEPT_AS))));
     script.defined().forEach(each -> add.accept(each.statement(), each.origin()));
     add.accept(script.query(), script.origin());
@@ -235,6 +239,17 @@ public final class FileTables {
       options.put(
           "timezone", origin.spark() instanceof SparkSettings spark ? spark.zone().getId() : "UTC");
     }
+    return new Source.Files(
+        files.at(), files.format(), files.paths(), options, files.schema(), files.partitionBy());
+  }
+
+  /** Spark reads its policy for times as a query runs, so the statement's holds within views. */
+  private static Source.Files readBy(Origin statement, Source.Files files) {
+    if (!statement.hasLegacyTimes()) {
+      return files;
+    }
+    Map<String, String> options = new TreeMap<>(files.options());
+    options.put(LegacyTimes.OPTION, "true");
     return new Source.Files(
         files.at(), files.format(), files.paths(), options, files.schema(), files.partitionBy());
   }
@@ -309,11 +324,29 @@ public final class FileTables {
       options.keySet().removeIf(name -> name.endsWith("format"));
       options.put(SparkReader.INFERRED, "true");
     }
+    if (options.containsKey(LegacyTimes.OPTION)) {
+      if (parsesTimes(options, format, columns)) {
+        LegacyTimes.requireFitForDocuments(options, true);
+      } else {
+        options.remove(LegacyTimes.OPTION);
+      }
+    }
     var reader =
         new SparkReader(
             options, paths.subList(1, paths.size()), needsLines(options, format, columns, corrupt));
     return new TableSpec(
         paths.getFirst(), format, columns, partitions, textOptions(reader, format));
+  }
+
+  /** Hive's readers have parsers of their own. */
+  private static boolean parsesTimes(
+      Map<String, String> options, TableFormat format, List<Field> columns) {
+    return (format == TableFormat.CSV || format == TableFormat.JSONL)
+        && !options.containsKey(SparkReader.HIVE_SEPARATORS)
+        && !options.containsKey(SparkReader.ANY_CASE)
+        && (columns.isEmpty()
+            ? Boolean.parseBoolean(options.get("inferschema"))
+            : SparkTypes.holds(Type.struct(columns), LegacyTimes::governs));
   }
 
   /** Whether the option is one of CSV or JSON that Spark passes over in this other format. */
@@ -367,7 +400,9 @@ public final class FileTables {
                     case "quote", "escape" -> value.replace("\0", "");
                     default -> value;
                   };
-              if (name.endsWith("format")) {
+              if (name.equals("timestampntzformat")
+                  || (name.endsWith("format")
+                      && !files.options().containsKey(LegacyTimes.OPTION))) {
                 var _ = DatePatterns.compile(value, true);
               }
               if (options.put(name, meant) instanceof String other && !other.equals(meant)) {

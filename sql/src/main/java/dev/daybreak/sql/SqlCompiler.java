@@ -68,7 +68,7 @@ public final class SqlCompiler {
     try {
       Select select =
           new ValuelessColumns(
-                  script.seededBy(environment.seed()),
+                  script.ofJob(environment.seed(), environment.user()),
                   tables,
                   environment.now().atZone(environment.zone()),
                   misfits)

@@ -78,7 +78,7 @@ class SparkTextTest {
       SHOW => SHOW GRANTS
       checkpoint with no query => CACHE TABLE t OPTIONS ('checkpoint' 'true')
       anything but a query => CREATE TEMP VIEW v (a INT)
-      spark.sql.legacy.timeParserPolicy => SET spark.sql.legacy.timeParserPolicy=LEGACY; SELECT 1
+      spark.sql.caseSensitive => SET spark.sql.caseSensitive=true; SELECT 1
       after a view => CREATE TEMP VIEW v AS SELECT 1; SET TIME ZONE 'Asia/Tokyo'; SELECT 1
       after the job's query => SELECT 1; SELECT 2
       no plain literal => SELECT * FROM t VERSION AS OF 1 + 2

@@ -46,7 +46,8 @@ public final class PlanText {
   private PlanText() {}
 
   public static String query(Relation plan, Form form) {
-    return "SELECT * FROM %s('%s', '%s', '%s')".formatted(DataFrames.RELATION, encode(plan), Outline.of(plan), form);
+    return "SELECT * FROM %s('%s', '%s', '%s')"
+        .formatted(DataFrames.RELATION, encode(plan), Outline.of(plan), form);
   }
 
   public static String value(org.apache.spark.connect.proto.Expression value) {

@@ -1,5 +1,7 @@
 package dev.daybreak.coordinator.leader;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.daybreak.api.Submission;
 import dev.daybreak.sql.Environment;
 import java.util.Map;
@@ -9,10 +11,11 @@ import java.util.TreeMap;
 public final class Seeds {
   private Seeds() {}
 
-  /** The submission as it is planned. */
+  /** The submission as it is planned. Its team is its user. */
   public static Submission seeded(Submission job, String id) {
     Map<String, String> parameters = new TreeMap<>(job.parameters());
     parameters.putIfAbsent(Environment.SEED, id);
+    parameters.put(Environment.USER, requireNonNullElse(job.team(), Environment.DEFAULT_USER));
     return job.withSql(job.sql(), parameters);
   }
 
@@ -20,6 +23,7 @@ public final class Seeds {
   public static Map<String, String> parametersOf(Submission job) {
     Map<String, String> parameters = new TreeMap<>(job.parameters());
     parameters.remove(Environment.SEED);
+    parameters.remove(Environment.USER);
     return parameters;
   }
 }

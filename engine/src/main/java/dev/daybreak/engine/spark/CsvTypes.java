@@ -74,6 +74,9 @@ public final class CsvTypes {
     if (field.equalsIgnoreCase("true") || field.equalsIgnoreCase("false")) {
       return BOOLEAN;
     }
+    if (options.legacyPatternOf(Type.TIMESTAMPTZ) instanceof String only) {
+      return digitsIn(field) > 0 && LegacyTimes.matches(only, field) ? TIMESTAMP : STRING;
+    }
     if (reads(Type.DATE, field, "dateformat", ISO_DATE, options)) {
       return DATE;
     }

@@ -32,10 +32,7 @@ public final class DatePatterns {
 
   /** A bad pattern fails the job even where a bad value gives null. */
   public static DateTimeFormatter compile(String pattern, boolean parses) {
-    if (pattern.length() > MAX_CHARS) {
-      throw new ValueTooLargeException(
-          "A pattern of times can have %d characters.".formatted(MAX_CHARS));
-    }
+    requireShort(pattern);
     var builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
     List<String> tokens = tokensOf(pattern);
     boolean hasEra = tokens.stream().anyMatch(token -> token.startsWith("G"));
@@ -46,16 +43,30 @@ public final class DatePatterns {
             "Spark does not take " + token + " here");
         if (parses && token.startsWith("S")) {
           builder.appendFraction(ChronoField.NANO_OF_SECOND, 1, token.length(), false);
+        } else if (token.equals("F")) {
+          // As Spark documents it, and as Java had it until 19.
+          builder.appendValue(ChronoField.ALIGNED_DAY_OF_WEEK_IN_MONTH);
         } else {
           builder.appendPattern(token.startsWith("y") && !hasEra ? token.replace('y', 'u') : token);
         }
       }
     } catch (IllegalArgumentException e) {
-      throw new JobException(
-          ErrorCode.SYNTAX_ERROR,
-          "'%.100s' is no pattern of times: %s.".formatted(pattern, e.getMessage()));
+      throw refusal(pattern, e);
     }
     return builder.toFormatter(Locale.US).withResolverStyle(ResolverStyle.STRICT);
+  }
+
+  static void requireShort(String pattern) {
+    if (pattern.length() > MAX_CHARS) {
+      throw new ValueTooLargeException(
+          "A pattern of times can have %d characters.".formatted(MAX_CHARS));
+    }
+  }
+
+  static JobException refusal(String pattern, IllegalArgumentException reason) {
+    return new JobException(
+        ErrorCode.SYNTAX_ERROR,
+        "'%.100s' is no pattern of times: %s.".formatted(pattern, reason.getMessage()));
   }
 
   static List<String> tokensOf(String pattern) {

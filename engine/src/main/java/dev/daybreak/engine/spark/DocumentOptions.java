@@ -119,6 +119,9 @@ public record DocumentOptions(Map<String, String> given, Map<String, DateTimeFor
 
   /** Reads a date or a timestamp. */
   long parse(Type type, String text, ZoneId zone) {
+    if (legacyPatternOf(type) instanceof String legacy) {
+      return LegacyTimes.parseInDocument(legacy, text, zone, type.equals(Type.DATE));
+    }
     DateTimeFormatter pattern = patternOf(type, true);
     if (!type.equals(Type.DATE) && !type.zoned()) {
       Rejected.unless(
@@ -138,6 +141,11 @@ public record DocumentOptions(Map<String, String> given, Map<String, DateTimeFor
 
   /** Prints a date or a timestamp. */
   String print(Type type, long value, ZoneId zone) {
+    if (legacyPatternOf(type) instanceof String legacy) {
+      return type.equals(Type.DATE)
+          ? LegacyTimes.printDate(legacy, value)
+          : LegacyTimes.printInDocument(legacy, value, zone);
+    }
     DateTimeFormatter pattern = patternOf(type, false);
     if (type.equals(Type.DATE)) {
       return requireNonNullElse(pattern, DateTimeFormatter.ISO_LOCAL_DATE)
@@ -151,7 +159,14 @@ public record DocumentOptions(Map<String, String> given, Map<String, DateTimeFor
   }
 
   boolean hasPatternFor(Type type) {
-    return given.containsKey(optionOf(type));
+    return given.containsKey(optionOf(type)) || legacyPatternOf(type) != null;
+  }
+
+  /** Null unless the type goes by {@link LegacyTimes}. */
+  @Nullable String legacyPatternOf(Type type) {
+    return given.containsKey(LegacyTimes.OPTION) && LegacyTimes.governs(type)
+        ? text(optionOf(type), type.zoned() ? LegacyTimes.TIMESTAMP : LegacyTimes.DATE)
+        : null;
   }
 
   private static String optionOf(Type time) {

@@ -35,6 +35,7 @@ public final class SparkKernels {
     CipherKernels.define(this);
     PatternKernels.define(this);
     TimeKernels.define(this);
+    LegacyTimes.define(this);
     NumberFormats.define(this);
     Urls.define(this);
     JsonQueries.define(this);

@@ -186,7 +186,11 @@ final class TimeShortcuts {
 
   static @Nullable Body printer(Shortcut.Site site) {
     Type type = site.type(0).child(0);
-    if (!type.moment() || type.nanos() || !(clockOf(site, 2) instanceof ZoneClock clock)) {
+    boolean legacy = site.size() > 3;
+    if (legacy
+        || !type.moment()
+        || type.nanos()
+        || !(clockOf(site, 2) instanceof ZoneClock clock)) {
       return null;
     }
     boolean date = type.equals(Type.DATE);

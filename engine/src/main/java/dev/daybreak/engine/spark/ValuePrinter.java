@@ -61,7 +61,10 @@ final class ValuePrinter implements SparkKernels.Body {
     return switch (type.kind()) {
       case BINARY -> text((byte[]) value);
       case DECIMAL -> args.flag(1) ? ((BigDecimal) value).toPlainString() : value.toString();
-      case DATE -> LocalDate.ofEpochDay((long) value).toString();
+      case DATE ->
+          args.size() > 3
+              ? LegacyTimes.printDate(LegacyTimes.DATE, (long) value)
+              : LocalDate.ofEpochDay((long) value).toString();
       case TIMESTAMP ->
           SparkTimes.print((long) value, type.zoned() ? args.zone(2) : ZoneOffset.UTC);
       case INTERVAL -> IntervalTexts.print(IntervalFields.of(type).orElseThrow(), (long) value);

@@ -40,6 +40,7 @@ import dev.daybreak.sql.syntax.SparkSettings;
 import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.TableNames;
 import dev.daybreak.sql.tree.TreeContext;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
@@ -52,6 +53,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What all parts of one statement share while it is bound. */
 public final class Context extends TreeContext {
@@ -116,8 +118,13 @@ public final class Context extends TreeContext {
   /** Spark reads this setting as a query runs, so the statement's holds within views too. */
   private final boolean lastKeyWins;
 
+  /** The same goes for timeParserPolicy. Null unless that is LEGACY. */
+  private final @Nullable LocalDate legacyToday;
+
   /** Of the statement. Within a view too, the session's functions tell of that one. */
   private final Origin reader;
+
+  private final String user;
 
   private ZonedDateTime now;
 
@@ -131,6 +138,8 @@ public final class Context extends TreeContext {
     this.variables = script.variables();
     this.now = now;
     this.lastKeyWins = script.origin().spark() instanceof SparkSettings own && own.lastKeyWins();
+    this.legacyToday = script.origin().hasLegacyTimes() ? now.toLocalDate() : null;
+    this.user = script.user();
     this.reader = script.origin();
     this.random = new RandomFunctions(script, this);
     enter(script.origin());
@@ -156,7 +165,11 @@ public final class Context extends TreeContext {
         settings == null
             ? Dialect.DUCKDB
             : new SparkDialect(
-                settings.ansi(), settings.zone(), lastKeyWins, new JsonFieldOrder(tables.values()));
+                settings.ansi(),
+                settings.zone(),
+                lastKeyWins,
+                legacyToday,
+                new JsonFieldOrder(tables.values()));
     now = settings == null ? now : now.withZoneSameInstant(settings.zone());
   }
 
@@ -179,6 +192,7 @@ public final class Context extends TreeContext {
       case "current_timezone" ->
           Optional.ofNullable(reader.spark())
               .map(own -> new SparkDialect(own.ansi(), own.zone()).call(name, List.of()));
+      case "current_user", "session_user", "user" -> Optional.of(Literal.of(user));
       case "current_catalog" -> Optional.of(Literal.of(TableNames.CATALOG));
       case "unix_timestamp" -> Optional.of(Build.bigint(now.toEpochSecond()));
       default -> Optional.empty();

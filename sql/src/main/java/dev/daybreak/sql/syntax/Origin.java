@@ -64,4 +64,8 @@ public record Origin(
   public static boolean isReadingOf(String name, String table) {
     return name.startsWith(table + OWN_READING);
   }
+
+  public boolean hasLegacyTimes() {
+    return spark != null && spark.legacyTimes();
+  }
 }

@@ -26,22 +26,23 @@ public record Script(
     Map<String, Literal> variables,
     Query query,
     boolean keepsOrder,
-    String seed)
+    String seed,
+    String user)
     implements Syntax {
   public Script(
       Origin origin, List<Definition> defined, Map<String, Literal> variables, Query query) {
-    this(origin, defined, variables, query, false, "");
+    this(origin, defined, variables, query, false, "", "");
   }
 
   /**
    * The same, where the order of a view counts. Its name sets its draws apart from the statement's.
    */
   public Script ofWholeView(String view) {
-    return new Script(origin, defined, variables, query, true, view);
+    return new Script(origin, defined, variables, query, true, view, user);
   }
 
-  public Script seededBy(String job) {
-    return new Script(origin, defined, variables, query, keepsOrder, job + seed);
+  public Script ofJob(String jobSeed, String jobUser) {
+    return new Script(origin, defined, variables, query, keepsOrder, jobSeed + seed, jobUser);
   }
 
   static final String NEEDS_SCRIPT =

@@ -170,7 +170,7 @@ public final class SparkColumnNames {
   }
 
   private boolean isClock(Name name) {
-    return name.toString().matches("(?i)current_(date|timestamp)") && !exprs.isColumn(name);
+    return name.toString().matches("(?i)current_(date|timestamp|user)") && !exprs.isColumn(name);
   }
 
   private Optional<Expr> variable(Name name) {

@@ -6,6 +6,7 @@ import static dev.daybreak.sql.scalar.spark.SparkCall.kernel;
 import com.google.common.base.Splitter;
 import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.engine.spark.DatePatterns;
+import dev.daybreak.engine.spark.LegacyTimes;
 import dev.daybreak.engine.text.Civil;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.DatePart;
@@ -19,6 +20,7 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Literals;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -59,8 +61,8 @@ final class DateFunctions {
             part(
                 DatePart.named(c.name()),
                 c.type(0).equals(Type.TIME) ? c.get(0) : c.session().local(c.get(0))));
-    functions.define("dayname", "date", c -> c.call("date_format", c.get(0), Literal.of("EEE")));
-    functions.define("monthname", "date", c -> c.call("date_format", c.get(0), Literal.of("MMM")));
+    functions.define("dayname", "date", c -> nameOf(c, "EEE"));
+    functions.define("monthname", "date", c -> nameOf(c, "MMM"));
     functions.define("date_part,datepart,extract", "string any", DateFunctions::extract);
     functions.define("last_day", "date", c -> c.plain(Function.LAST_DAY, Type.DATE));
     functions.define("next_day", "date string", c -> c.own(c.ansi(), Type.DATE));
@@ -110,10 +112,10 @@ final class DateFunctions {
         c ->
             kernel(
                 false,
-                "date_format",
+                c.session().hasLegacyTimes() ? LegacyTimes.PRINT : "date_format",
                 Type.VARCHAR,
                 c.get(0),
-                pattern(c.get(1), false),
+                c.session().hasLegacyTimes() ? legacyPattern(c.get(1)) : pattern(c.get(1), false),
                 c.session().zoneName()));
     functions.define(
         "from_utc_timestamp,to_utc_timestamp", "instant string", c -> c.own(true, INSTANT));
@@ -174,6 +176,12 @@ final class DateFunctions {
                 "timestamp_micros",
                 Call.of(Function.MULTIPLY, Type.BIGINT, c.get(0), Build.bigint(1000))));
     functions.define("timestamp_micros", "integer", c -> c.plain(Function.REINTERPRET, INSTANT));
+  }
+
+  /** In today's calendar, whatever the policy for times. */
+  private static Expr nameOf(SparkCall c, String pattern) {
+    return new SparkDialect(c.ansi(), c.session().zone())
+        .call("date_format", c.get(0), Literal.of(pattern));
   }
 
   private static Expr part(DatePart part, Expr time) {
@@ -293,6 +301,20 @@ final class DateFunctions {
       return new SparkCasts(c.strict() ? SparkCasts.Mode.ANSI : SparkCasts.Mode.TRY, c.session())
           .cast(value, type);
     }
+    if (c.session().legacyToday() instanceof LocalDate today && LegacyTimes.governs(type)) {
+      boolean needsCentury =
+          !(c.get(1) instanceof Literal.Text text) || LegacyTimes.hasShortYear(text.value());
+      return c.to(
+          type,
+          kernel(
+              c.strict(),
+              LegacyTimes.PARSE,
+              INSTANT,
+              value,
+              legacyPattern(c.get(1)),
+              c.session().zoneName(),
+              Literal.of(Type.DATE, needsCentury ? today.minusYears(80).toEpochDay() : 0)));
+    }
     return c.to(
         type,
         kernel(
@@ -302,6 +324,13 @@ final class DateFunctions {
             value,
             pattern(c.get(1), true),
             c.session().zoneName()));
+  }
+
+  private static Expr legacyPattern(Expr pattern) {
+    if (pattern instanceof Literal.Text text) {
+      var _ = LegacyTimes.compile(text.value());
+    }
+    return pattern;
   }
 
   /** A bad constant is refused at submission. */

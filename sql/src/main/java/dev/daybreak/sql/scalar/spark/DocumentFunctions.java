@@ -5,6 +5,7 @@ import static dev.daybreak.sql.scalar.spark.SparkCall.kernel;
 import dev.daybreak.engine.spark.CsvTypes;
 import dev.daybreak.engine.spark.DocumentOptions;
 import dev.daybreak.engine.spark.JsonSkeletons;
+import dev.daybreak.engine.spark.LegacyTimes;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Field;
@@ -217,7 +218,23 @@ final class DocumentFunctions {
                     && !option.getValue().matches("(?i)true|false"))) {
       throw c.unsupported("with a flag that is neither true nor false");
     }
+    if (c.session().hasLegacyTimes() && meetsTimes(c)) {
+      if (c.name().matches("(from|schema_of)_xml")) {
+        throw c.unsupported("with times under timeParserPolicy=LEGACY");
+      }
+      LegacyTimes.requireFitForDocuments(options, !c.name().startsWith("to_"));
+      options.put(LegacyTimes.OPTION, "true");
+    }
     return options;
+  }
+
+  /** Only CSV and XML have times inferred. */
+  private static boolean meetsTimes(SparkCall c) {
+    if (c.name().matches("(to|from)_.*")) {
+      return SparkTypes.holds(
+          c.name().startsWith("to_") ? c.type(0) : schema(c), LegacyTimes::governs);
+    }
+    return c.name().matches(".*(csv|xml).*");
   }
 
   private static Literal zone(SparkCall c, Map<String, String> options) {

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * @param tables those that the statement reads
  */
 public record JsonFieldOrder(Collection<TableSchema> tables) {
-  static final JsonFieldOrder NONE = new JsonFieldOrder(List.of());
+  public static final JsonFieldOrder NONE = new JsonFieldOrder(List.of());
 
   /** Refuses two structs that have the fields of a JSON object in two orders. */
   void requireSame(Type from, Type to) {

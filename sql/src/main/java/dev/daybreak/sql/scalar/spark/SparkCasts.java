@@ -1,5 +1,6 @@
 package dev.daybreak.sql.scalar.spark;
 
+import dev.daybreak.engine.spark.LegacyTimes;
 import dev.daybreak.engine.text.Civil;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
@@ -17,6 +18,7 @@ import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Comparisons;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -107,7 +109,7 @@ record SparkCasts(Mode mode, SparkDialect session) {
           value,
           day ->
               Build.ifElse(
-                  hasFourDigitYear(day), Call.of(Function.CAST, Type.VARCHAR, day), printed(day)));
+                  isPrintedPlainly(day), Call.of(Function.CAST, Type.VARCHAR, day), printed(day)));
     }
     return SparkTypes.holds(
             from,
@@ -119,22 +121,27 @@ record SparkCasts(Mode mode, SparkDialect session) {
         : printed(value);
   }
 
-  private static Expr hasFourDigitYear(Expr day) {
+  private Expr isPrintedPlainly(Expr day) {
+    LocalDate first =
+        session.hasLegacyTimes() ? LegacyTimes.FIRST_GREGORIAN : LocalDate.of(1000, 1, 1);
     return Build.and(
-        Comparisons.compare(
-            Function.GREATER, day, Literal.of(Type.DATE, LocalDate.of(999, 12, 31).toEpochDay())),
+        Comparisons.compare(Function.GREATER, day, Literal.of(Type.DATE, first.toEpochDay() - 1)),
         Comparisons.compare(
             Function.LESS, day, Literal.of(Type.DATE, LocalDate.of(10_000, 1, 1).toEpochDay())));
   }
 
+  /** A fourth argument has dates printed by {@link LegacyTimes}. */
   private Expr printed(Expr value) {
-    return SparkCall.kernel(
-        false,
-        "cast to text",
-        Type.VARCHAR,
-        SparkCall.packed(List.of(value)),
-        Literal.of(mode != Mode.LEGACY),
-        session.zoneName());
+    List<Expr> args =
+        new ArrayList<>(
+            List.of(
+                SparkCall.packed(List.of(value)),
+                Literal.of(mode != Mode.LEGACY),
+                session.zoneName()));
+    if (session.hasLegacyTimes() && SparkTypes.holds(value.type(), Type.DATE::equals)) {
+      args.add(Literal.of(true));
+    }
+    return SparkCall.kernel(false, "cast to text", Type.VARCHAR, args.toArray(Expr[]::new));
   }
 
   /** The bytes of which a value is the cast to STRING, or else that value. */

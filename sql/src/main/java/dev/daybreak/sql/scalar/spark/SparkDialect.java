@@ -17,6 +17,7 @@ import dev.daybreak.sql.scalar.Intervals;
 import dev.daybreak.sql.scalar.Nested;
 import dev.daybreak.sql.scalar.Ordering;
 import dev.daybreak.sql.scalar.TimeZones;
+import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -32,8 +33,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ansi whether a bad value fails the job, where it would otherwise give null or wrap round
  * @param lastKeyWins whether a map takes the last value of a repeated key, where it would fail
+ * @param legacyToday under timeParserPolicy=LEGACY, the day by which a short year gets its century
  */
-public record SparkDialect(boolean ansi, ZoneId zone, boolean lastKeyWins, JsonFieldOrder jsonOrder)
+public record SparkDialect(
+    boolean ansi,
+    ZoneId zone,
+    boolean lastKeyWins,
+    @Nullable LocalDate legacyToday,
+    JsonFieldOrder jsonOrder)
     implements Dialect {
   /** The function that casts a value to another's type, as SET VAR does. */
   public static final String ASSIGN = "cast for a variable";
@@ -49,11 +56,15 @@ public record SparkDialect(boolean ansi, ZoneId zone, boolean lastKeyWins, JsonF
   }
 
   public SparkDialect(boolean ansi, ZoneId zone, boolean lastKeyWins) {
-    this(ansi, zone, lastKeyWins, JsonFieldOrder.NONE);
+    this(ansi, zone, lastKeyWins, null, JsonFieldOrder.NONE);
   }
 
   public SparkDialect withAnsi(boolean other) {
-    return new SparkDialect(other, zone, lastKeyWins, jsonOrder);
+    return new SparkDialect(other, zone, lastKeyWins, legacyToday, jsonOrder);
+  }
+
+  boolean hasLegacyTimes() {
+    return legacyToday != null;
   }
 
   boolean isUtc() {
