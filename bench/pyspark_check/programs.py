@@ -18,9 +18,11 @@ from typing import Any
 import pandas as pd
 from outside import Bucket, Disk, look
 from pyspark.errors import PySparkException
-from pyspark.sql import Column, DataFrame, SparkSession
+from pyspark.sql import Column, DataFrame
 from pyspark.sql import functions as F
+from pyspark.sql.connect.client import DefaultChannelBuilder
 from pyspark.sql.connect.client.retries import DefaultPolicy
+from pyspark.sql.connect.session import SparkSession
 
 Json = dict[str, Any]
 COLUMNS = "tag long, id long, n long, token string, p int"
@@ -36,11 +38,13 @@ def record(kind: str, **fields: Any) -> None:
 
 
 def connect(name: str) -> SparkSession:
-    SESSIONS.append(SparkSession.builder.remote(os.environ["SPARK_REMOTE"]).appName(name).create())
-    # The client's own pauses grow to a minute, in which no fault would meet it. One program keeps them.
-    if name != "object":
-        SESSIONS[-1].client.set_retry_policies([DefaultPolicy(max_retries=600, max_backoff=1000)])
-    return SESSIONS[-1]
+    """The client's pauses grow to one minute, and gRPC's to two, in which no fault would meet it. One keeps them."""
+    eager = name != "object"
+    channel = DefaultChannelBuilder(os.environ["SPARK_REMOTE"], [("grpc.max_reconnect_backoff_ms", 1000)] * eager)
+    SESSIONS.append(spark := SparkSession.builder.channelBuilder(channel).appName(name).create())
+    if eager:
+        spark.client.set_retry_policies([DefaultPolicy(max_retries=600, max_backoff=1000)])
+    return spark
 
 
 def heard(call: Callable[[], Any]) -> Json:

@@ -63,6 +63,12 @@ class ConnectPool(Lake):
             file = self.home / f"{node.name}.json"
             file.write_text(json.dumps(json.loads(file.read_text()) | {"disks": disks}))
 
+    def balanced_ports(self) -> Iterator[int]:
+        """In turn. As a balancer's checks would, it leaves out those that are dead, but not those that hang."""
+        while True:
+            for node in [node for node in self.coordinators if node.process] or self.coordinators:
+                yield 7900 + node.number
+
 
 class ConnectFaults(Faults):
     balancer: Balancer
@@ -153,7 +159,8 @@ def run(pool: ConnectPool, args: argparse.Namespace) -> None:
     pool.must("team", "set", "folders", "--folder-outputs")
     pool.must("sql", "--dialect", "spark", "; ".join(f"CREATE SCHEMA {name}" for name in ("table1", "table2", "kept")))
     faults = ConnectFaults(pool, all_stop=True)
-    faults.balancer = Balancer([7900 + node.number for node in pool.coordinators])
+    faults.balancer = Balancer([])
+    faults.balancer.ports = pool.balanced_ports()
     programs = {name: start_program(pool, name, faults.balancer.port, args.seed) for name in args.programs}
     strike(pool, faults, args)
     leader, rng = pool.leading(), random.Random(args.seed)
