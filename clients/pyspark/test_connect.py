@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import date, datetime, timedelta
 from decimal import Decimal
@@ -465,6 +466,22 @@ def test_a_write_whose_reply_is_lost_happens_once(pool, balancer, spark):
         assert spark.table("once").count() == count
 
 
+def test_a_retry_notes_what_its_first_call_could_not(pool, balancer, spark):
+    spark.range(50_000).selectExpr("uuid() AS id").createTempView("drawn")
+    known = {job["id"] for job in jobs(pool)}
+    with ThreadPoolExecutor() as threads:
+        pool.hold_work()
+        try:
+            cached = threads.submit(spark.sql, "CACHE TABLE drawn")
+            until(lambda: {job["id"] for job in jobs(pool)} - known)
+            balancer.cut()
+            time.sleep(7)  # The first call looks for its client every 5 s.
+        finally:
+            pool.release_work()
+        cached.result()
+    assert spark.catalog.isCached("drawn")
+
+
 def test_a_result_goes_on_at_another_coordinator(balancer, spark):
     seen = []
     for row in spark.range(60_000).select("id", F.repeat(F.md5(F.col("id").cast("string")), 20)).toLocalIterator():
@@ -556,7 +573,8 @@ def test_the_user_is_the_team(pool, balancer):
 
 def test_a_schema_is_spelt_as_in_spark(spark):
     ddl = "`a b` STRUCT<LONGITUDE: DECIMAL(5,1), n: ARRAY<SMALLINT>>,m MAP<STRING, BIGINT>"
-    assert spark.createDataFrame([], ddl).schema.toDDL() == ddl
+    # toDDL itself would take the first session of these tests.
+    assert spark._to_ddl(spark.createDataFrame([], ddl).schema) == ddl
 
 
 def test_a_job_shows_its_steps(spark, pool):

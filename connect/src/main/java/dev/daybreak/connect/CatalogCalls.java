@@ -328,7 +328,7 @@ record CatalogCalls(Statements statements, String operation) {
             operation,
             true,
             () ->
-                new Views(statements.session.state())
+                new Views(statements.session.state(), operation)
                     .around(new StatementText(sql, 1, 1).parse(Language.SPARK, Map.of()), sql));
     return LocalRows.NONE;
   }

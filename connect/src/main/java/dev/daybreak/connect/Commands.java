@@ -58,7 +58,7 @@ record Commands(Statements statements, String operation) {
     var _ =
         statements.act(
             operation,
-            false,
+            command.hasCreateDataframeView(),
             () ->
                 switch (command.getCommandTypeCase()) {
                   case WRITE_OPERATION -> writes.of(command.getWriteOperation());
@@ -67,7 +67,7 @@ record Commands(Statements statements, String operation) {
                   case REGISTER_FUNCTION ->
                       Statements.Order.of(register(command.getRegisterFunction()));
                   case CREATE_DATAFRAME_VIEW ->
-                      new Views(statements.session.state())
+                      new Views(statements.session.state(), operation)
                           .create(
                               command.getCreateDataframeView(),
                               writes.queryOf(command.getCreateDataframeView().getInput()));
@@ -111,7 +111,7 @@ record Commands(Statements statements, String operation) {
             operation,
             true,
             () ->
-                new Views(statements.session.state())
+                new Views(statements.session.state(), operation)
                     .around(whole.equals(sql) ? statement : parsed(whole), whole));
     LocalRows rows =
         outcome.rows() instanceof Rows page

@@ -87,15 +87,22 @@ final class Statements {
     return succeeded(outcome);
   }
 
-  /** Runs the statement that an operation stands for, unless a copy of the operation has. */
+  /**
+   * Runs the statement that an operation stands for, unless a copy of the operation has. That copy
+   * may have ended before its edit of the session, so an order in SQL is worked out again for that.
+   * A write has no edit.
+   */
   Outcome act(String operation, boolean isSql, Supplier<Order> order) {
     if (session.state().operations.contains(operation) && earlier(operation).isEmpty()) {
       return new Outcome(null, null, null);
     }
     Optional<Outcome> earlier = earlier(operation);
-    Order own = earlier.isPresent() ? null : order.get();
+    boolean owesEdit = isSql && !session.state().operations.contains(operation);
+    Order own = earlier.isEmpty() || owesEdit ? order.get() : null;
     Outcome outcome =
-        own == null ? earlier.orElseThrow() : submit(own.sql, own.overlay, Rows.OUTPUT, operation);
+        earlier.isPresent()
+            ? earlier.orElseThrow()
+            : submit(requireNonNull(own).sql, own.overlay, Rows.OUTPUT, operation);
     List<String> touched =
         outcome.touched().stream()
             .filter(part -> isSql || !part.endsWith(Writes.OVERWRITE_MODE))

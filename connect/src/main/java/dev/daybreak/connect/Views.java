@@ -1,5 +1,6 @@
 package dev.daybreak.connect;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * The leader looks those up at each use. So a view that is replaced or dropped while such a one
  * reads it stays under a hidden name, and its readers are turned to that.
  */
-record Views(Session.State state) {
+record Views(Session.State state, String operation) {
   static final String HIDDEN = "_daybreak_";
   private static final Pattern PLAIN_VIEW =
       Pattern.compile(
@@ -136,7 +137,9 @@ record Views(Session.State state) {
     View own = next;
     if (state.views.get(name) instanceof View old
         && (!readers.isEmpty() || (next != null && next.keeps.contains(name)))) {
-      String hidden = HIDDEN + UUID.randomUUID().toString().replace("-", "");
+      // A retry must find the same name.
+      String hidden =
+          HIDDEN + UUID.nameUUIDFromBytes(operation.getBytes(UTF_8)).toString().replace("-", "");
       changed.put(hidden, new View(queryOf(name, old), viewsIn(queryOf(name, old))));
       readers.forEach((reader, view) -> changed.put(reader, turned(reader, view, name, hidden)));
       own = next != null && next.keeps.contains(name) ? turned(name, next, name, hidden) : next;
