@@ -157,22 +157,23 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
       Attempt attempt,
       @Nullable Grants grants,
       Function<String, TableNeeds> use) {
-    CatalogChanges.apply(
-        intent,
-        attempt,
-        new TeamResources(
-            store,
-            results.sessions(),
-            planning,
-            places,
-            team,
-            grants,
-            Map.of(),
-            attempt.job(),
-            new TreeMap<>(),
-            new TreeSet<>(),
-            false),
-        use);
+    CatalogChanges.apply(intent, attempt, ofCatalog(team, grants, attempt.job()), use);
+  }
+
+  /** What a change of the catalog reaches, which names no table outside it. */
+  private TeamResources ofCatalog(String team, @Nullable Grants grants, String job) {
+    return new TeamResources(
+        store,
+        results.sessions(),
+        planning,
+        places,
+        team,
+        grants,
+        Map.of(),
+        job,
+        new TreeMap<>(),
+        new TreeSet<>(),
+        false);
   }
 
   ScriptTargets targetsOf(Job job, List<StatementText> statements, SessionState start) {
@@ -187,22 +188,7 @@ public record SqlScripts(ObjectStore store, Planning planning, Places places, Re
       String job,
       @Nullable Grants grants,
       Function<String, TableNeeds> use) {
-    return CatalogChanges.sweep(
-        intent,
-        job,
-        new TeamResources(
-            store,
-            results.sessions(),
-            planning,
-            places,
-            team,
-            grants,
-            Map.of(),
-            job,
-            Map.of(),
-            new TreeSet<>(),
-            false),
-        use);
+    return CatalogChanges.sweep(intent, job, ofCatalog(team, grants, job), use);
   }
 
   @Override
