@@ -131,3 +131,6 @@ The same holds for a filter that may await `SET VAR`.
 
 That rule first had no test on a pool, and the first one found it wrong both ways. A variable with a default was trusted behind a temporary view, or once it was copied to another: three of five such scripts were forecast by the default's small partition.
 And a variable `d` was found in any statement with that letter, which left a script that did not use it with no forecast. A statement now awaits a variable if it, or any temporary definition, names it as a word, and a copy awaits too.
+
+Five jobs then ran in Chromium with a partition of four times the usual size, and the leader was killed under each: a query, a script, one that waits, one whose later statement reads it, and one with a variable behind a view.
+The page was amber after 1.0 to 1.3 s, and never green again. Each missed its deadline.

@@ -56,3 +56,6 @@ A coordinator is ready once it has as many workers' links as any other. It waits
 A coordinator at a new address took 30 to 55 s to be ready, and 30 s even with the JDK's cache of names at 1 s. Ratis's gRPC has a cache of its own, of 30 s, which reads `networkaddress.cache.ttl` as a system property and not as a security property.
 Nodes now set both to 2 s. Three coordinators were restarted in turn, each on an empty folder and at a new address, on a busy machine.
 They were ready 2.8 to 4.2 s after they listened (six restarts, three of them under a running job), and with both caches at 30 s after 4.8, 34.1 and 34.1 s. No worker was lost and no work redone either way. What each cache costs by itself was not measured.
+
+That was repeated at 09bb7faa, under a load of 113 on 32 cores, with each node in a cgroup of 1 GiB and on a read-only root. The three were ready 3.3, 3.5 and 3.3 s after they listened, and a start took 8 s before that.
+No node passed 414 MB. `test_probes.py` has the probes and the restarts, but not the new address.
