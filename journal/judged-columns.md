@@ -20,8 +20,11 @@ Tables whose rows cannot depend on it, such as `PERMISSIVE` CSV with no corrupt 
 The first version copied Spark's simplifications one at a time, and each new batch of shapes found more: constants from a subquery, `count` of a value that is never null, a map that is built and then read.
 
 So the tree is walked twice, for the columns that Spark surely reads and for those that it may. A record for which the two differ fails the job, with the advice to cache the view. That also covers subqueries of one value that Spark merges, and a Python function's rows that two branches read.
-22 of the 690 are refused so, most of them written to provoke it. Spark fails 34, two differ in the last digits of a deviation, and the rest agree.
 The sure columns are an estimate: a simplification of Spark's that none of `UsedValues`' traits foresees would still give other rows.
+
+An independent tester (a model) proved that with random queries: 8 of 250 gave other rows, mostly since Spark drops a `DISTINCT` above or below another grouping. The first walk had let a rule of Spark's reach only through the operators that it was known to pass.
+Now it assumes that each reaches through all, and the second that none does. Of 1,400 random queries up to three levels deep, 132 were then refused and one differed.
+In that one an anti join's other side was empty, so adaptive execution dropped the join and read fewer columns. With that turned off Spark gives our rows. Doubting every such key would refuse most joins of dirty files, so the manual states it.
 
 A surprise was that Spark tests simple filters while it parses JSON. A line that has an `id` and is then cut short is a row of nulls, but not one of `WHERE id IS NULL`. `BrokenJson` does the same.
 

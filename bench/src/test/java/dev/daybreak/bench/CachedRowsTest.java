@@ -136,6 +136,17 @@ class CachedRowsTest {
   }
 
   @Test
+  void aViewThatIsNoLongerCachedJudgesOnlyWhatIsRead() throws IOException {
+    Path file = Files.writeString(scratch.resolve("dirty.csv"), "1,1\n2,x\n");
+    call(
+        "CREATE TEMPORARY VIEW dirty (a INT, b INT) USING csv OPTIONS (path '%s', mode 'DROPMALFORMED')"
+            .formatted(file));
+    assertThat(call("CACHE TABLE c AS SELECT a, b FROM dirty; SELECT count(*) FROM c"))
+        .containsExactly("1");
+    assertThat(call("UNCACHE TABLE c; SELECT count(*) FROM c")).containsExactly("2");
+  }
+
+  @Test
   void aNewFileChangesNoCachedType() throws IOException {
     deliver("a.csv", 9);
     call("CACHE TABLE c AS SELECT concat('k', id) k FROM incoming");

@@ -58,6 +58,8 @@ class JudgedColumnsTest extends TextTableTests {
           SELECT count(*) FROM v x WHERE (SELECT count(*) FROM v y WHERE y.b < x.a) >= 0 AND b > 0 | 13
           SELECT (SELECT count(*) FROM v WHERE a > 0), (SELECT count(*) FROM v WHERE b > 0) | 15,14
           CACHE TABLE v; SELECT count(*) FROM v | 1
+          SELECT count(*) FROM (SELECT DISTINCT a, b FROM v) | 3
+          SELECT count(*) FROM v x LEFT JOIN (SELECT DISTINCT a, 1 k FROM v) y ON x.b = y.a WHERE k IS NULL | 1
           CACHE LAZY TABLE v; SELECT count(*) FROM v | 1
           CACHE LAZY TABLE v; UNCACHE TABLE v; SELECT count(*) FROM v | 16
           """)
@@ -100,6 +102,10 @@ class JudgedColumnsTest extends TextTableTests {
         "SELECT count(m['x']) FROM (SELECT map('x', a, 'y', b) m FROM v)",
         "SELECT count(a) FROM (SELECT *, 1 k FROM v) WHERE k = 1 OR b > 0",
         "SELECT a, explode(array(1, 2)) FROM (SELECT * FROM v ORDER BY c)",
+        "SELECT DISTINCT a FROM (SELECT DISTINCT a, b FROM v)",
+        "SELECT a FROM (SELECT DISTINCT * FROM (SELECT count(a) a, min(b) b, c FROM v GROUP BY c))",
+        "SELECT count(n) FROM (SELECT count(a) n FROM v GROUP BY c)",
+        "SELECT sum(a) FROM (SELECT a, sum(b) OVER (PARTITION BY a) s FROM (SELECT * FROM v ORDER BY b) ORDER BY s)",
         "SELECT count(coalesce(b, 0)) FROM v"
       })
   void aRowThatDependsOnSparksOptimizerFailsTheJobUntilTheViewIsCached(String sql)

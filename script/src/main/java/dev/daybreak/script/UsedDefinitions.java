@@ -291,14 +291,17 @@ final class UsedDefinitions {
     int width = Math.max(definition.columns().size(), definition.types().size());
     return new Script.Definition(
         new Origin(definition.source().placed(), spark, definition.namespace()),
-        statement instanceof Statement.View view && width > 0
+        // The text of a view that is no longer cached may still say CACHE.
+        statement instanceof Statement.View view && (width > 0 || definition.cache() == null)
             ? new Statement.View(
                 view.at(),
                 view.name(),
                 view.replaces(),
                 view.columns(),
                 view.query(),
-                new Statement.Shape(width, definition.columns(), definition.types(), false))
+                width == 0
+                    ? view.shape()
+                    : new Statement.Shape(width, definition.columns(), definition.types(), false))
             : statement,
         Set.copyOf(definition.tables()),
         Set.copyOf(definition.functions()),

@@ -37,6 +37,12 @@ public final class RowPlace {
    */
   public static final String ANY_NAME = "row hash for any seed";
 
+  /** Of that hash where a draw has a seed. */
+  public static final String HASH_NAME = "row hash";
+
+  /** Of a row's place among all rows. */
+  public static final String ID_NAME = "row id";
+
   private static final Set<String> UNLISTED = Set.of(FILE, TURN, PLACE, NUMBER, FileMetadata.NAME);
 
   private RowPlace() {}
@@ -48,6 +54,11 @@ public final class RowPlace {
 
   public static long numberOf(int piece, long place) {
     return ((long) piece << PLACE_BITS) + place;
+  }
+
+  /** Whether a column only tells rows apart. It is made of all the others, which Spark's is not. */
+  public static boolean namesRows(Symbol column) {
+    return List.of(ANY_NAME, HASH_NAME, ID_NAME).contains(column.name());
   }
 
   /** Whether a scan's column is one of these, or the {@link FileMetadata}. */

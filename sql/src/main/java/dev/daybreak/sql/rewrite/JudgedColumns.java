@@ -18,7 +18,7 @@ import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.WindowCall;
 import dev.daybreak.plan.WindowFunction;
 import dev.daybreak.plan.table.Judged;
-import dev.daybreak.sql.bind.expression.RowValues;
+import dev.daybreak.plan.table.RowPlace;
 import dev.daybreak.sql.tree.Links;
 import dev.daybreak.sql.tree.Mentions;
 import java.util.Collections;
@@ -41,7 +41,15 @@ public final class JudgedColumns {
   private enum Ignored {
     NOTHING,
     ORDER,
-    REPEATS
+    REPEATS;
+
+    Ignored orOrder() {
+      return this == NOTHING ? ORDER : this;
+    }
+
+    Ignored ofOrder() {
+      return this == REPEATS ? ORDER : this;
+    }
   }
 
   private record Visit(int shared, Set<Expr> used, Ignored ignored) {}
@@ -102,7 +110,8 @@ public final class JudgedColumns {
     Interrupts.check();
     Set<Symbol> columns = Exprs.symbols(used);
     Set<Expr> below = new HashSet<>(used);
-    Ignored next = Ignored.NOTHING;
+    // Spark's rules may reach through any operator, and surely do only through a few.
+    Ignored next = surely ? ignored : Ignored.NOTHING;
     switch (node) {
       case Node.Scan n when mentions.of(n) instanceof Integer mention ->
           n.columns().stream()
@@ -119,7 +128,7 @@ public final class JudgedColumns {
         return;
       }
       case Node.Join n when withoutUnusedSide(n, columns, ignored) instanceof Node kept -> {
-        visit(kept, used, ignored, read);
+        visit(kept, used, surely ? ignored.orOrder() : next, read);
         return;
       }
       case Node.Join n -> {
@@ -127,11 +136,11 @@ public final class JudgedColumns {
         noteTotal(n);
         // A subquery or a generator is no join to Spark, and leaves a sort in place.
         boolean written = n.kind() == JoinKind.INNER && !n.residual().isEmpty();
-        next = surely || written || ignored != Ignored.NOTHING ? Ignored.ORDER : ignored;
+        next = surely ? ignored.orOrder() : written ? Ignored.ORDER : ignored.ofOrder();
       }
       case Node.Filter n -> {
         values.addAll(n.conjuncts(), below);
-        next = ignored == Ignored.REPEATS ? Ignored.ORDER : ignored;
+        next = surely ? ignored : ignored.ofOrder();
       }
       case Node.Project n -> {
         Mentions.Note note = Mentions.noteOf(n);
@@ -139,39 +148,35 @@ public final class JudgedColumns {
           n.outputs().stream().filter(each -> Mentions.noteOf(each) != null).forEach(below::add);
         }
         below = passed(below, n.outputs(), n.exprs());
-        next = note == Mentions.Note.SORTED ? Ignored.ORDER : ignored;
+        next = note == Mentions.Note.SORTED ? ignored.orOrder() : ignored;
       }
       case Node.Expand n -> {
         for (List<Expr> exprs : n.projections()) {
           below.addAll(passed(used, n.outputs(), exprs));
         }
-        next = ignored == Ignored.REPEATS ? Ignored.ORDER : ignored;
       }
       case Node.Aggregate n -> {
         List<AggregateCall> calls =
             n.calls().stream().filter(call -> columns.contains(call.output())).toList();
-        below.addAll(n.keys());
+        if (!(surely && calls.isEmpty() && mayBeRedundant(n, ignored))) {
+          below.addAll(n.keys());
+        }
         calls.stream()
             .filter(call -> !(surely && mayCountRows(call)))
             .map(AggregateCall::args)
             .forEach(below::addAll);
-        next =
-            calls.stream().allMatch(JudgedColumns::ignoresRepeats)
-                ? Ignored.REPEATS
-                : calls.stream().allMatch(JudgedColumns::ignoresOrder) ? Ignored.ORDER : next;
+        next = ignoredBy(surely ? calls : n.calls());
       }
       case Node.Window n -> {
         List<WindowCall> calls =
             n.calls().stream()
                 .filter(call -> columns.contains(call.output()))
-                .filter(call -> !RowValues.namesRows(call.output()))
+                .filter(call -> !RowPlace.namesRows(call.output()))
                 .toList();
-        if (calls.isEmpty()) {
-          next = ignored;
-        } else if (surely && onlyPicksKeys(n, columns)) {
+        if (surely && !calls.isEmpty() && onlyPicksKeys(n, columns)) {
           below.addAll(n.partition());
           next = Ignored.ORDER;
-        } else {
+        } else if (!calls.isEmpty()) {
           below.addAll(n.partition());
           below.addAll(keysOf(n.order()));
           values.addAll(calls.stream().flatMap(call -> call.args().stream()).toList(), below);
@@ -189,7 +194,12 @@ public final class JudgedColumns {
     for (Node input : Nodes.inputs(node)) {
       Set<Symbol> own = Set.copyOf(input.outputs());
       Set<Expr> ofInput = Sets.filter(below, part -> own.containsAll(Exprs.symbols(part)));
-      visit(input, Set.copyOf(ofInput), next, read);
+      boolean onlyTested =
+          surely
+              && node instanceof Node.Join join
+              && !join.kind().emitsRight()
+              && input.equals(join.right());
+      visit(input, Set.copyOf(ofInput), onlyTested ? Ignored.REPEATS : next, read);
     }
   }
 
@@ -224,7 +234,7 @@ public final class JudgedColumns {
     Set<Expr> below = new HashSet<>();
     List<Expr> own =
         used.stream()
-            .filter(part -> !(part instanceof Symbol column && RowValues.namesRows(column)))
+            .filter(part -> !(part instanceof Symbol column && RowPlace.namesRows(column)))
             .toList();
     values.addAll(Exprs.substitute(own, columns, exprs), below);
     return below;
@@ -267,6 +277,26 @@ public final class JudgedColumns {
             .anyMatch(each -> Mentions.noteOf(each) == Mentions.Note.SORTED);
   }
 
+  /** Spark drops a DISTINCT of rows that are distinct, or whose repeats would not matter. */
+  private static boolean mayBeRedundant(Node.Aggregate distinct, Ignored ignored) {
+    return ignored == Ignored.REPEATS
+        || Nodes.find(distinct.input(), Node.class).stream()
+            .anyMatch(
+                node ->
+                    node instanceof Node.Aggregate
+                        || (node instanceof Node.Sort sort && sort.limit() <= 1));
+  }
+
+  private Ignored ignoredBy(List<AggregateCall> calls) {
+    if (calls.stream()
+        .allMatch(call -> ignoresRepeats(call) || (surely && call.function().joinsStrings()))) {
+      return surely || calls.stream().allMatch(JudgedColumns::ignoresOrder)
+          ? Ignored.REPEATS
+          : Ignored.NOTHING;
+    }
+    return calls.stream().allMatch(JudgedColumns::ignoresOrder) ? Ignored.ORDER : Ignored.NOTHING;
+  }
+
   private boolean mayCountRows(AggregateCall call) {
     return call.function() == AggregateFunction.COUNT
         && !call.distinct()
@@ -274,9 +304,10 @@ public final class JudgedColumns {
   }
 
   private static boolean ignoresRepeats(AggregateCall call) {
-    return call.distinct()
-        || call.function() == AggregateFunction.MIN
-        || call.function() == AggregateFunction.MAX;
+    return switch (call.function()) {
+      case MIN, MAX, BIT_AND, BIT_OR, ARG_MIN, ARG_MAX -> true;
+      default -> call.distinct();
+    };
   }
 
   private static boolean ignoresOrder(AggregateCall call) {

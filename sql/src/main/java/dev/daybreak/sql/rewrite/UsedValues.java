@@ -3,16 +3,19 @@ package dev.daybreak.sql.rewrite;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.daybreak.engine.expr.Constants;
+import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JoinKind;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.WindowFunction;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;
@@ -20,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Finds what an expression still uses once Spark has simplified it: a of {@code if(true, a, b)}.
@@ -42,12 +46,43 @@ final class UsedValues {
   UsedValues(Node root, boolean surely) {
     this.surely = surely;
     for (Node node : Nodes.find(root, Node.class)) {
-      if (node instanceof Node.Project project) {
-        define(node.outputs(), project.exprs());
-      } else if (node instanceof Node.Union || node instanceof Node.Shared) {
-        Nodes.inputs(node).forEach(input -> define(node.outputs(), input.outputs()));
+      switch (node) {
+        case Node.Project n -> define(n.outputs(), n.exprs());
+        case Node.Expand n -> n.projections().forEach(values -> define(n.outputs(), values));
+        case Node.Union _, Node.Shared _ ->
+            Nodes.inputs(node).forEach(input -> define(node.outputs(), input.outputs()));
+        case Node.Aggregate n ->
+            n.calls().stream()
+                .filter(
+                    call ->
+                        call.function() == AggregateFunction.COUNT
+                            || call.function().joinsStrings())
+                .forEach(call -> neverNull(call.output()));
+        case Node.Window n ->
+            n.calls().stream()
+                .filter(
+                    call ->
+                        call.args().isEmpty()
+                            || call.aggregate() == AggregateFunction.COUNT
+                            || call.function() == WindowFunction.NTILE)
+                .forEach(call -> neverNull(call.output()));
+        case Node.Unnest n -> List.of(n.part(), n.position()).forEach(this::neverNull);
+        case Node.Values n -> n.outputs().forEach(this::neverNull);
+        case Node.Join n -> {
+          if (n.kind() == JoinKind.LEFT || n.kind() == JoinKind.FULL) {
+            n.right().outputs().forEach(padded -> traits.put(padded, Set.of()));
+          }
+          if (n.kind() == JoinKind.RIGHT || n.kind() == JoinKind.FULL) {
+            n.left().outputs().forEach(padded -> traits.put(padded, Set.of()));
+          }
+        }
+        default -> {}
       }
     }
+  }
+
+  private void neverNull(Symbol column) {
+    traits.putIfAbsent(column, Set.of(Trait.NEVER_NULL));
   }
 
   private void define(List<Symbol> columns, List<? extends Expr> values) {
@@ -66,6 +101,9 @@ final class UsedValues {
   private void add(Expr expr, Set<Expr> used) {
     if (isPart(expr)) {
       used.add(expr);
+    } else if (surely && expr instanceof Call call && call.function() == Function.COALESCE) {
+      long before = call.args().stream().takeWhile(arg -> !mayBeNeverNull(arg)).count();
+      call.args().stream().limit(before + 1).forEach(arg -> add(arg, used));
     } else if (expr instanceof Call call
         && !FileSupply.isQuestion(call)
         && !(surely && mayFold(call))) {
@@ -91,7 +129,7 @@ final class UsedValues {
                       arg.type().equals(Type.BOOLEAN)
                           && !(arg instanceof Literal)
                           && traitsOf(arg).contains(Trait.CONSTANT));
-      case IS_NULL, IS_NOT_NULL, COALESCE -> mayBeNeverNull(args.getFirst());
+      case IS_NULL, IS_NOT_NULL -> mayBeNeverNull(args.getFirst());
       case FIELD -> false;
       default ->
           !call.type().nested()
@@ -119,7 +157,8 @@ final class UsedValues {
           found.addAll(List.of(Trait.CONSTANT, Trait.NEVER_NULL));
           args.forEach(found::retainAll);
         }
-        if (call.type().nested() && args.stream().anyMatch(arg -> arg.contains(Trait.LISTED))) {
+        if ((call.type().kind() == Type.Kind.MAP || call.type().kind() == Type.Kind.STRUCT)
+            && args.stream().anyMatch(arg -> arg.contains(Trait.LISTED))) {
           found.add(Trait.LISTED);
         }
         switch (call.function()) {
@@ -130,7 +169,18 @@ final class UsedValues {
                       : List.of(Trait.NEVER_NULL));
           case FIELD, ELEMENT, MAP_VALUE -> found.remove(Trait.NEVER_NULL);
           case NOT_DISTINCT, CONCAT_WS -> found.add(Trait.NEVER_NULL);
-          case COALESCE -> {
+          case CASE -> {
+            int last = args.size() - 1;
+            List<Set<Trait>> results =
+                IntStream.rangeClosed(0, last)
+                    .filter(i -> i % 2 == 1 || i == last)
+                    .mapToObj(args::get)
+                    .toList();
+            if (results.stream().allMatch(result -> result.contains(Trait.NEVER_NULL))) {
+              found.add(Trait.NEVER_NULL);
+            }
+          }
+          case COALESCE, LEAST, GREATEST -> {
             if (args.stream().anyMatch(arg -> arg.contains(Trait.NEVER_NULL))) {
               found.add(Trait.NEVER_NULL);
             }

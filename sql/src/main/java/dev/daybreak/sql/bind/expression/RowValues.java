@@ -37,8 +37,6 @@ import java.util.Set;
  * optimizer cannot copy it, or move it to other rows.
  */
 public final class RowValues {
-  private static final String HASH_NAME = "row hash";
-  private static final String NUMBER_NAME = "row id";
 
   /** A call's first argument. Its second tells it from other calls of that kind. */
   enum Kind {
@@ -78,13 +76,6 @@ public final class RowValues {
   public static boolean areIn(Expr value) {
     return value instanceof Call call
         && (call.function() == Function.PER_ROW || call.args().stream().anyMatch(RowValues::areIn));
-  }
-
-  /** Whether a column only tells rows apart. It is made of all the others, which Spark's is not. */
-  public static boolean namesRows(Symbol column) {
-    return column.name().equals(HASH_NAME)
-        || column.name().equals(RowPlace.ANY_NAME)
-        || column.name().equals(NUMBER_NAME);
   }
 
   static boolean isDraw(Call call) {
@@ -218,7 +209,8 @@ public final class RowValues {
         Nodes.find(rows, Node.Window.class).stream()
             .filter(
                 window ->
-                    window.partition().stream().anyMatch(key -> key.name().startsWith(HASH_NAME)))
+                    window.partition().stream()
+                        .anyMatch(key -> key.name().startsWith(RowPlace.HASH_NAME)))
             .count();
     boolean seeded =
         ofKind(Kind.HASH, calls).stream().anyMatch(call -> argsOf(call).contains(Exprs.TRUE));
@@ -230,7 +222,7 @@ public final class RowValues {
                 Function.REINTERPRET,
                 Type.BINARY,
                 NestedExprs.struct(Collections.nCopies(all.size(), ""), all));
-    Symbol hash = context.ids.symbol(seeded ? HASH_NAME : RowPlace.ANY_NAME, Type.BIGINT);
+    Symbol hash = context.ids.symbol(seeded ? RowPlace.HASH_NAME : RowPlace.ANY_NAME, Type.BIGINT);
     Symbol copy = context.ids.symbol("copy", Type.BIGINT);
     ofKind(Kind.HASH, calls).forEach(call -> columns.put(call, hash));
     Node hashed =
@@ -263,7 +255,7 @@ public final class RowValues {
               rows,
               List.of(),
               List.copyOf(order.values()),
-              context.ids.symbol(NUMBER_NAME, Type.BIGINT));
+              context.ids.symbol(RowPlace.ID_NAME, Type.BIGINT));
       columns.put(call, rows.outputs().getLast());
     }
     return rows;

@@ -7,10 +7,10 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.RowPlace;
 import dev.daybreak.plan.table.StoredRows;
 import dev.daybreak.sql.bind.Context;
 import dev.daybreak.sql.bind.QueryBinder;
-import dev.daybreak.sql.bind.expression.RowValues;
 import dev.daybreak.sql.bind.names.Column;
 import dev.daybreak.sql.bind.names.Scope;
 import dev.daybreak.sql.bind.names.Table;
@@ -59,7 +59,7 @@ public final class WithQuery {
   private static boolean draws(Node rows) {
     return Nodes.find(rows, Node.Window.class).stream()
         .flatMap(window -> window.outputs().stream())
-        .anyMatch(RowValues::namesRows);
+        .anyMatch(RowPlace::namesRows);
   }
 
   private WithQuery(
