@@ -24,7 +24,8 @@ public final class Lookahead {
   }
 
   /**
-   * The stages that must wait for earlier ones or for memory, though they may have their inputs.
+   * The stages that must wait for earlier ones, for copies or for memory, though they may have
+   * their inputs.
    */
   public Set<StageState> tooEarly(Job job) {
     Set<StageState> early = new HashSet<>();
@@ -42,6 +43,15 @@ public final class Lookahead {
         aheadBytes += stage.expectedBytes();
       }
     }
+    int reach =
+        job.stages.values().stream()
+            .filter(stage -> stage.copies.isAwaited)
+            .mapToInt(stage -> stage.depth)
+            .min()
+            .orElse(Integer.MAX_VALUE);
+    job.stages.values().stream()
+        .filter(stage -> stage.depth > reach && !stage.isRepair())
+        .forEach(early::add);
     return early;
   }
 }

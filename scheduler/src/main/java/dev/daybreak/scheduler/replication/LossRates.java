@@ -52,6 +52,11 @@ final class LossRates {
     return Math.max(assumed(worker.peer.spot()), seen(worker.peer.spot()));
   }
 
+  /** Whether a machine like it may well go before the next checkpoint is due. */
+  boolean isOftenLost(Worker worker) {
+    return perMicro(worker) * Tuning.CHECKPOINT_MICROS >= Tuning.MINOR;
+  }
+
   private double assumed(boolean isSpot) {
     return state.tuning.lossesPerWorkerHour() * (isSpot ? Tuning.SPOT_LOSSES : 1) / Micros.HOUR;
   }

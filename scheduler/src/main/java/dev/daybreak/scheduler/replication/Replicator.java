@@ -61,12 +61,17 @@ public final class Replicator {
     for (Worker from : sources) {
       Backlog backlog = backlogs.get(from);
       while (backlog != null
-          && backlog.requests < Tuning.COPY_REQUESTS
-          && !backlog.runs.isEmpty()) {
+          && backlog.runs.peekFirst() instanceof Run next
+          && backlog.requests < mostRequests(next.stage)) {
         sendNext(from, backlog);
       }
     }
     sources.clear();
+  }
+
+  /** Runs that race losses go one to a request, each to a worker of its own. */
+  private static int mostRequests(StageState stage) {
+    return stage.copies.racesLosses ? Tuning.RUNS_PER_COPY : Tuning.COPY_REQUESTS;
   }
 
   private void sendNext(Worker from, Backlog backlog) {
@@ -79,7 +84,8 @@ public final class Replicator {
             ? chosen
             : target(from, stage);
     // A gathered exchange is read where it lies, and one heir would have a double share to run.
-    int most = stage.job.shared != null && !stage.inputs.isEmpty() ? 1 : Tuning.RUNS_PER_COPY;
+    boolean isGathered = stage.job.shared != null && !stage.inputs.isEmpty();
+    int most = isGathered || stage.copies.racesLosses ? 1 : Tuning.RUNS_PER_COPY;
     List<Run> batch = new ArrayList<>();
     while (batch.size() < most
         && !backlog.runs.isEmpty()
@@ -114,6 +120,10 @@ public final class Replicator {
       return heir(stage, hasRoom, turn++ * 7919);
     }
     Predicate<Worker> suits = safest(from, hasRoom);
+    if (stage.copies.racesLosses) {
+      // A lone partner would take too long to copy all of it again.
+      return heir(stage, suits, turn++ * 7919);
+    }
     if (!(stage.copies.checkpoint instanceof Checkpoint checkpoint)) {
       return pickNear(stage.job.crew.members(), turn++ * 7919, suits);
     }
@@ -167,8 +177,8 @@ public final class Replicator {
   }
 
   /**
-   * A draining worker's run is moved, not copied. Its new holder will serve it or run its readers,
-   * so that is the one with least of the stage, counting what is on its way there.
+   * The worker with least of the stage, counting what is on its way there. A draining worker's run
+   * is moved, not copied, so its new holder will serve it or run its readers.
    */
   private @Nullable Worker heir(StageState stage, Predicate<Worker> hasRoom, int start) {
     Map<Worker, Long> bytes = new HashMap<>();
@@ -202,6 +212,9 @@ public final class Replicator {
       return List.of();
     }
     close(request);
+    if (!answer.runs().isEmpty()) {
+      request.runs.getFirst().stage.copies.copiedAt = state.now;
+    }
     return request.runs.stream()
         .filter(run -> answer.runs().contains(run.id()) && !run.stage.job.ended)
         .toList();

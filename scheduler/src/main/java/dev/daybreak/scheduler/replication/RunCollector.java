@@ -78,8 +78,29 @@ final class RunCollector {
           && stage.copiedRuns < stage.runs.size()) {
         retryCopies(stage);
       }
+      pace(stage, overBudget);
       int behind = own + (isWholeCheckpoint(stage) ? 1 : 0);
       stage.inputs.forEach(input -> shields.merge(input, behind, Math::min));
+    }
+  }
+
+  /**
+   * A job that outruns its copies fills the disks with checkpoints, none of them whole. It waits
+   * only while copies keep arriving, so those that fail cannot stop it.
+   */
+  private void pace(StageState stage, boolean overBudget) {
+    StageCopies copies = stage.copies;
+    copies.racesLosses =
+        overBudget
+            && copies.isLastCheckpoint()
+            && stage.holders.keySet().stream().anyMatch(rates::isOftenLost);
+    boolean isAwaited =
+        copies.racesLosses
+            && stage.copiedRuns < stage.runs.size()
+            && state.now - copies.copiedAt < Tuning.RETRY_MICROS;
+    if (isAwaited != copies.isAwaited) {
+      copies.isAwaited = isAwaited;
+      state.jobs.touch(stage.job);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.daybreak.scheduler.replication;
 import dev.daybreak.scheduler.lineage.Job;
 import dev.daybreak.scheduler.lineage.Run;
 import dev.daybreak.scheduler.lineage.StageState;
+import dev.daybreak.scheduler.membership.Member;
 import dev.daybreak.scheduler.membership.Worker;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -23,6 +24,18 @@ public final class StageCopies {
 
   /** Whether a later checkpoint has shielded it. Its lost copies are then not made again. */
   boolean superseded;
+
+  /**
+   * Whether its job has no room for many checkpoints, and losses come so often that one may strike
+   * while copies are made. They are then made before the job goes on, and by every disk at once.
+   */
+  boolean racesLosses;
+
+  /** When a copy of one of its runs last arrived. */
+  long copiedAt = Member.NEVER;
+
+  /** Whether the stages after it wait for its copies. */
+  public boolean isAwaited;
 
   /** The runs of a gathered exchange that {@link Rebalancing} has given to other workers. */
   final Map<Run, Worker> movedTo = new HashMap<>();

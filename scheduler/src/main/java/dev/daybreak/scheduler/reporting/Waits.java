@@ -44,6 +44,9 @@ final class Waits {
         return "lost runs of stage %d to be made again".formatted(input);
       }
     }
+    if (stage.isEarly && job.stages.values().stream().anyMatch(each -> each.copies.isAwaited)) {
+      return "its checkpoint to be copied, since workers keep being lost";
+    }
     if (stage.isEarly) {
       return job.disk.waitsForMemory
           ? "memory for its runs, which other jobs fill; the workers' disks are too slow to take them"

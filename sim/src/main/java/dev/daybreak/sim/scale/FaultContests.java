@@ -52,6 +52,12 @@ final class FaultContests {
         .on(Hardware.cramped(WALK_DISK_BYTES));
   }
 
+  /** Copying one worker's part of a stage then takes most of the time between two wipes. */
+  static Scenario walkOnSlowDisks(long seed) {
+    Scenario walk = walk(seed);
+    return walk.on(walk.hardware().with(new Hardware.Disk(30e6, 20_000, WALK_DISK_BYTES)));
+  }
+
   /** The recorded night, shrunk to 20 s on six small workers. */
   static Scenario shortNight(long seed) {
     return Scenario.of(seed, 6, 1, recorded("night", seed, 0.07))
@@ -87,6 +93,7 @@ final class FaultContests {
     wipes.put("A wipe every 100 s", wipingEvery(100 * SECOND));
     wipes.put("A wipe every 25 s", wipingEvery(25 * SECOND));
     rows(table("A long job on six nearly full disks", seeds), FaultContests::walk, wipes);
+    rows(table("The same on disks of 30 MB/s", seeds), FaultContests::walkOnSlowDisks, wipes);
     Map<String, Faults> late = new LinkedHashMap<>(Map.of("Clean", NONE));
     late.put("5% lost", losingLate(0.05, Scenario.NEVER));
     late.put("30% lost", losingLate(0.3, Scenario.NEVER));

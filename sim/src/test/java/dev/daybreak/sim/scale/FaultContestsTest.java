@@ -45,6 +45,15 @@ class FaultContestsTest {
   }
 
   @Test
+  void aLongJobDoesNotOutrunItsCheckpointsOnSlowDisks() {
+    Ordeal wiped =
+        Ordeal.run(FaultContests.walkOnSlowDisks(2), FaultContests.wipingEvery(25 * SECOND));
+
+    assertThat(wiped.overClean()).isLessThan(3);
+    assertThat(wiped.longestStallSeconds()).isLessThan(100);
+  }
+
+  @Test
   void aJobThatCannotFitFails() {
     Scenario cramped = threeStages().on(Hardware.cramped(10 * RUN_BYTES));
 
