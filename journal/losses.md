@@ -160,3 +160,5 @@ The runs are `night+private:thin-store=120@0s,wipe@15s/15s` at scale 0.12, on fo
 | f3e4be71 | 206.5, 197.7 | 2.6, 2.5 |
 | With nothing read ahead for queued tasks | 191.2 | 2.5 |
 | **A stall restarts the clock of an endless task** | 143.6 | 1.8 |
+
+At 40 Mbit/s, with a wipe every 40 s, the night took 791 s and read 3.5 GB before, and 464 s and 2.0 GB after. Its floor is 340 s. What is still read twice is probably what the wiped workers' tasks had fetched.

@@ -170,6 +170,36 @@ That store also closed the connections of uploads that it turned away. Each fail
 After the scans, stages of 50 to 70 s waited 20 to 40 s for their last tenth, mostly on two machines that the host had slowed. A task is now late sooner by its worker's slowness.
 In the contest `grey` the long nights' medians fell by 0 to 3%, which is within their ranges, and the short ones did not change.
 
+## One pause for a worker
+
+On 220 workers a slow store still got 5.5 times the reads that it owed. The model had missed that, since no task came later. Now 3,000 tasks come, each as soon as another has ended, and the leader answers as late as the real one.
+Each stage on each worker began at a pause of 10 ms, and was refused about ten times before it paused for seconds. Most stages then ended, and what they had learned was lost.
+
+These are runs of `scripts/full-server`, with refusals of 0.9 ms, 9,000 reads and a floor of 67 s. Each figure is one run, on a loaded machine.
+
+| The pause | 600 workers, 1,500 tasks at once: the first job, the middle one and all, s | Refusals | 220 workers, 500 at once | Refusals |
+|---|---|--:|---|--:|
+| Each stage has its own | 26, 103, 110; 37, 109, 116 | 41,000; 48,100 | 17, 79, 102; 17, 82, 103 | 35,800; 37,400 |
+| That, with 16 turns | 39, 111, 114 | 29,000 | 25, 94, 106 | 25,000 |
+| That begins at its worker's last | 25, 94, 103 | 33,900 | 14, 70, 95 | 28,400 |
+| One for the worker: ×4 when a repeat is refused, and ÷4 when one is served | 21, 88, 95 | 29,000 | 17, 64, 88 | 22,600 |
+| ×4 and ÷2 | 19, 85, 93 | 25,900 | 12, 59, 85 | 17,700 |
+| ×4 and ÷1.4 | 20, 83, 91 | 23,700 | 10, 58, 82 | 15,300 |
+| ×4 and ÷2, with 32 turns | 23, 86, 90 | 21,000 | 15, 65, 84 | 14,500 |
+| ×4 and ÷2, and the leader answers a task's first report | 16, 81, 90 | 23,300 | 12, 58, 83 | 16,300 |
+| ×4 and ÷2, and first refusals lengthen it too | 15, 80, 87 | 20,000 | 12, 57, 83 | 16,000 |
+| **×4 and ÷2, but ×2 and ÷4 for eager repeats, as before** | 21, 86, 94 | 28,000 | 13, 65, 87 | 21,200 |
+
+So refusals fall by a third or more, and the time beyond the floor by two fifths. We had nearly kept ×4 and ÷2 for all. But it runs to its limit once a third of the repeats are refused, whatever the cause.
+
+| Other servers; all tasks, s | Floor | Before | ×4 and ÷2 | **Kept** |
+|---|--:|--:|--:|--:|
+| The same, with 30 workers | 67 | 84 | 76 | 82 |
+| One that takes four calls at once, with eight workers | 67 | 90 | 93 | 88 |
+| One that refuses half of all calls at random, with four workers | 11 | 13 | 102 | 12 |
+
+Counting first refusals would do the same at a store that refuses one call in a hundred. Fewer turns delay the first job, and the leader's sooner answer gains little for a further rule. The rivals were settings, and have no commit.
+
 ## What each change gains
 
 Each row leaves one change out, by the switches of a20b01ba. The run is `night+private:thin-store=80@0s` on four workers and ten stores, at scale 0.02 each, twice on one cluster.

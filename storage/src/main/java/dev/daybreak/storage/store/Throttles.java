@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Paces the repeats of calls that a busy store has turned away. Those of a stage for one folder go
- * one after another, with a pause that grows when one is refused again and shrinks when one is
- * served. Other calls that are served show nothing, as their files may lie on other servers.
+ * one after another, with the process's one {@link Pause} between them.
  *
  * <p>A refusal costs a server too, and a large pool's can take half of its time. So only {@link
  * Haste#EAGER} calls keep their pauses short, and the leader lets few be that.
@@ -27,7 +26,6 @@ final class Throttles {
   private static final long LEAST_PAUSE_NANOS = 1_000_000;
   private static final long LONGEST_EAGER_PAUSE_NANOS = 400_000_000;
   private static final long LONGEST_PAUSE_NANOS = 25_600_000_000L;
-  private static final int SHRINKING = 4;
 
   /**
    * A call may be refused for so many times the patience, while others of its folder are served.
@@ -41,31 +39,51 @@ final class Throttles {
     }
   }
 
-  static final class Line {
-    final ReentrantLock turn = new ReentrantLock(true);
-    private long pauseNanos = FIRST_PAUSE_NANOS;
-    private @Nullable Long refusingSinceNanos;
+  /**
+   * It grows when a repeat is refused and shrinks when one is served. Other calls show nothing, as
+   * their files may lie on other servers. With a pause of its own, each new stage would be refused
+   * many times before it learned what the last one knew.
+   *
+   * <p>Eager repeats hold it level if one in three is served, so a store that turns calls away at
+   * random slows them little. The others need two in three.
+   */
+  static final class Pause {
+    private long nanos = FIRST_PAUSE_NANOS;
     private long refusedAtNanos = System.nanoTime();
-    private @Nullable Long yieldedAtNanos;
 
     synchronized void refused(boolean again, Haste haste) {
       long now = System.nanoTime();
       if (now - refusedAtNanos > 2 * LONGEST_PAUSE_NANOS) {
-        pauseNanos = FIRST_PAUSE_NANOS;
+        nanos = FIRST_PAUSE_NANOS;
       }
       refusedAtNanos = now;
-      if (refusingSinceNanos == null) {
-        refusingSinceNanos = now;
+      if (again) {
+        nanos = Math.min(LONGEST_PAUSE_NANOS, nanos * (haste == Haste.EAGER ? 2 : 4));
       }
-      int growth = haste == Haste.EAGER ? 2 : SHRINKING;
-      pauseNanos = Math.min(longestPauseNanos(haste), (again ? growth : 1) * pauseNanos);
     }
 
-    synchronized void served(boolean wasRefused) {
-      refusingSinceNanos = null;
-      if (wasRefused) {
-        pauseNanos = Math.max(LEAST_PAUSE_NANOS, pauseNanos / SHRINKING);
+    synchronized void repeatWasServed(Haste haste) {
+      nanos = Math.max(LEAST_PAUSE_NANOS, nanos / (haste == Haste.EAGER ? 4 : 2));
+    }
+
+    synchronized long nanosFor(Haste haste) {
+      return haste == Haste.EAGER ? Math.min(nanos, LONGEST_EAGER_PAUSE_NANOS) : nanos;
+    }
+  }
+
+  static final class Line {
+    final ReentrantLock turn = new ReentrantLock(true);
+    private @Nullable Long refusingSinceNanos;
+    private @Nullable Long yieldedAtNanos;
+
+    synchronized void refused() {
+      if (refusingSinceNanos == null) {
+        refusingSinceNanos = System.nanoTime();
       }
+    }
+
+    synchronized void served() {
+      refusingSinceNanos = null;
     }
 
     /** Time in which it hardly asked says nothing against the store. */
@@ -82,12 +100,9 @@ final class Throttles {
       return (refusingSinceNanos != null && now - refusingSinceNanos > patienceNanos)
           || eagerNanos > PATIENCES_OF_A_CALL * patienceNanos;
     }
-
-    synchronized long jitteredPauseNanos() {
-      return ThreadLocalRandom.current().nextLong(pauseNanos / 2, pauseNanos);
-    }
   }
 
+  final Pause pause = new Pause();
   private final long patienceNanos;
   private final Cache<Key, Line> lines =
       Caffeine.newBuilder()
@@ -109,13 +124,14 @@ final class Throttles {
   boolean awaitRepeat(String url, boolean again, long startNanos) throws InterruptedException {
     Caller caller = Caller.current();
     Line line = lines.get(Key.of(url), _ -> new Line());
-    line.refused(again, caller.haste());
+    line.refused();
+    pause.refused(again, caller.haste());
     line.turn.lockInterruptibly();
     try {
       long sinceNanos = System.nanoTime();
-      long pauseNanos = line.jitteredPauseNanos();
+      double jitter = ThreadLocalRandom.current().nextDouble(0.5, 1);
       for (Haste haste; !line.isHopeless(haste = caller.haste(), startNanos, patienceNanos); ) {
-        long left = sinceNanos + Math.min(pauseNanos, longestPauseNanos(haste)) - System.nanoTime();
+        long left = sinceNanos + (long) (jitter * (double) pause.nanosFor(haste)) - System.nanoTime();
         TimeUnit.NANOSECONDS.sleep(Math.min(left, LONGEST_EAGER_PAUSE_NANOS));
         if (left <= LONGEST_EAGER_PAUSE_NANOS) {
           return true;
@@ -127,13 +143,12 @@ final class Throttles {
     }
   }
 
-  private static long longestPauseNanos(Haste haste) {
-    return haste == Haste.EAGER ? LONGEST_EAGER_PAUSE_NANOS : LONGEST_PAUSE_NANOS;
-  }
-
   void served(String url, boolean wasRefused) {
     if (lines.getIfPresent(Key.of(url)) instanceof Line line) {
-      line.served(wasRefused);
+      line.served();
+    }
+    if (wasRefused) {
+      pause.repeatWasServed(Caller.current().haste());
     }
   }
 
