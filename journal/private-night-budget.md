@@ -76,3 +76,30 @@ So the goal of four times Comet's speed is missed, at 3.8 with losses and 3.6 cl
 | Lanes of 16,000 rows in place of 262,000 | A window's own work falls from 62 ns a row to 34, as its gathers hit the cache. Writing and reading the shorter blocks takes most of that back |
 | Cutting a window's lane in its reader, or permuting packed rows | Not built. By arithmetic, under 1% of the night |
 | Reading a column that only breaks ties when rows tie | Not built. It is 4 GB, but the hot key ties in every row group |
+
+## The short night, once more
+
+On one machine the clean night is 2.8 times as fast as Comet's, and four times would be 9.5 s. We looked for a local gain, and **found none worth a change.**
+On a quiet machine with eight workers, at scale 0.7, f3e4be71 took 14.6 and 13.1 s, and 29.5 while its host was disturbed. 09bb7faa took 13.9, 13.2 and 13.3. Every answer was right.
+
+| Of 16 slots' 13.3 s | Seconds |
+|---|--:|
+| In tasks | 9.5 |
+| Idle | 3.6 |
+| Waiting for input | 0.2 |
+
+The workers' machines use 6 to 12 of their 16 cores for the first four seconds, while the jobs come, and about 15 from then to the end. There is no tail: the last stages take 0.1 s.
+So the tasks alone take the whole of the goal. And the machines' 181 s of CPU would take 11.3 s with no core idle, which is 3.4 times Comet's speed.
+
+Three workers' first night at scale 0.27 was profiled on a loaded machine. These are shares of their CPU, without the practice that they did while idle.
+
+| Threads | Share | The largest parts |
+|---|--:|---|
+| Slots | 61% | Snappy has an eighth of that. No other method has 5%, and a tenth is in code that is not yet optimised |
+| Compilers | 17% | Three quarters are the optimising one |
+| Reading the store | 10% | A quarter is the socket and its copies. Half is in code that is not yet optimised |
+| Serving and fetching runs | 4% | |
+| The collector | 2% | |
+
+A second night on the same workers took 58 s of CPU against 81. We suspected that large jobs were held for sharers at the start, but nothing is shared in this night, so none is.
+A job's admission takes 0.4 s on the quiet machine. The leader's profile is flat too: calls of the store have a seventh, the compilers a sixth, and half of its own code's time is not yet optimised.

@@ -235,6 +235,20 @@ The machine was loaded, and every answer was right. The figures are the median j
 At a tenth, that store was still quick enough to delay nobody, so we went on. At a fiftieth its own jobs took four to six times as long, and the others' times stayed within what clean runs differ by, but for one last job of 28 s.
 The release spares the others here too, as the workers' links bound this night more than their slots. It takes nearly twice as long over the slow jobs. `StoreTroubleTest` holds one table's reads, and has other jobs end meanwhile.
 
+It was run again on a quiet machine, once stalled tasks were [no longer taken for endless](bugs/stalled-tasks-taken-for-endless.md), since that rule might have been what spared the others. The scale was 0.06, and the builds took three turns.
+Every answer was right. Each cluster's first night was the clean one, and so was cold. The host disturbed the first turn of f3e4be71.
+
+| The first store sends | Build | Its jobs: median; last, s | The other stores' jobs: median; last, s |
+|---|---|---|---|
+| At full speed | f3e4be71 | 8.4, 6.3, 5.4; 12.9, 11.3, 9.2 | 8.9, 5.9, 6.1; 17.2, 13.7, 13.7 |
+| | 09bb7faa | 4.8, 3.4, 4.6; 9.3, 9.4, 9.8 | 6.2, 5.9, 5.4; 13.8, 14.5, 14.2 |
+| A tenth as fast | f3e4be71 | 2.9, 2.3, 2.5; 7.9, 9.8, 9.3 | 3.8, 3.3, 3.7; 11.6, 14.5, 14.5 |
+| | 09bb7faa | 2.9, 2.6, 2.7; 9.0, 8.7, 8.8 | 3.5, 4.1, 3.2; 12.0, 12.0, 11.6 |
+| A fiftieth | f3e4be71 | 19.2, 19.9, 18.4; 28.7, 30.9, 28.8 | 4.2, 4.1, 3.7; 13.3, 11.4, 12.9 |
+| | 09bb7faa | 14.9, 15.0, 14.8; 28.3, 28.5, 30.0 | 3.6, 3.5, 3.9; 11.4, 12.4, 12.9 |
+
+A tenth again delays nobody, not even that store's readers. At a fiftieth their median is five times as long, and the other jobs' is unchanged.
+
 ## Pins
 
 On 600 workers half of the jobs had not begun after 16 s, and the leader read 12,800 footers itself. Workers fetch them 16 at a time, so one slow store in 60 made a quarter of the answers late.
