@@ -131,7 +131,8 @@ final class Throttles {
       long sinceNanos = System.nanoTime();
       double jitter = ThreadLocalRandom.current().nextDouble(0.5, 1);
       for (Haste haste; !line.isHopeless(haste = caller.haste(), startNanos, patienceNanos); ) {
-        long left = sinceNanos + (long) (jitter * (double) pause.nanosFor(haste)) - System.nanoTime();
+        long left =
+            sinceNanos + (long) (jitter * (double) pause.nanosFor(haste)) - System.nanoTime();
         TimeUnit.NANOSECONDS.sleep(Math.min(left, LONGEST_EAGER_PAUSE_NANOS));
         if (left <= LONGEST_EAGER_PAUSE_NANOS) {
           return true;
