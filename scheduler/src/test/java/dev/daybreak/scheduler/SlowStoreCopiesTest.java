@@ -8,6 +8,7 @@ import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.scheduler.Rig.Held;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -16,7 +17,19 @@ class SlowStoreCopiesTest {
   @CsvSource({"0,false", "30,true"})
   void aRunIsPricedByItsWaitForTheStoreToo(long waitSeconds, boolean copied) {
     Rig rig = new Rig(4, 1, Tuning.DEFAULT.withLossRate(20));
-    rig.submit("job", Rig.scan(0, 16));
+
+    assertThat(copiesFirstRun(rig, 16, waitSeconds)).isEqualTo(copied);
+  }
+
+  @Test
+  void theFirstRunIsNotPricedByTheWaitsOfAllThatHaveBegun() {
+    Rig rig = new Rig(40, 1, Tuning.DEFAULT.withLossRate(20));
+
+    assertThat(copiesFirstRun(rig, 400, 40)).isFalse();
+  }
+
+  private static boolean copiesFirstRun(Rig rig, int splits, long waitSeconds) {
+    rig.submit("job", Rig.scan(0, splits));
     rig.pass(SECOND);
     Held task = rig.tasks.getFirst();
     Use use = Use.cpu(SECOND).plus(Use.storeWait(waitSeconds * SECOND));
@@ -24,10 +37,7 @@ class SlowStoreCopiesTest {
     rig.say(
         task.worker(),
         new ToLeader.TaskFinished(task.order().task(), SECOND, 0, 100_000_000, charges));
-
-    assertThat(
-            rig.disks.keySet().stream()
-                .anyMatch(w -> !rig.sent(w, ToWorker.CopyRuns.class).isEmpty()))
-        .isEqualTo(copied);
+    return rig.disks.keySet().stream()
+        .anyMatch(w -> !rig.sent(w, ToWorker.CopyRuns.class).isEmpty());
   }
 }

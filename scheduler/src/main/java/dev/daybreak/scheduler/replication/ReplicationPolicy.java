@@ -116,7 +116,7 @@ public final class ReplicationPolicy {
     last.copies.summedUpMicros = last.totalMicros();
     Set<StageState> seen = new HashSet<>();
     Deque<StageState> open = new ArrayDeque<>(last.inputs);
-    double micros = last.totalMicros() * (last.stats.storeStretch() - 1);
+    double micros = last.totalMicros() * (storeStretch(last) - 1);
     while (open.poll() instanceof StageState stage) {
       if (seen.add(stage)
           && (stage.job == last.job || last.job.shared != null)
@@ -128,7 +128,7 @@ public final class ReplicationPolicy {
                 : 1 - (double) stage.splits.coveredCount() / stage.splits.count();
         micros +=
             stage.totalMicros()
-                * stage.stats.storeStretch()
+                * storeStretch(stage)
                 * Math.max(1, deleted * crewWidth(last.job));
         last.copies.summedUpMicros += stage.totalMicros();
         open.addAll(stage.inputs);
@@ -186,6 +186,10 @@ public final class ReplicationPolicy {
         || (isSafestClass && isWorthCopying(first));
   }
 
+  private static double storeStretch(StageState stage) {
+    return stage.stats.storeStretch(stage.totalMicros());
+  }
+
   private int crewWidth(Job job) {
     return Math.min(job.crew.width(), state.pool.usable.size());
   }
@@ -210,7 +214,7 @@ public final class ReplicationPolicy {
     }
 
     return Math.max(0, stage.job.estimate.forecastMicros - state.now)
-        * stage.stats.storeStretch()
+        * storeStretch(stage)
         * Math.min(
             0.5, stage.copies.summedUpMicros / Math.max(1, stage.job.estimate.remainingMicros));
   }

@@ -2,6 +2,7 @@ package dev.daybreak.scheduler.reporting;
 
 import dev.daybreak.plan.Use;
 import dev.daybreak.scheduler.SlotTime;
+import dev.daybreak.scheduler.Tuning;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -39,12 +40,16 @@ public final class StageStats {
     return storeReadAt.getOrDefault(worker, Long.MIN_VALUE) >= sinceMicros;
   }
 
-  /** How many times their slot time its tasks take, since they lend their slots at a slow store. */
-  public double storeStretch() {
-    long slotMicros = slotTime.total();
+  /**
+   * How many times their slot time its tasks take, since they lend their slots at a slow store.
+   * Tasks report their waits as they go, and their slot time only at their end, so the waits are
+   * set against at least a tenth of the whole stage.
+   */
+  public double storeStretch(double stageMicros) {
+    double slotMicros = Math.max((double) slotTime.total(), Tuning.MINOR * stageMicros);
     return slotMicros == 0
         ? 1
-        : Math.max(1, (double) (use.cpuMicros() + use.storeWaitMicros()) / (double) slotMicros);
+        : Math.max(1, (double) (use.cpuMicros() + use.storeWaitMicros()) / slotMicros);
   }
 
   void recordTask(long micros) {
