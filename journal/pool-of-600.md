@@ -156,3 +156,9 @@ These are of the clean night's stages, for each worker, against 30 workers of ei
 | Until half of the jobs began, s | 3 | 16 | Pins dropped late footers, and read the slow store's files one after another | [Late answers are used](slow-stores.md#pins) |
 
 [A later run on 220 workers](pool-of-220.md#against-a-control) had the turns and the longer tasks.
+
+## A second run on 600
+
+Turns at a full store, longer tasks, one pause for a worker's stages and the mended price of copies have all come since, and the night's control has never run. Pools of 220 cannot show them at the size where the night failed.
+
+**How far are the long night and totals on 600 workers from their control now, clean and with faults?**

@@ -127,9 +127,7 @@ public final class ReplicationPolicy {
                 ? 1
                 : 1 - (double) stage.splits.coveredCount() / stage.splits.count();
         micros +=
-            stage.totalMicros()
-                * storeStretch(stage)
-                * Math.max(1, deleted * crewWidth(last.job));
+            stage.totalMicros() * storeStretch(stage) * Math.max(1, deleted * crewWidth(last.job));
         last.copies.summedUpMicros += stage.totalMicros();
         open.addAll(stage.inputs);
       }
