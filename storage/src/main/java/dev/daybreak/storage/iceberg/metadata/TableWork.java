@@ -4,7 +4,6 @@ import dev.daybreak.storage.store.HeapBudget;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 
 /**
  * The threads and the memory of one piece of work on a table. The library's own threads are shared
@@ -23,9 +22,7 @@ public final class TableWork {
 
   public final HeapBudget.Share room = HeapBudget.current();
   public final SmallManifests small = new SmallManifests();
-  public final ExecutorService threads =
-      Executors.newFixedThreadPool(
-          THREADS, Thread.ofPlatform().name("manifests").daemon().factory());
+  public final ExecutorService threads = new ManifestThreads(THREADS);
 
   private final Set<String> counted = ConcurrentHashMap.newKeySet();
   private int opened;
