@@ -187,7 +187,11 @@ final class SplitLayout {
                 Math.min(
                     targetRows,
                     (double) cutter.sizing().maxSplitBytes() / Math.max(1, bytesPerRow)));
-    return Splits.cut(table, scan, keepCount ? (long) targetRows : rows, keepCount).stream()
+    List<Splits.Cut> cuts =
+        keepCount
+            ? Splits.cut(table, scan, (long) targetRows, true)
+            : Splits.cutEvenly(table, scan, rows);
+    return cuts.stream()
         .map(
             cut ->
                 new Share(

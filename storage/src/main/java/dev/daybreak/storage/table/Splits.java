@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -50,6 +51,12 @@ public final class Splits {
     }
   }
 
+  /** A file is small if so many like it make one split. */
+  private static final int SMALL_FILES_PER_SPLIT = 8;
+
+  /** Dealing out small files makes the splits at most a quarter longer. */
+  private static final int EFFORT_PER_DEALT = 4;
+
   private final long targetRows;
   private final boolean keepCount;
   private final double leastCsvPieceBytes;
@@ -78,6 +85,20 @@ public final class Splits {
    */
   public static List<Cut> cut(
       PinnedTable table, Node.Scan scan, long targetRows, boolean keepCount) {
+    return cut(table, scan, targetRows, keepCount, 0);
+  }
+
+  /**
+   * The same, in no order of files. Each split gets some of an Iceberg table's small files, which
+   * changes of its rows leave. Together they would make the slowest split, and one more than the
+   * slots that the target is meant for.
+   */
+  public static List<Cut> cutEvenly(PinnedTable table, Node.Scan scan, long targetRows) {
+    return cut(table, scan, targetRows, false, targetRows / SMALL_FILES_PER_SPLIT);
+  }
+
+  private static List<Cut> cut(
+      PinnedTable table, Node.Scan scan, long targetRows, boolean keepCount, long smallRows) {
     scan.columns().forEach(column -> table.schema().requireUsable(column.name()));
     Map<Integer, List<Layout.Group>> layout = Layout.unpack(table);
     long tableBytes = table.files().stream().mapToLong(PinnedFile::size).sum();
@@ -86,21 +107,66 @@ public final class Splits {
     BucketFilter buckets = new BucketFilter(table.schema(), scan);
     Splits splits =
         new Splits(targetRows, keepCount, leastCsvPieceBytes(table, partitions, rowsPerByte));
+    List<Cut> small = new ArrayList<>();
     for (int i = 0; i < table.files().size(); i++) {
       PinnedFile file = table.files().get(i);
       if (partitions.mayMatch(file.url()) && buckets.mayMatch(file)) {
         List<Layout.Group> groups = layout.get(i);
         if (groups == null) {
           splits.addByBytes(file, FileKind.of(file.url(), table.schema().format()), rowsPerByte);
-        } else if (table.schema().fieldIds() != null) {
-          splits.addListed(file, groups.getFirst(), scan);
-        } else {
+        } else if (table.schema().fieldIds() == null) {
           splits.addByGroups(file, groups, scan);
+        } else if (verdict(scan, groups.getFirst()) != Pruning.Verdict.NONE) {
+          // A manifest describes a whole file, and not its row groups.
+          long rows = groups.getFirst().rows();
+          if (rows < smallRows && file.size() <= MIN_PIECE_BYTES) {
+            small.add(new Cut(List.of(new FilePiece(file, 0, file.size())), rows, 1));
+          } else {
+            splits.addByBytes(
+                file, FileKind.of(file.url(), TableFormat.PARQUET), (double) rows / file.size());
+          }
         }
       }
     }
     splits.finishCut();
+    if (EFFORT_PER_DEALT * effortOf(small) <= effortOf(splits.cuts)) {
+      return dealt(small, splits.cuts);
+    }
+    small.forEach(file -> splits.add(file.pieces.getFirst(), file.rows, false));
+    splits.finishCut();
     return splits.cuts;
+  }
+
+  private static long effortOf(List<Cut> cuts) {
+    return cuts.stream().mapToLong(Cut::effort).sum();
+  }
+
+  /** Gives each file to the cut that then has the least to do. */
+  private static List<Cut> dealt(List<Cut> files, List<Cut> cuts) {
+    if (files.isEmpty()) {
+      return cuts;
+    }
+    List<List<Cut>> hands =
+        cuts.stream().<List<Cut>>map(cut -> new ArrayList<>(List.of(cut))).toList();
+    long[] efforts = cuts.stream().mapToLong(Cut::effort).toArray();
+    var lightest =
+        new PriorityQueue<Integer>(
+            Comparator.<Integer>comparingLong(i -> efforts[i]).thenComparingInt(i -> i));
+    IntStream.range(0, cuts.size()).forEach(lightest::add);
+    for (Cut file : files) {
+      int i = lightest.remove();
+      hands.get(i).add(file);
+      efforts[i] += file.effort();
+      lightest.add(i);
+    }
+    return hands.stream().map(Splits::joined).toList();
+  }
+
+  private static Cut joined(List<Cut> cuts) {
+    return new Cut(
+        cuts.stream().flatMap(cut -> cut.pieces.stream()).toList(),
+        cuts.stream().mapToLong(Cut::rows).sum(),
+        cuts.stream().mapToLong(Cut::files).sum());
   }
 
   /**
@@ -179,14 +245,6 @@ public final class Splits {
         long end = i + 1 < groups.size() ? groups.get(i + 1).offset() : file.size();
         add(new FilePiece(file, group.offset(), end - group.offset()), group.rows(), true);
       }
-    }
-  }
-
-  /** A manifest describes a whole file, and not its row groups. */
-  private void addListed(PinnedFile file, Layout.Group whole, Node.Scan scan) {
-    if (verdict(scan, whole) != Pruning.Verdict.NONE) {
-      addByBytes(
-          file, FileKind.of(file.url(), TableFormat.PARQUET), (double) whole.rows() / file.size());
     }
   }
 
