@@ -95,6 +95,17 @@ class IcebergLayoutTest {
         .isEqualTo(tables.expected(totals.formatted("(" + sql + ")")));
   }
 
+  @ParameterizedTest
+  @CsvSource({"60000, i % 16, 16, 1", "160000, i % 16, 16, 8", "160000, i // 159000, 2, 1"})
+  void aSmallTablesPartitionsGetSeveralWritersIfThatPaysForTheMove(
+      int rows, String partition, int files, int writers) {
+    String sql = "SELECT DISTINCT %s AS p, i FROM r".formatted(partition);
+    write(sql, rows, List.of("p"), TestTable.options());
+    assertThat(stages.getLast().splits()).hasSize(writers);
+    assertThat(tables.liveFiles()).hasSize(files);
+    assertThat(tables.query("SELECT count(DISTINCT i) FROM t")).containsExactly("" + rows);
+  }
+
   @Test
   void groupsAreWrittenFromTheRunsThatTheyWereComputedIn() {
     String sql = "SELECT DATE '2030-01-01' AS day, i // 2 AS k, count(*) AS n FROM r GROUP BY ALL";

@@ -35,6 +35,9 @@ public final class FileLayout {
   /** One writer may have this many times the rows of a bucket. */
   private static final int MOST_BUCKETS_PER_WRITER = 4;
 
+  /** To sort and encode so many rows takes longer than a stage that gives them to other writers. */
+  private static final long ROWS_WORTH_A_MOVE = 1 << 16;
+
   /** A row of up to about so many numbers counts once. */
   private static final int USUAL_WIDTH = 32;
 
@@ -101,7 +104,10 @@ public final class FileLayout {
     List<Integer> counts =
         rows.values().stream().map(own -> buckets(own, bucketRows)).distinct().toList();
     int count = counts.isEmpty() ? 1 : counts.getFirst();
-    return counts.size() <= 1 && total <= MOST_BUCKETS_PER_WRITER * bucketRows * count ? count : 0;
+    long largest = rows.values().stream().mapToLong(Long::longValue).max().orElse(0);
+    long most =
+        count == 1 ? largest + ROWS_WORTH_A_MOVE : MOST_BUCKETS_PER_WRITER * bucketRows * count;
+    return counts.size() <= 1 && total <= most ? count : 0;
   }
 
   /** Each large partition by itself, and small ones together in one bucket. */
@@ -111,7 +117,7 @@ public final class FileLayout {
     for (Map.Entry<Long, Long> partition : rows.entrySet()) {
       if (partition.getValue() > room) {
         groups.add(new Group(partition.getKey(), buckets(partition.getValue(), bucketRows)));
-        room = bucketRows;
+        room = Math.min(bucketRows, Math.ceilDiv(total, FEW_BUCKETS));
       }
       room -= partition.getValue();
     }
