@@ -20,6 +20,7 @@ final class LossRates {
   private final State state;
   private final History spot = new History();
   private final History steady = new History();
+  private boolean presumesLoss;
 
   LossRates(State state) {
     this.state = state;
@@ -41,6 +42,16 @@ final class LossRates {
       history.watchedSince = history.losses.removeFirst().atMicros;
     }
     return true;
+  }
+
+  /**
+   * A new leader does not know what the last one saw. A job that is short of disk deletes what it
+   * has read unless losses are likely, so for its sake the change itself counts as one.
+   */
+  void review() {
+    presumesLoss =
+        state.jobs.all().stream()
+            .anyMatch(job -> job.inherited && state.jobs.lookahead.isOverBudget(job));
   }
 
   void returned(Worker worker) {
@@ -65,7 +76,7 @@ final class LossRates {
     History history = historyOf(isSpot);
     int workers = isSpot ? state.pool.spotWorkers : state.pool.live.size() - state.pool.spotWorkers;
     double watched = Math.max(Micros.MINUTE, state.now - history.watchedSince);
-    return history.losses.size() / watched / Math.max(1, workers);
+    return Math.max(history.losses.size(), presumesLoss ? 1 : 0) / watched / Math.max(1, workers);
   }
 
   private History historyOf(boolean isSpot) {

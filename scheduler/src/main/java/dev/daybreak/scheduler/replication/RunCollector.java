@@ -37,6 +37,7 @@ final class RunCollector {
   }
 
   void review() {
+    rates.review();
     for (Job job : state.jobs.all()) {
       if (job.shared == null) {
         for (StageState stage : job.stages.values()) {

@@ -5,6 +5,7 @@ import static dev.daybreak.sim.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Progress and peak disk under steady loss and grey faults, in simulated time. */
@@ -51,6 +52,18 @@ class FaultContestsTest {
 
     assertThat(wiped.overClean()).isLessThan(3);
     assertThat(wiped.longestStallSeconds()).isLessThan(100);
+  }
+
+  @Test
+  void wipesThatNoLeaderSeesCostNoMoreThanOthers() {
+    Ordeal wiped = Ordeal.run(FaultContests.walk(2), FaultContests.wipingEvery(25 * SECOND));
+    Scenario faulty = wiped.scenario();
+    List<Long> leaderDeaths =
+        LongStream.rangeClosed(1, 10).mapToObj(n -> n * 75 * SECOND - SECOND / 10).toList();
+
+    Tally tally = ModelPool.run(faulty.withFaults(faulty.losses(), leaderDeaths));
+
+    assertThat((double) tally.makespanMicros / SECOND).isLessThan(1.15 * wiped.seconds());
   }
 
   @Test
