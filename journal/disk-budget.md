@@ -66,3 +66,39 @@ Constants went from 81 to 80. Rules did not fall: with [slow machines](slow-peer
 
 `contest night` was traced, and not tuned. On seed 2 (1.34 times its floor) two things showed. The largest exchange has splits of 1.8 GB, so the twelve that a worker fetches at once spill, and the disks reach 92% of their speed.
 And the last quarter is all exchanges, with cores 52 to 72% busy. The same night shrunk to 60 workers takes 1.22 to 1.31 (four seeds), so most of the loss comes with width.
+
+## Three runs that seemed to stall
+
+Three wiped runs of de3729a1, side by side on one machine, had not ended at 520 s. A lone run of the same scheduler took 293 s. The driver kept nothing of a run that timed out, so it now prints the useful slot time after each fifth.
+
+97dda6e6 was run so again, on seeds 5101, 61873 and 42209, and stopped at 560 s. **None had stalled:** each did 200 to 240 useful slot-seconds in every fifth.
+The pools shared one physical disk, which moved 600 GB and was busy for 500 of those seconds. Clean runs side by side took 365 to 373 s. So such pools must be timed one at a time.
+
+On a machine with a load of 100, seed 5101 ended after 671 s and 26 wipes, with the right answer and 348 slot-seconds redone or discarded.
+
+## A job that outruns its checkpoints
+
+Looking for that stall, we slowed the model's disks, and found a real one. At 30 MB/s the job never passed a fifth of its work. The traces showed two causes.
+
+- It went on while its copies lagged. Three checkpoints were then half copied, none shielded anything, and together they filled the disks.
+- After a loss, the dead worker's partner alone had a third of the checkpoint, and had to send it to one other. That took longer than the next wipe did to come.
+
+These are in seconds, one for each seed, with a wipe every 25 s. A percentage is how far the job had got after 4,000 s.
+
+| | 100 MB/s (clean 292) | 30 MB/s (clean 990) |
+|---|---|---|
+| Before | 518, 511 | 12%, 14% |
+| Later stages wait for the copies | 565, 640 | 15%, 28% |
+| Each run is copied by itself, to the worker with least of the stage | 437, 466 | 20%, 17% |
+| **Both (kept)** | 458, 494 | 2,563, 2,459 |
+| Both, and the last whole checkpoint's copies go first | 464, 444 | 2,596, 2,486 |
+| As that, but the checkpoint's own readers do not wait | 451, 469 | 81%, 2,806 |
+
+The two middle rows also had the copies in that order. At 200 MB/s a wipe every 25 s costs what it did (275 to 287 s), and one every 6 s now takes 460 to 504 s, where two seeds of three never ended.
+With a wipe every 4 s the job still does not end, and on disks of 1 GB one seed of three does not.
+
+Scattered copies lose some run to any two losses at once, which partners are there to prevent. So both rules apply only to a job that has held a quarter of the disks, and only while a worker has a chance of one in ten of going within a minute. Clean runs are as they were.
+
+## The count
+
+The manual's tables of failures, copies and disks have 55 rows, against 43 in 0.5.0. The rules above, and the one for [a pool that heals](slow-peers.md#a-probe-in-place-of-a-term), are not among them. `Tuning` has 82 constants, against 81. So the goal of fewer is missed.
