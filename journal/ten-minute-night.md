@@ -20,7 +20,7 @@ It had more memory because the kernel killed its executors with less, and it sti
 
 ## Results
 
-Each row is one run, on one seed. The goal asks for the median of three.
+Each row is one run, on one seed. [Three seeds](#three-seeds) came later, and showed that these ratios had been lucky.
 
 | | Makespan, s | Over the ideal | Workers' CPU, s | Disks wrote, GB | Read, GB | Redone or discarded, slot-s |
 |---|--:|--:|--:|--:|--:|--:|
@@ -54,3 +54,31 @@ One round, without losses:
 The rows above are single runs on one seed, of a night that had shrunk to eight minutes. One machine cannot hold twenty workers with disks of their own, and their stores.
 
 **Do the ratios to the ideal hold on fresh seeds, over a full ten minutes?** Three such pools, each with its own seed and machines, run seven rounds.
+
+They did not. The seeds are 40110, 40247 and 40384, each pool had one coordinator, and every answer was right. The second series ran on the same machines, an hour after the first.
+
+| Seconds, and times the ideal | Clean | 5% lost | 30% lost |
+|---|---|---|---|
+| f3e4be71 | 624, 653, 617 | 830, 777, 703: **1.17** (1.12 to 1.31) | 958, 952, 924: **1.35** (1.32 to 1.39) |
+| With the change of 723fbf48 alone | 642, 687, 643 | 623, 662, 693: **0.96** (0.95 to 1.06) | 785, 676, 761: **1.07** (0.89 to 1.10) |
+
+| GB, medians | Between workers | Disks wrote | Disks read |
+|---|--:|--:|--:|
+| f3e4be71: clean; 30% lost | 249; 287 | 69; 106 | 11; 24 |
+| With the change | 233; 246 | 61; 73 | 11; 16 |
+
+The clean nights took 3 to 5% longer with the change, though they moved and wrote less. The hosts may have been busier, and the changed coordinators ran without their cache. We did not tell these apart.
+A night with losses can beat its ideal because the clean one leaves cores idle: it is bound by its disks only in part, which are busy for about half of it. The cores are busy for 60%.
+
+### Whole scans were copied
+
+The losses took under two minutes of slot time with them, yet the night was 300 s longer. After the last, a month's job took 40 s where it had taken 12.
+Its scan of 4.2 GB had been copied whole, which overflowed the memory onto disks of 12 MB/s. A few had been copied in the clean night too, where no rule should have thought it worth while.
+
+Our first guess was that a copy is priced by the network alone. We added the disks' time to its price, and logged each decision. That run was stopped after its warm-up, since the log showed the real cause.
+
+A run is priced by its waits for the store, as a multiple of its slot time. Tasks report their waits as they go, and their slot time only at their end.
+So a stage's first run was charged with the waits of all that had begun. Among 54 large stages the multiple had a median of 3 and reached 117, where the month's whole scan has 1.1.
+It counts twice, for the work and for the time that the run is needed, and the first run decides whether the stage is a checkpoint.
+
+The waits are now set against at least a tenth of the stage. The price for the disks was not needed, and was not kept.
