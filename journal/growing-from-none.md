@@ -45,7 +45,15 @@ The example now stops all workers as soon as the metric is 0, since they could o
 
 Most nights are cheaper, though old and new did not run in turn. **One of six still misses.** In `waves` the pool now goes to none between the first two waves, and so starts four more cold workers.
 The run that missed also shrank to three and then grew to five within a wave. The work itself is about 114 worker-s, so the excess probably follows the number of starts, at about 3 worker-s each.
-Not tried: growing a pool that has workers only when two readings in a row ask for it.
+
+### Two readings to grow
+
+Three nights of `waves` at db832f1a and 68a900a5 ran under a load of 55 to 105 on 32 cores, where the work took two to three times as long. They took 462, 330 and 407 worker-s, and missed 12, 3 and 9 deadlines, so they say nothing of the goal.
+But their readings, twice a second, showed a cause. The sizing takes a new worker to be there at once, so in a deadline's last seconds the number leaps, as from 4 to over 9 and back within a second. The example started workers for that, which never got a task.
+It had also let workers go after 5 s while all were busy, and started others later.
+
+Since 09bb7faa a pool that has workers grows only on two readings in a row, and keeps a spare worker for 15. The leader's number is unchanged, since it cannot know how long a machine takes to start.
+**What that gains has not been measured,** so the figures above stand. `AUTOSCALERS` has the script run the old example and the new in turn.
 
 ## Probes
 

@@ -25,6 +25,6 @@ The rule is now: all that the night says of a job counts, and of its shared tabl
 - A query's record mixes the night's tables with the team's. Each attempt carries the night's table names, as a parameter (`JobDefinitions`). To fetch the team's tables instead would have blamed the night's file for a change of those.
 
 A table `t` counts against a job that read `sales.t`, though it hides only the current schema's. That errs towards a refusal.
-Once the history has dropped a job's text, any change of the night's tables or parameters refuses it, since only its fingerprint is left. It was taken as done before. That branch has no test on a real pool.
+Once the history has dropped a job's text, any change of the night's tables or parameters refuses it, since only its fingerprint is left. It was taken as done before. That was tried once on a pool with a small heap, and has no test.
 
 A job that waits for one that fails ends as `UPSTREAM_FAILED`. That uses none of its retries: it is submitted again once all jobs before it have succeeded.
