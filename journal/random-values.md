@@ -28,15 +28,16 @@ The rest is ordinary arithmetic on `xxhash64`, which may be copied and moved fre
 The clock was the first candidate for a seed, since it is logged. But two scripts that are bound in one step of the leader share it, and would insert the same UUID. The job's id is the seed.
 
 One seed is often used throughout a program. A sample of a sample would then keep every row, and `rand(42)` of a sample with the seed 42 would be small. So samples draw from a stream of their own,
-and the hash includes how many draws lie below. A sample of a *stored* sample still repeats its choice, which the manual says.
+and the hash includes how many draws lie below. A sample of a sample that was written to a table still repeats its choice, which the manual says.
 
 ## Which columns name a row
 
-"All its columns" was wrong in three ways, each of which Spark 4.1.2 gets right. The [check of PySpark](pyspark-promises.md) showed the last, and probes around it the others.
+"All its columns" was wrong. The [check of PySpark](pyspark-promises.md) showed the last row below, probes beside Spark 4.1.2 the first and third, and a review of the fix the second.
 
 | The frame | What went wrong | Now |
 |---|---|---|
 | Has `current_timestamp()` or an unseeded draw, and is then split | Each action has its own clock. Of 300 rows, `randomSplit`'s halves held 233, and 75 were in both | Columns that are made of those are left out of the hash |
+| Is the same, and is cached between its two halves | The first fix lost track of such a column once it was stored | A cache notes which of its columns are such, and how many draws lay below it |
 | Carries a dropped column for a later filter, or loses it to a cache | `uuid()` gave other keys to the same rows in two uses of one frame | Only the columns that it shows count, in their order |
 | Has `expr("uuid()")`, which the client does not seed | A join with its own totals lost rows | The server seeds it from the session and the step's id (`Seeds`) |
 

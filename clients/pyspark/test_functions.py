@@ -280,6 +280,8 @@ def test_a_frame_draws_the_same_in_each_of_its_uses(spark):
     stamped = given.select("id", (F.col("hub") + 1).alias("hub"), F.current_timestamp().alias("loaded"))
     halves = [rows(half.select("id")) for half in stamped.randomSplit([1.0, 1.0], 3)]
     assert sorted(halves[0] + halves[1]) == rows(given.select("id"))
+    assert [rows(half.select("id")) for half in stamped.cache().randomSplit([1.0, 1.0], 3)] == halves
+    stamped.unpersist()
 
     for key in (F.uuid(), F.expr("uuid()"), F.expr("concat('rand()', rand ( ))")):
         keyed = stamped.withColumn("key", key)

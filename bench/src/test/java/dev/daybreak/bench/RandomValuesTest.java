@@ -104,6 +104,8 @@ class RandomValuesTest {
         "CREATE TABLE lake.l AS SELECT k FROM t; DELETE FROM lake.l WHERE k % 100 = 3; SELECT count(DISTINCT uuid()) = 19800 FROM lake.l",
         "CREATE TABLE lake.l AS SELECT k FROM t; DELETE FROM lake.l WHERE rand() < 0.5; SELECT count(*) BETWEEN 9700 AND 10300 FROM lake.l",
         "CREATE TABLE lake.l AS SELECT 0L k, '' u; MERGE INTO lake.l USING range(9) ON k = id WHEN MATCHED THEN UPDATE SET u = uuid() WHEN NOT MATCHED THEN INSERT (k, u) VALUES (id, uuid()); SELECT count(DISTINCT u) = 9 AND min(u) != '' FROM lake.l",
+        "CREATE TEMP VIEW v AS SELECT id, now() n, uuid() u FROM range(90); CREATE TABLE lake.l AS SELECT id FROM v WHERE rand(3) < 0.5; CACHE TABLE v; INSERT INTO lake.l SELECT id FROM v WHERE rand(3) >= 0.5; SELECT count(*) = 90 AND count(DISTINCT id) = 90 FROM lake.l",
+        "CACHE TABLE c AS SELECT * FROM t WHERE rand(1) < 0.5; SELECT count(*) BETWEEN 4700 AND 5300 FROM c WHERE rand(1) < 0.5",
         "CACHE TABLE c AS SELECT uuid() u FROM t; CREATE TABLE lake.l AS TABLE c; SELECT count(*) = 20000 FROM c JOIN lake.l USING (u)"
       })
   void holds(String sql) throws IOException {

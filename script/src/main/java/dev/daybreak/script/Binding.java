@@ -33,6 +33,7 @@ import dev.daybreak.sql.syntax.StatementText;
 import dev.daybreak.sql.syntax.Substitution;
 import dev.daybreak.sql.syntax.TableNames;
 import dev.daybreak.sql.syntax.TypeName;
+import dev.daybreak.sql.syntax.ViewRows;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.commit.Targets;
 import dev.daybreak.storage.iceberg.rest.ChosenFolders;
@@ -45,6 +46,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -300,16 +302,25 @@ public final class Binding {
 
   /** As {@link ValuelessColumns#copies}. */
   Map<String, TableColumn> copies(Script script) {
+    return ofOutputs(script, ValuelessColumns::copies);
+  }
+
+  /** As {@link ValuelessColumns#naming}. */
+  ViewRows.Naming naming(Script script) {
+    return ofOutputs(script, ValuelessColumns::naming);
+  }
+
+  private <T> T ofOutputs(Script script, Function<ValuelessColumns, T> question) {
     Map<String, PinnedTable> tables = pin(script);
     return resources.withinBudget(
         tables.values(),
         () ->
-            new ValuelessColumns(
+            question.apply(
+                new ValuelessColumns(
                     script,
                     QueryPlans.schemasOf(tables),
                     environment.now().atZone(environment.zone()),
-                    _ -> 0)
-                .copies());
+                    _ -> 0)));
   }
 
   /** As {@link ValuelessColumns#guessed}. */

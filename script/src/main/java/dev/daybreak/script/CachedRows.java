@@ -43,6 +43,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the rows of {@linkplain CachedViews cached views} at the moment that Spark computes them.
@@ -63,10 +64,11 @@ public final class CachedRows {
       List<String> sources,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
           Map<String, String> limits,
+      @JsonInclude(JsonInclude.Include.NON_NULL) ViewRows.@Nullable Naming naming,
       boolean endsStatement) {
     /** The session once the job has succeeded. */
     public SessionState doneIn(String folder, SessionState session) {
-      var rows = new ViewRows(new StoredRows(folder, types, valueless), names, order);
+      var rows = new ViewRows(new StoredRows(folder, types, valueless), names, order, naming);
       return session.with(view.holding(new Content(rows, sources, limits)));
     }
   }
@@ -188,6 +190,7 @@ public final class CachedRows {
                 .toList(),
             sourcesOf(all, query.tables(), binding.session()),
             limitsOf(select.names(), all, binding),
+            binding.naming(all),
             endsStatement),
         query);
   }

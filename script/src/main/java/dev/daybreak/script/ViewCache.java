@@ -50,7 +50,9 @@ public record ViewCache(
      */
     static final Content LOST =
         new Content(
-            new ViewRows(new StoredRows("", List.of()), List.of(), List.of()), List.of(), Map.of());
+            new ViewRows(new StoredRows("", List.of()), List.of(), List.of(), null),
+            List.of(),
+            Map.of());
 
     long characters() {
       return toString().length();

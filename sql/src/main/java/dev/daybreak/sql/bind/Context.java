@@ -39,6 +39,7 @@ import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.SparkSettings;
 import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.TableNames;
+import dev.daybreak.sql.syntax.ViewRows;
 import dev.daybreak.sql.tree.TreeContext;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -101,6 +102,8 @@ public final class Context extends TreeContext {
 
   /** The statement's columns, once it is bound. */
   List<Column> outputs = List.of();
+
+  ViewRows.@Nullable Naming outputNaming;
 
   /** Of the expression that is being bound, through any functions that the script defines. */
   public int expressionDepth;

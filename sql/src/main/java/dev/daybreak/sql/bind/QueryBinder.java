@@ -70,6 +70,7 @@ public final class QueryBinder {
         () -> {
           Table table = new QueryBinder(context).bind(query, context.session.views());
           context.outputs = table.columns();
+          context.outputNaming = context.naming.forCache(table.values(), table.node());
           SparkColumnNames.requireKnown(table.names(), context);
           Relation rows = new Relation(context, table.node());
           List<Symbol> columns = rows.compute(table.values());

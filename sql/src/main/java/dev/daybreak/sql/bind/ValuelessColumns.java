@@ -14,6 +14,7 @@ import dev.daybreak.sql.bind.names.Column;
 import dev.daybreak.sql.bind.names.TableColumn;
 import dev.daybreak.sql.syntax.Limits;
 import dev.daybreak.sql.syntax.Script;
+import dev.daybreak.sql.syntax.ViewRows;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -62,6 +63,7 @@ public final class ValuelessColumns {
       Map<TableColumn, Type> types,
       @Nullable Select select,
       List<Column> outputs,
+      ViewRows.@Nullable Naming naming,
       @Nullable JobException failure,
       long progress) {
     Type typeOf(int output) {
@@ -108,6 +110,11 @@ public final class ValuelessColumns {
       }
     }
     return copies;
+  }
+
+  /** Binds the query, and gives what a cache of it must note for later draws. */
+  public ViewRows.Naming naming() {
+    return Objects.requireNonNull(best().naming);
   }
 
   /**
@@ -256,9 +263,14 @@ public final class ValuelessColumns {
     try {
       Select select = QueryBinder.bindStatement(script, context);
       return new Attempt(
-          types, select, context.outputs, null, Long.MAX_VALUE - misfits.applyAsInt(select));
+          types,
+          select,
+          context.outputs,
+          context.outputNaming,
+          null,
+          Long.MAX_VALUE - misfits.applyAsInt(select));
     } catch (JobException e) {
-      return new Attempt(types, null, List.of(), e, context.expressionsBound);
+      return new Attempt(types, null, List.of(), null, e, context.expressionsBound);
     } finally {
       work += context.size();
       namesPassedOn.putAll(context.lateColumns.namesByTable());

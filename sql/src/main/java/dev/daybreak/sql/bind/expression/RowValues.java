@@ -205,13 +205,7 @@ public final class RowValues {
       return rows;
     }
     // A second sample with the same seed must not draw as the first did.
-    long earlier =
-        Nodes.find(rows, Node.Window.class).stream()
-            .filter(
-                window ->
-                    window.partition().stream()
-                        .anyMatch(key -> key.name().startsWith(RowPlace.HASH_NAME)))
-            .count();
+    long earlier = context.naming.drawsIn(rows);
     boolean seeded =
         ofKind(Kind.HASH, calls).stream().anyMatch(call -> argsOf(call).contains(Exprs.TRUE));
     List<Expr> all = seeded ? context.naming.of(rows) : List.copyOf(rows.outputs());
@@ -234,6 +228,12 @@ public final class RowValues {
             : Windows.numberRows(hashed, List.of(hash), List.of(), context);
     ofKind(Kind.COPY, calls).forEach(call -> columns.put(call, counted.outputs().getLast()));
     return counted;
+  }
+
+  /** Whether it tells equal rows apart for a draw. */
+  static boolean namesCopies(Node node) {
+    return node instanceof Node.Window window
+        && window.partition().stream().anyMatch(key -> key.name().startsWith(RowPlace.HASH_NAME));
   }
 
   private Node numbered(Node input, List<Symbol> own, Set<Call> calls) {

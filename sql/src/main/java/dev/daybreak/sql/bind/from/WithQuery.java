@@ -112,6 +112,7 @@ public final class WithQuery {
   /** A cached view. */
   public static WithQuery of(ViewRows rows, Context context) {
     Table stored = new FromBinder(context).scan(rows.stored().table());
+    context.naming.stored(rows);
     Map<Symbol, Expr> values = new LinkedHashMap<>();
     List<Column> columns = new ArrayList<>();
     List<SortKey> order = new ArrayList<>();
