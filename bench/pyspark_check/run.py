@@ -92,6 +92,7 @@ def start_program(pool: ConnectPool, name: str, port: int, seed: int) -> tuple[s
         "STORE": pool.direct_env["AWS_ENDPOINT_URL"],
         "DISK": str(pool.home / "disk"),
         "PYTHONPATH": "",
+        "SPARK_CONNECT_MODE_ENABLED": "1",
     }
     command = [pool.python, Path(__file__).with_name("programs.py"), PROGRAMS[name], name, str(seed)]
     with (pool.logs / f"{name}.client").open("w") as log:
