@@ -25,7 +25,7 @@ from balancer import Balancer
 from check import FAULT_IN_LOG, LEFTOVER_S, RESTS_S, WAYS
 from faults import Fault, Faults
 from lake import Lake
-from pool import History, Shape, isolate
+from pool import History, Node, Shape, isolate
 from rig import CACHE, cluster
 from trial import FINAL, Aside, until
 
@@ -62,6 +62,11 @@ class ConnectPool(Lake):
         for node in self.all.values():
             file = self.home / f"{node.name}.json"
             file.write_text(json.dumps(json.loads(file.read_text()) | {"disks": disks}))
+
+    def leading(self) -> Node:
+        """The programs' calls do not pass through here, so it asks."""
+        self.call("GET", "/v1/nodes", patience=2, timeout=1)
+        return super().leading()
 
     def balanced_ports(self) -> Iterator[int]:
         """In turn. As a balancer's checks would, it leaves out those that are dead, but not those that hang."""
