@@ -99,6 +99,19 @@ With a wipe every 4 s the job still does not end, and on disks of 1 GB one seed 
 
 Scattered copies lose some run to any two losses at once, which partners are there to prevent. So both rules apply only to a job that has held a quarter of the disks, and only while a worker has a chance of one in ten of going within a minute. Clean runs are as they were.
 
+## A loss just after a change of leader
+
+On real processes, a long job of half the size was wiped every 25 s, and its leader was restarted 3 and 4 s before two of the wipes. Both new leaders knew the last checkpoint by its copies, and no loss reached behind it.
+But the first never saw that wipe, since the worker had yet to register. It took losses for rare, deleted the stages that had been read, and took no checkpoint. The next wipe cost six whole stages, and about 75 s. The answer was right.
+
+Handing the rate over would need a new stored field. So while an inherited job has held a quarter of the disks, the change of leader itself counts as one loss. In the model, with the leader dying just before every third wipe (three seeds):
+
+| Disks | Before, s | After, s |
+|---|---|---|
+| 200 MB/s | 427 to 466 | 283 to 289 |
+| 100 MB/s | 762 to 895 | 473 to 512 |
+| 100 MB/s, one change of leader and no wipe | 293 | 316 |
+
 ## The count
 
-The manual's tables of failures, copies and disks have 55 rows, against 43 in 0.5.0. The rules above, and the one for [a pool that heals](slow-peers.md#a-probe-in-place-of-a-term), are not among them. `Tuning` has 82 constants, against 81. So the goal of fewer is missed.
+The manual's tables of failures, copies and disks have 55 rows, against 43 in 0.5.0. The three rules above, and the one for [a pool that heals](slow-peers.md#a-probe-in-place-of-a-term), are not among them. `Tuning` has 82 constants, against 81. So the goal of fewer is missed.

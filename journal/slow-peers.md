@@ -94,3 +94,19 @@ The last two rows first applied to any holder under the limit of 40 MB/s. On 600
 
 On real workers with slow disks, every night named a sound worker, before these changes too. Reads from the page cache had counted as the disk's, so a worker whose reads all missed it looked slow beside the others.
 And a reader that waited for room on its own disk reported that it waited for its peer. Neither is counted now.
+
+## Each fault, and its end, on real processes
+
+[The manual](../docs/contributing/scheduler.md#grey-faults) has the quiet runs. In one more, on a machine with a load over 100, each fault lasted from 10 to 50 s of a longer night, and `nodes` was read each second. Every answer was right.
+
+| Fault | Named after, s | As |
+|---|--:|---|
+| A disk reads at 2 MB/s | 32 | "its disk reads only 1.0 MB/s" |
+| A link sends at 20 Mbit/s | 15 | "it sends only 2.2 MB/s to peers that wait for it" |
+| A link loses 30% of its packets | 32 | "it cannot fetch from" a peer |
+| A worker runs a tenth of the time | 12 | "its process is stopped for most of the time" |
+| A one-way cut | 10 | "it cannot fetch from" a peer |
+
+Each had work again after its fault. A disk shows nothing until runs are read from it. The lossy worker passed a probe and returned 3 s early, and 46 s after the fault its sound peer stood aside for 3 s. That was not traced.
+
+An outage of credentials was tried too, with a stand-in for STS that failed for 40 s, six times: for new workers, for expired keys, for the coordinator as well, and in the middle of a job. All nine jobs succeeded with the right rows. Those that came during an outage ended within 5 s of it.
