@@ -59,6 +59,7 @@ class JudgedColumnsTest extends TextTableTests {
           SELECT (SELECT count(*) FROM v WHERE a > 0), (SELECT count(*) FROM v WHERE b > 0) | 15,14
           CACHE TABLE v; SELECT count(*) FROM v | 1
           SELECT count(*) FROM (SELECT DISTINCT a, b FROM v) | 3
+          SELECT count(*) FROM (SELECT if(b > 1, 1, 2) k FROM v) WHERE k = 1 | 13
           SELECT count(*) FROM v x LEFT JOIN (SELECT DISTINCT a, 1 k FROM v) y ON x.b = y.a WHERE k IS NULL | 1
           CACHE LAZY TABLE v; SELECT count(*) FROM v | 1
           CACHE LAZY TABLE v; UNCACHE TABLE v; SELECT count(*) FROM v | 16
@@ -106,7 +107,9 @@ class JudgedColumnsTest extends TextTableTests {
         "SELECT a FROM (SELECT DISTINCT * FROM (SELECT count(a) a, min(b) b, c FROM v GROUP BY c))",
         "SELECT count(n) FROM (SELECT count(a) n FROM v GROUP BY c)",
         "SELECT sum(a) FROM (SELECT a, sum(b) OVER (PARTITION BY a) s FROM (SELECT * FROM v ORDER BY b) ORDER BY s)",
-        "SELECT count(coalesce(b, 0)) FROM v"
+        "SELECT m FROM (SELECT count(b) n, count(c) m FROM v) WHERE n = n",
+"SELECT count(*) FROM (SELECT if(b > 1, 1, 2) k FROM v) WHERE k > 0",
+"SELECT count(coalesce(b, 0)) FROM v"
       })
   void aRowThatDependsOnSparksOptimizerFailsTheJobUntilTheViewIsCached(String sql)
       throws IOException {

@@ -1,5 +1,8 @@
 package dev.daybreak.sql.rewrite;
 
+import java.util.IdentityHashMap;
+import com.google.common.collect.Sets;
+import java.util.stream.Collectors;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.daybreak.engine.expr.Constants;
@@ -42,6 +45,7 @@ final class UsedValues {
 
   private final ListMultimap<Symbol, Expr> definitions = ArrayListMultimap.create();
   private final Map<Symbol, Set<Trait>> traits = new HashMap<>();
+private final Map<Call, Set<Expr>> choices = new IdentityHashMap<>();
 
   UsedValues(Node root, boolean surely) {
     this.surely = surely;
@@ -121,6 +125,10 @@ final class UsedValues {
   /** Whether Spark might drop some of the call's arguments. */
   private boolean mayFold(Call call) {
     List<Expr> args = call.args();
+    if (choicesOf(call).size() == 1
+        || (Exprs.compares(call.function()) && args.stream().allMatch(this::mayBeNeverNull) && resolved(args.getFirst()).equals(resolved(args.getLast())))) {
+      return true;
+    }
     return switch (call.function()) {
       case OR, CASE ->
           args.stream()
@@ -135,6 +143,46 @@ final class UsedValues {
           !call.type().nested()
               && args.stream().anyMatch(arg -> traitsOf(arg).contains(Trait.LISTED));
     };
+  }
+
+  private Expr resolved(Expr value) {
+    return value instanceof Symbol column && definitions.get(column).size() == 1 ? resolved(definitions.get(column).getFirst()) : value;
+  }
+
+  /** The constants among which a value only chooses, as {@code if(a > 0, 1, 2) + 1} does. Or none. */
+  private Set<Expr> choicesOf(Expr expr) {
+    Expr value = resolved(expr);
+    if (!(value instanceof Call call)) {
+      return value instanceof Literal ? Set.of(value) : Set.of();
+    }
+    if (!choices.containsKey(call)) {
+      choices.put(call, choicesAmongArguments(call));
+    }
+    return choices.get(call);
+  }
+
+  private Set<Expr> choicesAmongArguments(Call call) {
+    List<Expr> parts = call.function() == Function.CASE ? resultsOf(call.args()) : call.args();
+    List<Set<Expr>> each = parts.stream().map(this::choicesOf).toList();
+    if (each.isEmpty() || each.stream().anyMatch(Set::isEmpty)) {
+      return Set.of();
+    }
+    if (call.function() == Function.CASE) {
+      return each.stream().flatMap(Set::stream).collect(Collectors.toSet());
+    }
+    if (each.stream().filter(own -> own.size() > 1).count() > 1) {
+      return Set.of();
+    }
+    Set<Expr> results =
+        Sets.cartesianProduct(each).stream()
+            .map(args -> Constants.fold(new Call(call.function(), args, call.type())))
+            .collect(Collectors.toSet());
+    return results.stream().allMatch(Literal.class::isInstance) ? results : Set.of();
+  }
+
+  private static <T> List<T> resultsOf(List<T> ofCase) {
+    int last = ofCase.size() - 1;
+    return IntStream.rangeClosed(0, last).filter(i -> i % 2 == 1 || i == last).mapToObj(ofCase::get).toList();
   }
 
   boolean mayBeNeverNull(Expr value) {
@@ -170,13 +218,7 @@ final class UsedValues {
           case FIELD, ELEMENT, MAP_VALUE -> found.remove(Trait.NEVER_NULL);
           case NOT_DISTINCT, CONCAT_WS -> found.add(Trait.NEVER_NULL);
           case CASE -> {
-            int last = args.size() - 1;
-            List<Set<Trait>> results =
-                IntStream.rangeClosed(0, last)
-                    .filter(i -> i % 2 == 1 || i == last)
-                    .mapToObj(args::get)
-                    .toList();
-            if (results.stream().allMatch(result -> result.contains(Trait.NEVER_NULL))) {
+            if (resultsOf(args).stream().allMatch(result -> result.contains(Trait.NEVER_NULL))) {
               found.add(Trait.NEVER_NULL);
             }
           }
