@@ -29,4 +29,8 @@ Thirteen were run on rows that 0.4.0 or 0.5.0 had damaged, or whose files were d
 | A script that acted again | It had dropped its table, so no snapshot was left |
 | A late `PURGE` | A table that lacks its files can be neither overwritten nor replaced, only dropped |
 
-`rollback_to_snapshot` also refuses to cross a `CREATE OR REPLACE`. The recipes for a racing `LIKE`, an erased log, a cached check and a quoted empty field were not run here.
+`rollback_to_snapshot` also refuses to cross a `CREATE OR REPLACE`. The recipes for a cached check and a quoted empty field were not run here.
+
+Two more were run on 0.5.0, and then at f3f07a6f or shortly before it. That for a racing `LIKE` mended five kinds of `ALTER`.
+That for an erased log fell short. In both runs that kept the coordinators' folders their logs had parted, and the upgrade kept that. In the one that killed leaders, `daybreak jobs` lacked another job after each change.
+An upgrade with all folders emptied and `--state-is-current` gave one list under three leaders. A forgotten append that was sent again under its key was refused, and did not double.

@@ -26,6 +26,8 @@ An independent tester (a model) proved that with random queries: 8 of 250 gave o
 Now it assumes that each reaches through all, and the second that none does. Of 1,400 random queries up to three levels deep, 132 were then refused and one differed.
 In that one an anti join's other side was empty, so adaptive execution dropped the join and read fewer columns. With that turned off Spark gives our rows. Doubting every such key would refuse most joins of dirty files, so the manual states it.
 
+503 further queries, on a fresh seed, had 27 refused and one wrong: `n = n` of a count is constant to Spark. Such tests are now doubted too, as is one that every branch of a `CASE` passes.
+
 A surprise was that Spark tests simple filters while it parses JSON. A line that has an `id` and is then cut short is a row of nulls, but not one of `WHERE id IS NULL`. `BrokenJson` does the same.
 
 `FAILFAST` is unchanged, so it can fail for a column that Spark would not have read.

@@ -108,8 +108,8 @@ class JudgedColumnsTest extends TextTableTests {
         "SELECT count(n) FROM (SELECT count(a) n FROM v GROUP BY c)",
         "SELECT sum(a) FROM (SELECT a, sum(b) OVER (PARTITION BY a) s FROM (SELECT * FROM v ORDER BY b) ORDER BY s)",
         "SELECT m FROM (SELECT count(b) n, count(c) m FROM v) WHERE n = n",
-"SELECT count(*) FROM (SELECT if(b > 1, 1, 2) k FROM v) WHERE k > 0",
-"SELECT count(coalesce(b, 0)) FROM v"
+        "SELECT count(*) FROM (SELECT if(b > 1, 1, 2) k FROM v) WHERE k > 0",
+        "SELECT count(coalesce(b, 0)) FROM v"
       })
   void aRowThatDependsOnSparksOptimizerFailsTheJobUntilTheViewIsCached(String sql)
       throws IOException {

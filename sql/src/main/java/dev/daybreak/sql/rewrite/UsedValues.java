@@ -1,10 +1,8 @@
 package dev.daybreak.sql.rewrite;
 
-import java.util.IdentityHashMap;
-import com.google.common.collect.Sets;
-import java.util.stream.Collectors;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
 import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.Call;
@@ -23,9 +21,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -45,7 +45,7 @@ final class UsedValues {
 
   private final ListMultimap<Symbol, Expr> definitions = ArrayListMultimap.create();
   private final Map<Symbol, Set<Trait>> traits = new HashMap<>();
-private final Map<Call, Set<Expr>> choices = new IdentityHashMap<>();
+  private final Map<Call, Set<Expr>> choices = new IdentityHashMap<>();
 
   UsedValues(Node root, boolean surely) {
     this.surely = surely;
@@ -126,7 +126,9 @@ private final Map<Call, Set<Expr>> choices = new IdentityHashMap<>();
   private boolean mayFold(Call call) {
     List<Expr> args = call.args();
     if (choicesOf(call).size() == 1
-        || (Exprs.compares(call.function()) && args.stream().allMatch(this::mayBeNeverNull) && resolved(args.getFirst()).equals(resolved(args.getLast())))) {
+        || (Exprs.compares(call.function())
+            && args.stream().allMatch(this::mayBeNeverNull)
+            && resolved(args.getFirst()).equals(resolved(args.getLast())))) {
       return true;
     }
     return switch (call.function()) {
@@ -146,10 +148,14 @@ private final Map<Call, Set<Expr>> choices = new IdentityHashMap<>();
   }
 
   private Expr resolved(Expr value) {
-    return value instanceof Symbol column && definitions.get(column).size() == 1 ? resolved(definitions.get(column).getFirst()) : value;
+    return value instanceof Symbol column && definitions.get(column).size() == 1
+        ? resolved(definitions.get(column).getFirst())
+        : value;
   }
 
-  /** The constants among which a value only chooses, as {@code if(a > 0, 1, 2) + 1} does. Or none. */
+  /**
+   * The constants among which a value only chooses, as {@code if(a > 0, 1, 2) + 1} does. Or none.
+   */
   private Set<Expr> choicesOf(Expr expr) {
     Expr value = resolved(expr);
     if (!(value instanceof Call call)) {
@@ -182,7 +188,10 @@ private final Map<Call, Set<Expr>> choices = new IdentityHashMap<>();
 
   private static <T> List<T> resultsOf(List<T> ofCase) {
     int last = ofCase.size() - 1;
-    return IntStream.rangeClosed(0, last).filter(i -> i % 2 == 1 || i == last).mapToObj(ofCase::get).toList();
+    return IntStream.rangeClosed(0, last)
+        .filter(i -> i % 2 == 1 || i == last)
+        .mapToObj(ofCase::get)
+        .toList();
   }
 
   boolean mayBeNeverNull(Expr value) {
