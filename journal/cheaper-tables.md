@@ -2,7 +2,7 @@
 
 ## The problem
 
-Five of [15 statements that make a table](making-tables.md) took at most DuckDB's CPU and 1.5 times its time. **Ten do now.** The single gzip file, three nested shapes and nested JSON Lines do not.
+Five of [15 statements that make a table](making-tables.md) took at most DuckDB's CPU and 1.5 times its time. **Ten did after these changes, and eight on [a second seed](#a-second-seed).** The single gzip file, three nested shapes and nested JSON Lines missed on both.
 
 ## Every run
 
@@ -32,6 +32,31 @@ The single gzip file was the first job of its pool, and its CPU rose. One task r
 On a loaded machine its three rounds took 6.8, 5.7 and 3.5 core-seconds. After other CSV there, it took 1.0 times DuckDB's CPU before these changes and 1.2 after, in single runs.
 
 Three loaded pairs did not tell whether the second thread is the cause: 2.10/3.64, 1.88/3.29 and 1.22/2.72 with it, and 1.88/2.91, 1.78/2.99 and 1.94/3.43 without. It needs a quiet machine.
+
+## A second seed
+
+The same method at `dce75bc1`, with seed 58207 and scale 0.8. The first run waited for its host. All answers agree.
+
+| Shape | Daybreak | DuckDB | Ratios |
+|---|---|---|---|
+| `load_partitioned` | 1.56/9.42, 1.38/8.37, 1.57/9.62 | 2.54/16.26, 2.41/15.08, 3.01/18.25 | 0.57 / 0.56 |
+| `nested_explode` | 0.68/3.69, 0.66/3.18, 0.72/3.57 | 0.39/2.63, 0.40/2.57, 0.47/2.88 | 1.65 / 1.24 |
+| `json_paths` | 0.63/3.00, 0.55/2.59, 0.70/3.31 | 0.47/3.40, 0.44/2.91, 0.46/3.14 | 1.34 / 0.89 |
+| `regex_extract` | 0.78/4.03, 0.67/3.48, 0.76/3.85 | 1.59/11.04, 1.24/8.68, 1.48/10.14 | 0.51 / 0.38 |
+| `wide_copy` | 1.68/7.77, 1.75/7.52, 1.95/7.67 | 1.85/12.54, 1.47/10.74, 1.36/9.81 | 1.19 / 0.70 |
+| `wide_latest` | 2.92/8.07, 2.71/6.73, 2.42/8.49 | 1.71/10.91, 1.76/10.79, 1.76/11.67 | 1.54 / 0.73 |
+| `nested_lambdas` | 2.11/5.21, 1.66/3.66, 1.60/4.16 | 0.58/3.82, 0.44/2.78, 0.54/3.43 | 3.64 / 1.32 |
+| `regex_replace` | 1.24/5.17, 1.13/4.81, 1.27/5.36 | 1.96/14.14, 2.01/14.32, 2.06/14.63 | 0.62 / 0.37 |
+| `ingest_jsonl` | 1.28/7.59, 1.19/6.94, 1.30/7.72 | 1.34/8.26, 0.90/6.44, 0.94/6.40 | 1.32 / 1.08 |
+| `ingest_csv_gz` | 1.43/8.99, 1.45/8.07, 1.54/8.99 | 1.60/9.33, 1.46/8.45, 1.84/9.89 | 0.89 / 0.96 |
+| `ingest_one_csv_gz` | 2.68/5.59, 2.61/5.36, 2.87/5.41 | 2.13/6.15, 1.29/4.01, 1.24/4.11 | 2.02 / 1.32 |
+| `nested_copy` | 0.86/4.05, 0.81/3.98, 0.87/4.58 | 0.51/3.07, 0.46/2.91, 0.53/3.40 | 1.69 / 1.35 |
+| `nested_collect` | 1.71/10.51, 1.86/11.08, 1.90/11.31 | 1.76/12.82, 1.59/11.34, 1.96/14.08 | 0.97 / 0.82 |
+| `string_functions` | 1.18/7.24, 1.09/6.38, 1.17/6.92 | 1.43/9.44, 1.24/8.76, 1.18/8.76 | 0.88 / 0.77 |
+| `wide_distinct` | 2.72/17.18, 2.30/14.16, 2.78/16.22 | 2.27/16.26, 2.13/14.82, 2.14/15.17 | 1.20 / 1.06 |
+
+`wide_latest` and `wide_distinct` now miss too, by 3 and 6%. `nested_lambdas` ran just after the wide shapes, and probably waited for the disk, since DuckDB leaves its files unsynced.
+As its pool's only shape, at `76ee83f8` with seed 91453 and scale 0.7, it took 0.74/3.84, 0.71/3.56 and 0.79/4.43, against 0.39/2.54, 0.44/2.76 and 0.47/2.52: 1.68 / 1.51.
 
 ## The floor
 

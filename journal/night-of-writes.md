@@ -10,9 +10,19 @@ With Iceberg 1.11 and `S3FileIO`, all 204 appends and overwrites of a small nigh
 The first timing, of `bd5d3ca4` at scale 0.5 on a quiet machine, was 14.2 s against 61.8 s, with 210 and 614 core-seconds on the workers. That ratio of 4.4 flattered Daybreak:
 one job parsed its feed for 60 s on Comet, and the next longest took 42 s. Spark's tables now get row groups and splits of 16 MB.
 
-In the later runs, Daybreak's night with losses was no slower than its clean one, since it ran second and its surviving workers had compiled more. Comet's ran second too, but its last job was a long load.
-There were two rounds and not three. The night takes 9 s, of which the submissions take 4, and Daybreak's slots are idle for a third of it. Larger scales and separate machines are untried.
+At `6b8ae1fb`, with scale 0.3 and seed 52813, it was 4.6 times as fast with losses, and 3.5 times clean.
+
+| Engine | Clean, s | CPU, s | With three losses, s | CPU, s |
+|---|---|---|---|---|
+| Daybreak | 10.2, 9.0 | 130, 120 | 8.8, 9.4 | 116, 120 |
+| Spark with Comet and Iceberg 1.11 | 35.6, 31.1 | 437, 392 | 39.5, 43.6 | 441, 420 |
+
+In those runs, Daybreak's night with losses was no slower than its clean one, since it ran second and its surviving workers had compiled more. Comet's ran second too, but its last job was a long load.
+There were two rounds and not three. The night takes 9 s, of which the submissions take 4, and Daybreak's slots are idle for a third of it. Separate machines are untried.
 The ratio of the workers' CPU, 3.3 to 3.8, is the safer guide to those.
+
+At `f3e4be71` and scale 0.5 it is 3.9 times as fast with losses (3.9 and 4.0 in the two rounds), so **the aim is just missed.** A third round did not fit the time. The workers' CPU is 3.4 to 3.8 times less than Comet's, and they are now busy for nearly all of the night.
+Its longest job joins a month of scans to two tables. On a loaded machine, sorting and writing that job's rows took a sixth of all tasks' CPU, much of it in cache misses as text is gathered. That was left as it is.
 
 ## Where the time goes
 
@@ -54,7 +64,7 @@ They can cost bytes: the saved sample of 2,500 very regular rows grew from 14 to
 | Sorting each bucket in lanes that fit a cache | It might save 6 of the 111, but a file would no longer be in the order of its keys |
 | CRC32C in place of MD5 | 2 of the 111, and not every store takes it |
 
-At `b0dd2ee5` and scale 0.2, on a loaded machine, writing files took 38% of the workers' samples with the parsing and sorting that feed it, sending them 9%, reading the store 5% and compiling 7%. The night has not been timed beside Comet since `6b8ae1fb`.
+At `b0dd2ee5` and scale 0.2, on a loaded machine, writing files took 38% of the workers' samples with the parsing and sorting that feed it, sending them 9%, reading the store 5% and compiling 7%.
 
 ## A load beside other jobs
 
@@ -94,7 +104,7 @@ That verdict was too quick: a third of the requests guarded nothing. A trace of 
 Later, a worker came to remember a footer by its file's version alone, and not with the table's deletes and row numbers, so small files are read less often. Dead files are deleted 100 to a request.
 
 On eight cores of a quiet machine, `bench/shapes/small_statements.py` then took 24.7, 18.9 and 18.6 s at `0054bc5f`, with 25.3, 24.6 and 24.7 requests a statement. **Both aims are missed.** The earlier code was not timed there.
-A statement is a chain of some 17 requests and 7 entries of the log, each after the last, and the coordinators' profile is flat.
+A statement is a chain of some 17 requests and 7 entries of the log, each after the last, and the coordinators' profile is flat. [Later runs](small-waits.md) have 26 requests, since [a result waits for the witness again](eased-guards.md).
 
 | Not done | It would save | Why not |
 |---|--:|---|
