@@ -66,7 +66,7 @@ A merge wrote 23 MB on average, up from 11 to 16, and the worst wrote 55, down f
 A run of `0054bc5f` on eight cores of a quiet machine was stopped by its time limit before night 30. After night 15 the table had those same 48 and 30 files. Six columns took 0.330 s against 0.269, or 1.23 times, and one column 0.140 s against 0.093, or 1.49 times.
 **So narrow scans still miss the aim.** Both pay about 50 ms, and the load had hidden that. It did so again at `f3e4be71`, which gave 1.12 and 1.22 after night 30 on a loaded machine.
 
-[Nine later runs](small-waits.md#every-run) reached night 30 on a machine with no other load. At `76ee83f8`, six columns take 1.2 times as long as in a fresh table, and one column 1.4.
+[Nine later runs](small-waits.md#every-run) reached night 30, on eight cores of their own. At `76ee83f8`, six columns take 1.2 times as long as in a fresh table, and one column 1.4.
 
 ## Beside Spark
 

@@ -17,7 +17,7 @@ Iceberg 1.12 submits a step's tasks, asks whether they are done, and otherwise s
 
 ## Every run
 
-`54c4ff1f` is before, and `76ee83f8` has all three. They took turns three times on a 32-core AMD EPYC. Four benchmarks ran at once, each on eight cores, so these times are about a tenth above those of an idle machine. All answers agreed.
+`54c4ff1f` is before, and `76ee83f8` has all three. They took turns three times on a 32-core AMD EPYC. Four benchmarks ran at once, each on its own eight cores but on one disk, so these times may read high. All answers agreed.
 
 | | Before | Waiting futures alone | All three | Aim |
 |---|---|---|---|---|
