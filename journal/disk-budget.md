@@ -115,3 +115,6 @@ Handing the rate over would need a new stored field. So while an inherited job h
 ## The count
 
 The manual's tables of failures, copies and disks have 55 rows, against 43 in 0.5.0. The three rules above, and the one for [a pool that heals](slow-peers.md#a-probe-in-place-of-a-term), are not among them. `Tuning` has 82 constants, against 81. So the goal of fewer is missed.
+
+At 97dda6e6, seeds 1 to 3, 10 to 13, 16 and 17 took 1.12 to 1.35 times their floors, with a median of 1.15. The rest of 20 were stopped for lack of cores.
+Seeds 9 and 10 had taken 2.14 and 2.87 [while read stages were deleted](memory-window.md#what-else-was-tried). At f3e4be71 they take 1.39 and 1.35, and bench no worker. They leave 15 and 13% of slot time idle beside ready work, which was not traced.
