@@ -16,5 +16,20 @@ The simulator missed both, as none of its jobs returns rows.
 
 Letting the log take such a success would have ended the hang, but not the leak, and it would have been a second exception to one invariant. So both waits are back, and a result is published as any other object is.
 `ForgottenResultsTest` loses the disks after each move of such a job. Both its tests fail on the eased code.
+On real processes, seven such faults then ended rightly, for queries, scripts and variables.
 
 It costs up to two more testimonies, of three requests each, for a statement that returns or discards rows. Statements that write tables pay nothing. The time was not measured.
+
+## A small data file that is sent with no look first: kept
+
+The look never guarded the file. It only let a write leave out its condition. A file of up to 64 KiB is now always written with `If-None-Match`, and a refusal leads to the same comparison of bytes.
+So no copy can replace a committed file, whichever leader its sender obeys, and one that lands after a drop is as unseen as it was before.
+
+These were tried on 846c1dee, with MinIO:
+
+| What happened to a small file's request | Outcome |
+|---|---|
+| It froze within its body for 70 s, and the workers were wiped | The job succeeded after 34 s, since MinIO locks the key for 30 s. That is the price of the easing |
+| A copy came after the commit | The file kept its version |
+| A copy froze on the committed file | A query read the table in 1 s |
+| A copy came after a drop, and another after a new table had the name | No table came back, and the new one had only its own rows. |
