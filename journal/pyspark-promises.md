@@ -15,3 +15,27 @@ It was written from the brief and the manual, by someone who had not written the
 | Every job ends with a majority and a worker, and leaves nothing behind | The run ends with the leader wiped and a worker cut off | `UNFINISHED`, `LEFT_BEHIND`, `NODE_FAILED` |
 
 It does not try restores, upgrades, killed clients, or the sandbox.
+
+## Runs
+
+All had three coordinators and three workers on eight cores of a busy machine, so the counts are small. Odd seeds have a REST catalog.
+
+| Seed | Code | Faults | Writes | Breaches |
+|---|---|--:|--:|---|
+| 9100 | f3e4be71 | 0 | 43 | `expr("uuid()")` [differed between two uses of a frame](random-values.md#which-columns-name-a-row) |
+| 9102 | f3e4be71 | 65 | 60 | The same, twice |
+| 9203 | With that mended | 69 | 38 | A query never ended after the leader's disk was wiped, and its upload was gone. That fits what [6320305b](eased-guards.md) mends, which this build lacked. Three programs had no right to create their schemas |
+| 9305 | About dce75bc1 | 70 | 70 | The rows of two checkpoints outlasted their session. One program missed the limit of 240 s, and ended 45 s later |
+| 9404 | About e23b209c | 66 | 9 | Void: the check's clients did not know that they were remote |
+| 9506 | About a871c796 | 79 | 211 | None |
+| 9608 | a871c796 | 62 | 50 | None |
+| 9305 again | a871c796 | 70 | 80 | None |
+
+`spoil.py` spoilt the record of 9506 in 19 ways, at up to five places each, and every one was caught.
+
+**The checkpoints.** A retry that found its operation's job skipped the edit of the session that the first call had not lived to make. `isCached` could be false for the same reason. e23b209c mends it.
+
+**The late program** had no live job and no thread on a server. The guess was gRPC's pause before it connects again, which grows to two minutes, while the balancer kept offering a dead coordinator.
+Nine clients now reconnect within a second, and the balancer leaves out the dead. A review found the latter weaker, so 9305 ran again with the plain rotation, and all ended 112 s after the last faults began. That supports the guess, and does not prove it.
+
+Until 9506 the check did not follow changes of leader, so some faults that were aimed at the leader met a follower.

@@ -81,6 +81,20 @@ One prints `SHOW TABLES`, which here has the temporary views, as in Spark's own 
 
 Still refused: Python's table functions, XML and binary files, a stored `VARIANT`, a window of windows, Iceberg's `partitions` table and incremental reads.
 
+## A third round
+
+About 400 further steps and settings, in the styles of nightly jobs, ran on Spark 4.1.2 and here. Besides [random values](random-values.md#which-columns-name-a-row) and [old times](legacy-times.md), these were mended:
+
+| Step | Was |
+|---|---|
+| `format("iceberg").mode("overwrite").save(name)` in a session whose `partitionOverwriteMode` is dynamic | It took the session's mode. Spark replaces all, and heeds only Iceberg's option `overwrite-mode`, which was refused |
+| A sorted report, united with its totals | All rows were sorted anew |
+| `toDDL` | It replaced `LONG` within names too |
+| `current_user`, and settings that only tune Spark or name its default | Refused |
+
+`dropDuplicates` of a small file keeps its least row where Spark keeps the first, and `applyInPandas` does not see an earlier `orderBy`. Spark promises neither. Following the first would move each row's file name and place with it.
+Settings such as `ignoreCorruptFiles`, `caseSensitive` and a `LEGACY` rebase of Parquet stay refused, since to accept them would not be to obey them.
+
 ## The differences that remained
 
 [Ten independent jobs](ten-pyspark-jobs.md) and the probes left these. All but the marker were run again on Spark 4.1.2 and here.
@@ -152,6 +166,7 @@ These ran again in the same way at 8a265e81, which has other work on sorts and w
 | `take(20)` of 2.4 million nested rows | 0.32, 0.35 | 1.02, 0.95 | 0.3, 0.4 |
 
 `take` still decodes all of its first piece, here a whole file, where Spark stops after one batch.
+Ending a limit's input once it had enough rows of one piece was tried, and changed nothing: 1.4 to 1.5 s of a worker's CPU before and after, and 2.0 to 2.2 s for a gzip CSV, on a loaded machine. The cause was not found, and it was not kept.
 
 ## PySpark's docstrings
 

@@ -377,6 +377,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Spark's dialect took INT96 for a time on a clock, and gave an unsigned long 38 digits](parquet-types-that-spark-lacks.md)
 - [Paths into JSON missed values in Trino's and Spark's functions](path-into-json.md)
 - [Trino's patterns missed POSIX classes and Unicode's cases](pattern-of-trino.md)
+- [The letter `F` gave the week of the month](pattern-f-gives-week.md)
 - [pandas' periods of different frequencies are mixed as plain counts](periods-mix-frequencies.md)
 - [DuckDB's `PIVOT` compared values, and not their texts](pivot-compares-numbers.md)
 - [`PIVOT` filled a column for NaN that Spark leaves null](pivot-counts-nan.md)
