@@ -162,3 +162,35 @@ These are of the clean night's stages, for each worker, against 30 workers of ei
 Turns at a full store, longer tasks, one pause for a worker's stages and the mended price of copies have all come since, and the night's control has never run. Pools of 220 cannot show them at the size where the night failed.
 
 **How far are the long night and totals on 600 workers from their control now, clean and with faults?**
+
+The build was dce75bc1 with the changes of 807118fc and 723fbf48. It ran on 100 six-core machines, six workers of eight slots and 3 GB on each, with 60 stores and seed 70419.
+The control's twenty pools shared seven trios of coordinators. Each figure is one run, and every answer was right.
+
+| Seconds | Clean | 30 wiped, and the leader killed | The control's median pool | Efficiency | Goal |
+|---|--:|--:|--:|--:|--:|
+| The long night | 201.4 | 198.8 | 139.0 (119.5 to 174.8) | **69%** | 80% |
+| Its small jobs' p95 | 98.9 | 81.7 | 72.9 | 1.36 times | |
+| Totals | 71.1 | 80.9 | 45.4 (32.0 to 67.7) | **64%** | 80% |
+
+Both goals are missed. The first run took 331 and 78 s, but on other machines and with a far slower store, so the gain cannot be credited to the changes, nor divided among them.
+The night with faults ran second, when the stores read nothing from their disks, so it understates what faults cost: it redid 11,500 slot-seconds against 2,100, and wrote twice the bytes. Totals had no warm run on either side.
+
+The large pool ends with its slowest store, as the control's slowest pool does. Against that pool the night reaches 87% and totals 95%. Totals' scan was 90% done at 35 s and ended at 51.
+
+| For each worker, in the clean night | 600 | The control |
+|---|--:|--:|
+| CPU, s | 134 | 103 |
+| From peers, GB | 1.58 | 1.02 |
+| Requests | 9,700 | 2,060 |
+| Blocks, millions | 1.83 | 0.38 |
+| To disk, GB | 0.99 | 0.39 |
+
+So a job still costs a worker more in a large pool. Cores waited with tasks begun for 18% of the night, where they had for 37%. Four healthy workers were given up as silent.
+
+### A first try ended early
+
+It ran the night with shared tables, in 124.7 s and with right answers. Three workers ran out of direct memory in it, and in the one that we read, while it served runs. Each slow peer pins at least 64 KiB, whatever `PieceSizes` allows in all,
+and the network has about 87 MB of a 3 GB worker. Six workers were benched for failed fetches, and one worker was still out five minutes later, on an idle pool. We infer that it was one of the three.
+The driver waits for every worker before a run, and gave up. For the second try it was changed, on that pool only, to start with 99% of them. The bug is open, as `many-readers-exhaust-buffers`. Its test shows the unbounded buffers, and not the worker that stays out.
+
+The pool took about 700 core-hours. Its stores stood idle for ten minutes while one loaded again, and the first try lost seven.

@@ -55,7 +55,7 @@ The rows above are single runs on one seed, of a night that had shrunk to eight 
 
 **Do the ratios to the ideal hold on fresh seeds, over a full ten minutes?** Three such pools, each with its own seed and machines, run seven rounds.
 
-They did not. The seeds are 40110, 40247 and 40384, each pool had one coordinator, and every answer was right. The second series ran on the same machines, an hour after the first.
+They did not. The seeds are 40110, 40247 and 40384, each pool had one coordinator, and every answer was right. The second series ran on the same machines, after the first.
 
 | Seconds, and times the ideal | Clean | 5% lost | 30% lost |
 |---|---|---|---|
