@@ -30,7 +30,7 @@ On a871c796 the six losses pass again. The others were not repeated there.
 | The simulator, 20,000 seeds from 9,130,001 | bc41ead9 | All pass: 193,715 faults and 89,384 right outputs |
 | 100,000 from 9,410,001 | cac1ffc2 | Stopped after about a tenth, since the scheduler was still changing. None had failed |
 | 100,000 from 9,620,001 | a871c796 | Still running when this was written, about two thirds done. None had failed |
-| The fault check, seed 9777 | a871c796 | No violation in the first five nights: 846 s, 58 faults, 742 jobs and 20,578 reads |
+| The fault check, seed 9777 | a871c796 | No violation in the first five nights: 846 s, 58 faults, 742 jobs and 20,578 reads. The sixth was stopped for lack of time |
 
 ## The upgrade
 
@@ -43,6 +43,7 @@ its request was lost, was applied with no reply, or arrived after the new versio
 | A warehouse, nodes killed, every folder lost | f3e4be71 | 147 of 147 |
 | A warehouse, stopped plainly, in a pool that 0.1.0 began and every release since had run | a871c796 | 212 of 213. The script wanted the query that returns rows to fail, and it succeeded, probably by ending just before the stop. Its rows were not compared |
 
+Two more runs on a871c796 were stopped for lack of time: the REST catalog's once its jobs had ended as expected, and the one with lost folders before its upgrade.
 Two earlier runs on f3e4be71, one of them through every release, stopped near their ends on mistakes of the tester's script.
 Each job acted once, but for an unfinished query that returns rows. That fails as `NODE_FAILED`, by design, which only the steps for 0.4.0 had said.
 
