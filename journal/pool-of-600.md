@@ -173,7 +173,7 @@ The control's twenty pools shared seven trios of coordinators. Each figure is on
 | Totals | 71.1 | 80.9 | 45.4 (32.0 to 67.7) | **64%** | 80% |
 
 Both goals are missed. The first run took 331 and 78 s, but on other machines and with a far slower store, so the gain cannot be credited to the changes, nor divided among them.
-The night with faults ran second, when the stores read nothing from their disks, so it understates what faults cost: it redid 11,500 slot-seconds against 2,100, and wrote twice the bytes. Totals had no warm run on either side.
+The night with faults ran second, when the stores read little from their disks, so it understates what faults cost: it redid 11,500 slot-seconds against 2,100, and wrote twice the bytes. Totals had no warm run on either side.
 
 The large pool ends with its slowest store, as the control's slowest pool does. Against that pool the night reaches 87% and totals 95%. Totals' scan was 90% done at 35 s and ended at 51.
 
@@ -193,4 +193,4 @@ It ran the night with shared tables, in 124.7 s and with right answers. Three wo
 and the network has about 87 MB of a 3 GB worker. Six workers were benched for failed fetches, and one worker was still out five minutes later, on an idle pool. We infer that it was one of the three.
 The driver waits for every worker before a run, and gave up. For the second try it was changed, on that pool only, to start with 99% of them. The bug is open, as `many-readers-exhaust-buffers`. Its test shows the unbounded buffers, and not the worker that stays out.
 
-The pool took about 700 core-hours. Its stores stood idle for ten minutes while one loaded again, and the first try lost seven.
+The pool took about 620 core-hours. Its stores stood idle for ten minutes while one loaded again, and the first try lost seven.
