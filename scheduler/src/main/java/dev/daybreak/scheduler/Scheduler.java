@@ -520,7 +520,7 @@ public final class Scheduler {
     attempts.touchBlocked();
     if (reviews.isDue(state.now)) {
       reviews.charge(state.now, attempts.all().size() * Tuning.LOOK_MICROS);
-      replicationPolicy.review();
+      replicationPolicy.review().forEach(state.jobs::touch);
       blame.review();
       stragglers.duplicateLate();
       stealing.moveLoneTasks();

@@ -14,6 +14,7 @@ import dev.daybreak.scheduler.sharing.Ranking;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -47,9 +48,12 @@ public final class ReplicationPolicy {
     riskHasRisen |= !worker.member.draining && !worker.runs.isEmpty() && rates.tryCount(worker);
   }
 
-  /** Call now and then. After a loss, runs that were not worth a copy may have become so. */
-  public void review() {
-    collector.review();
+  /**
+   * Call now and then. After a loss, runs that were not worth a copy may have become so. Returns
+   * the jobs that have begun or ceased to wait for copies.
+   */
+  public List<Job> review() {
+    List<Job> changed = collector.review();
     rebalancing.review();
     if (riskHasRisen && secondLooks.isDue(state.now)) {
       riskHasRisen = false;
@@ -61,6 +65,7 @@ public final class ReplicationPolicy {
         }
       }
     }
+    return changed;
   }
 
   /** The process of this session is back with all that it held, so it was no loss. */

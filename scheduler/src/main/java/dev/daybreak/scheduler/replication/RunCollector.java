@@ -36,8 +36,10 @@ final class RunCollector {
     this.rates = rates;
   }
 
-  void review() {
+  /** Returns the jobs that have begun or ceased to wait for copies. */
+  List<Job> review() {
     rates.review();
+    List<Job> changed = new ArrayList<>();
     for (Job job : state.jobs.all()) {
       if (job.shared == null) {
         for (StageState stage : job.stages.values()) {
@@ -50,13 +52,14 @@ final class RunCollector {
         }
         // A job that wants nothing is committing, or looking into a failure, and may yet go back.
         if (!job.lineageStale && job.stages.values().stream().anyMatch(stage -> stage.wanted)) {
-          review(job);
+          review(job, changed);
         }
       }
     }
+    return changed;
   }
 
-  private void review(Job job) {
+  private void review(Job job, List<Job> changed) {
     boolean overBudget = state.jobs.lookahead.isOverBudget(job);
     // For each stage, the fewest whole checkpoints between it and work that is still to come.
     Map<StageState, Integer> shields = new HashMap<>();
@@ -79,7 +82,7 @@ final class RunCollector {
           && stage.copiedRuns < stage.runs.size()) {
         retryCopies(stage);
       }
-      pace(stage, overBudget);
+      pace(stage, overBudget, changed);
       int behind = own + (isWholeCheckpoint(stage) ? 1 : 0);
       stage.inputs.forEach(input -> shields.merge(input, behind, Math::min));
     }
@@ -89,7 +92,7 @@ final class RunCollector {
    * A job that outruns its copies fills the disks with checkpoints, none of them whole. It waits
    * only while copies keep arriving, so those that fail cannot stop it.
    */
-  private void pace(StageState stage, boolean overBudget) {
+  private void pace(StageState stage, boolean overBudget, List<Job> changed) {
     StageCopies copies = stage.copies;
     copies.racesLosses =
         overBudget
@@ -101,7 +104,7 @@ final class RunCollector {
             && state.now - copies.copiedAt < Tuning.RETRY_MICROS;
     if (isAwaited != copies.isAwaited) {
       copies.isAwaited = isAwaited;
-      state.jobs.touch(stage.job);
+      changed.add(stage.job);
     }
   }
 
